@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "config/launch_variables.h"
+#include "runtime/presence.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
 #include "tools/launcher/job_notes.h"
@@ -108,6 +109,7 @@ class Respawner {
   tools::Job& job_;
   tools::JobNotes notes_;
   tools::DeadStoreWatch dead_store_;
+  const core::Presence presence_{core::LauncherMarks(job_.directory()).respawner_name()};
   std::map<core::Rank, tools::RespawnBudget> budgets_;
   std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
   std::map<core::Rank, tools::Exit> latecomers_;

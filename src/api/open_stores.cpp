@@ -7,7 +7,9 @@
 #include "api/session.h"
 #include "config/launcher.h"
 #include "directory/directory.h"
+#include "directory/launcher_marks.h"
 #include "guest/attach.h"
+#include "runtime/presence.h"
 
 namespace holdfast::core {
 namespace {
@@ -49,7 +51,8 @@ std::optional<OpenStore> attached_store(OpenStore place) {
       job_answers(place.dir)) {
     return place;
   }
-  if (has_job_died_here(place.dir)) return std::nullopt;
+  const bool may_resume = PresenceWatch(LauncherMarks(place.dir).respawner_name()).exists();
+  if (!may_resume && has_job_died_here(place.dir)) return std::nullopt;
   place.is_jobs = false;
   return place;
 }

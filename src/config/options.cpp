@@ -11,6 +11,7 @@
 #include "config/memory.h"
 #include "config/site.h"
 #include "config/sources.h"
+#include "snapshot/series_entries.h"
 
 namespace holdfast::core {
 namespace {
@@ -137,6 +138,13 @@ bool is_elsewhere(const OpenStore& other, const std::string& dir) {
   return !is_same_place(other.dir, dir);
 }
 
+// As against a series. One that is named by its number may have been pruned.
+bool names_snapshot(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return series_number((path / "").lexically_normal().parent_path().filename().native()) ||
+         exists(path / kManifestName, ignored);
+}
+
 // Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
 void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
                          const std::string& jobs_series) {
@@ -151,10 +159,10 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     read.config.restarts.reset();  // It has nothing to resume from when the job does.
   }
   const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
-  // Its own series may be a folder in the job's.
   if (!is_inherited || is_same_place(read.restore, read.series.directory)) return;
   const auto is_in_jobs = [&](const std::filesystem::path& snapshot) {
-    return is_jobs((snapshot / "..").lexically_normal());
+    // Another series may be a folder in the job's.
+    return is_jobs((snapshot / "..").lexically_normal()) && names_snapshot(snapshot);
   };
   std::error_code ignored;
   if (is_jobs(read.restore) || is_in_jobs(read.restore) ||

@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "base/checksum.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -56,6 +58,11 @@ bool LauncherMarks::has_lived(uint64_t launch, uint32_t restarts) const {
 
 void LauncherMarks::mark_lost(uint64_t launch) const { mark(lost_mark(launch)); }
 bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(launch)); }
+
+std::string LauncherMarks::respawner_name() const {
+  std::error_code ignored;
+  return fmt::format("holdfast-respawner/{:x}", hash_of(canonical(directory_, ignored).native()));
+}
 
 void LauncherMarks::note_exits(const Exits& exits) const {
   mark(kExitsMark);

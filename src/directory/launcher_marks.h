@@ -33,6 +33,9 @@ class LauncherMarks {
   void mark_lost(uint64_t launch) const;
   [[nodiscard]] bool is_lost(uint64_t launch) const;
 
+  // The name of the Presence that a launcher holds if it restarts this directory's ranks.
+  [[nodiscard]] std::string respawner_name() const;
+
   // The ranks that have exited before the launch, each with what to say if it had not arrived.
   // Earliest first, as that one may have caused the others.
   using Exits = std::vector<std::pair<Rank, std::string>>;

@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
+#include "tools/system/files.h"
 
 namespace holdfast::tools {
 namespace {
@@ -82,6 +84,9 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       cancel_steps_named(name, *orders);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
+    // srun passes it on to every task. Each try reads it from its start.
+    const Descriptor input(open(orders->input.c_str(), O_RDONLY | O_CLOEXEC));
+    launch.input = input.get();
     const int code = shell_code_of(Process(launch).wait());
     if (code == 0 || !await_controller(*orders)) return code;
     board.announce(fmt::format("Slurm answers again; restarting member {}", member));

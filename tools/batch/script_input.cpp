@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kInput = "/proc/self/fd/0";
 constexpr const char* kFailure = "cannot copy standard input";
+constexpr uintmax_t kLargestCopiedFile = 16 << 20;
 
 std::string peek_at_pipe() {
   pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
@@ -42,7 +43,10 @@ std::string peek_at_pipe() {
 
 ScriptInput peek_at_input() {
   std::error_code ignored;
-  if (const fs::path path = fs::read_symlink(kInput, ignored); is_regular_file(path, ignored)) {
+  // A small file is copied, as other nodes may have none of that name, or another.
+  if (const fs::path path = fs::read_symlink(kInput, ignored);
+      is_regular_file(path, ignored) &&
+      (file_size(path, ignored) > kLargestCopiedFile || access(kInput, R_OK) != 0)) {
     return {.path = path};
   }
   if (fs::is_regular_file(kInput, ignored)) return {.content = read_file(kInput)};

@@ -6,7 +6,7 @@ namespace holdfast::tools {
 
 // The standard input of `launch`, which ranks on other nodes can read only from a file.
 struct ScriptInput {
-  std::string path;     // If it is a file that has a name.
+  std::string path;     // If it is a file that has a name, and is too large to copy or unreadable.
   std::string content;  // Otherwise, as of a here-document.
 };
 

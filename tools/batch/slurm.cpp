@@ -107,6 +107,19 @@ std::optional<JobStatus> ask_status(const std::string& job, core::Duration timeo
   return parse_status(Errand(status_query(job)).await(timeout).value_or(""));
 }
 
+std::string ask_name_to_cancel(const std::string& job) {
+  const std::optional<std::string> output =
+      Errand(slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job, "--format=%A|%i"}))
+          .await(std::chrono::seconds(10));
+  for (const auto line : absl::StrSplit(output.value_or(""), '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, '|');
+    if (fields.size() == 2 && fields[0] == job && fields[1].find('_') != std::string::npos) {
+      return fields[1];
+    }
+  }
+  return job;
+}
+
 std::optional<uint32_t> ask_last_launch_step(const std::string& job) {
   const std::optional<std::string> output =
       Errand(slurm_command(

@@ -59,6 +59,9 @@ inline constexpr std::string_view kLaunchStepName = "ranks";
 // The highest number of a running step of that name, or 0. Nothing if Slurm does not answer.
 std::optional<uint32_t> ask_last_launch_step(const std::string& job);
 
+// A task of a job array is ARRAY_TASK to scancel, which may refuse its own ID. Any other is `job`.
+std::string ask_name_to_cancel(const std::string& job);
+
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
 // itself. This sets the variable to what Slurm says, if it is set.
 void correct_restart_count(const JobStatus& status);

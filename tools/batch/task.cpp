@@ -44,6 +44,9 @@ class Task {
   Task(SignalRelay& signals, Noticeboard board, Orders orders)
       : signals_(signals), board_(std::move(board)), orders_(std::move(orders)) {
     if (is_lead()) waiting_.emplace(name_of(0) + kWaiting);
+    if (is_lead() && (orders_.respawns || orders_.members > 0)) {
+      as_respawner_.emplace(core::LauncherMarks(board_.job_directory()).respawner_name());
+    }
   }
 
   int run() {
@@ -134,13 +137,21 @@ class Task {
     for (uint32_t seat = 0; seat < tasks_; ++seat) {
       if (seat == seat_ || (seat != 0 && is_held(name_of(seat)))) {
         seen_seats_.insert(seat);
-      } else if (seen_seats_.contains(seat) && slot != roster_->slots.end()) {
-        // Each round, as the code may be withdrawn.
+      } else if (seen_seats_.contains(seat) && has_slot_ && slot != roster_->slots.end()) {
         for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
-          board_.post({false, slot->first_rank + place, slot->moves}, 128 + SIGKILL);
+          adopt({false, slot->first_rank + place, slot->moves});
         }
       }
     }
+  }
+
+  // A killed task's rank counts as one of the lead's that has ended, so the store can resume.
+  void adopt(Ending rank) {
+    if (adopted_.contains(rank)) return;
+    // The code of a stranded rank has been withdrawn, as it is to run again.
+    if (!notes_.is_stranded(rank.number)) board_.post(rank, 128 + SIGKILL);
+    ended_.push_back({rank, nullptr, rank.run});
+    adopted_.insert(rank);
   }
 
   void report() {
@@ -275,6 +286,11 @@ class Task {
     const std::filesystem::path path = output_path(board_.job_directory(), child.ending);
     const Descriptor output(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
     const Descriptor input(open(orders_.input.c_str(), O_RDONLY | O_CLOEXEC));
+    if (input.get() < 0 && !orders_.input.empty()) {
+      board_.announce(fmt::format("{} {} gets no standard input, as this node cannot read {:?}",
+                                  child.ending.is_member ? "member" : "rank", child.ending.number,
+                                  orders_.input));
+    }
     Launch launch = launch_of(child);
     launch.input = input.get();
     launch.output = output.get();
@@ -452,7 +468,7 @@ class Task {
     board_.announce(fmt::format(
         "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
         *roster_->exit_code));
-    Errand(slurm_command({"scancel", orders_.job})).await();
+    Errand(slurm_command({"scancel", ask_name_to_cancel(orders_.job)})).await();
   }
 
   SignalRelay& signals_;
@@ -464,11 +480,13 @@ class Task {
   const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
   const Presence presence_{name_of(seat_)};
   std::optional<Presence> as_successor_;  // The name of a lead that was killed.
+  std::optional<Presence> as_respawner_;
   std::optional<Presence> waiting_;
   std::optional<Presence> evicted_;
   std::optional<Presence> stranded_;
   mutable std::map<std::string, core::PresenceWatch> watches_;
   std::set<uint32_t> seen_seats_;
+  std::set<Ending> adopted_;
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
   std::list<Child> children_;
