@@ -366,7 +366,7 @@ class Task {
       }
     }
     std::erase_if(ended_, [&](Child& child) {
-      if (is_terminated_ || !notes_.is_stranded(child.ending.number)) return false;
+      if (is_terminated_ || !notes_.is_stranded(child.ending.number) || has_moved()) return false;
       restart(children_.emplace_back(std::move(child)), 0);
       return true;
     });
