@@ -91,6 +91,7 @@ class Guest final : public Machine {
   void send_echo(Window::Cost cost = {});
   void on_held(CallId id);
   void on_answer(GuestOutcome&& answer);
+  void give_up_overdue();
   void allow_time_for_value(CallId id);
   void pull_answer(CallId id, const BlockHandle& handle);
   bool tries_again(CallId id, const Outcome& outcome);

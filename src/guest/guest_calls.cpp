@@ -57,13 +57,26 @@ void Guest::cancel(CallId id) {
   found->second.call.op == Op::kWait ? finish(id, {Status::kCancelled}) : give_up(id);
 }
 
-Time Guest::flush() {
+// The gateway's socket is read as deferred work, and answers may have come in time, during a pause.
+// If there is news, more may follow, or have gone with the connection and be asked for again.
+void Guest::give_up_overdue() {
   const auto is_overdue = [&] {
     return !deadlines_.empty() && deadlines_.begin()->first <= reactor_.now();
   };
-  // The gateway's socket is read as deferred work. An answer may have come in time, during a pause.
-  if (is_overdue()) reactor_.work();
-  while (is_overdue()) give_up(deadlines_.begin()->second);
+  if (!is_overdue()) return;
+  const auto last_heard = [&] { return gateway_ ? gateway_->last_heard() : kNever; };
+  const Time heard_before = last_heard();
+  reactor_.work();
+  const bool has_news = last_heard() != heard_before;
+  while (is_overdue()) {
+    const CallId id = deadlines_.begin()->second;
+    if (has_news) allow_time_for_value(id);
+    if (pending_[id].deadline <= reactor_.now()) give_up(id);
+  }
+}
+
+Time Guest::flush() {
+  give_up_overdue();
   room_at_ = kNever;
   move_if_asked();
   if (gateway_) {
@@ -296,7 +309,7 @@ void Guest::send_again(CallId id) {
   line(pending.call.value.large()).push_front(id, pending.call.is_alone);
 }
 
-// A long wait whose key gets a large value just in time must not fail for want of time to fetch it.
+// A long wait whose key gets a value just in time must not fail for want of time to receive it.
 void Guest::allow_time_for_value(CallId id) {
   Pending& pending = pending_[id];
   const Call& call = pending.call;
