@@ -13,6 +13,8 @@ So a broken network gives the same fault in each try.
 
 **Tried first.** The rule without the order. With 17 nodes that could each reach only rank 0's, the start took 43 s to fail in each of 3 runs. With the order it takes 22 s, as before, and 27 s with 72 ranks, as before.
 
+**It caused** [bug 831](831-restart-in-open-changes-network.md).
+
 **Cost.** A try that a killed rank has failed now lasts until the ranks before it have checked the network, which is up to 10 s if they check that rank.
 
 **Limit.** One link or rank that fails two tries, and is back just after each, still fails the start.

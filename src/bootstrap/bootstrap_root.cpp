@@ -307,7 +307,8 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
     }
     if (progress.stage == Progress::Stage::kFailed) fail(std::move(progress.reason));
     network->fault = std::move(progress.reason);
-    if (start_.expired()) break;
+    // The fault may have been the death of a process that has been replaced since.
+    if (start_.expired() || has_newcomer_) break;
   }
   return fmt::format(
       "no network connects all ranks: not {}; if they all still run, set HOLDFAST_ADDRESS to an "
