@@ -11,6 +11,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `launch` | Bug 474 may also happen before the store opens. A second `open` may wait for a drained rank that has no spare. A rank that is drained in `close` may run again |
 | Checkpoints | Without `resume`, the check of lives mixed a first step once in 640,000 orders of three lives, when its puts were kept from overlapping (seed 414830). Survivors went back with no whole step, so it may be [bug 191](bugs/191-rollback-with-halo-mixes.md) |
 | Links | A writer that is a follower leaves a chain of two, so its blocks go round a cut between those only after the backstop, as all do with three copies |
+| Links | With uplinks of 5 Mbit/s for all three domains, a mended node was still suspended after 25 s in 2 of 4 runs |
 | Overload | Seed 510903382 of the simulator was not calm 2 s after its overload ended. It passes at e01a858, perhaps only as its schedule has moved. [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) has one like it in 10,000 |
 | Membership | After many short pauses, a rank stayed suspended for 22 s. By reading, a rank that has missed a `recover` may believe a notice of the old era's end |
 | Links | With four copies and two slow domains of two nodes, 35 of 39 blocks failed in 65 s, in one run after [bug 820](bugs/820-slow-nodes-vouch-for-each-other.md)'s fix. The log named all four. Three had gone, the last after 60 s, and ranges still needed the fourth |

@@ -109,8 +109,13 @@ PathTests::Test* PathTests::start(Member suspect, Purpose purpose, bool of_rate)
 
 std::optional<Member> PathTests::control_for(Member suspect, const Members& slow) const {
   std::vector<Rank> ranks = router_.neighbours();
+  const auto is_near = [&](Rank rank) {
+    return context_.layout().domain_of(rank) == context_.layout().domain_of(context_.self.rank);
+  };
   std::erase_if(ranks, [&](Rank rank) {
     const NodeId node = context_.layout().node_of(rank);
+    // A slow control is not replaced by one that avoids an uplink which the suspect must cross.
+    if (!slow.empty() && is_near(rank) && !is_near(suspect.rank)) return true;
     return node == node_of(suspect) || node == node_of(context_.self) ||
            std::ranges::any_of(slow, [&](Member each) { return node == node_of(each); });
   });
