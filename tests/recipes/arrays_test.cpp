@@ -152,8 +152,10 @@ TEST_F(LargeArray, ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray) {
   writer_.at([&](const Call& call) { return is_commit(late = call); },
              [] { return Fault::kUnknownAndNotDone; });
   put(writer_, 'a');
+  collect({});
   put(other_, 'b');
   erase(other_);
+  ASSERT_THAT(job_.keys_with("chunk/"), IsEmpty());
   other_.at(is_commit, [&] {
     EXPECT_EQ(job_.apply(late).status, Status::kOk);
     return Fault::kNone;

@@ -1,30 +1,29 @@
-"""A large put_array neither ends nor fails for as long as another process keeps erasing its prefix.
+"""A large put_array neither returns nor fails while another process erases its prefix now and then.
 
-There is no fault. With --control another prefix is erased.
+A janitor erases "scratch/" at a quarter of the time that the put takes alone. With --control it
+erases another prefix.
 """
-
-import time
 
 from procs import CONTROL, run
 
-PREFIX = "other/" if CONTROL else "scratch/"
-SWEEP = f"while store.get('stop') is None: store.erase_prefix({PREFIX!r}).wait()"
+PUT = "t = time.time(); store.put_array('scratch/field', a); time.time() - t"
+JANITOR = """
+end = time.time() + 10
+while time.time() < end:
+    store.erase_prefix({prefix!r}).wait()
+    time.sleep({period})
+"""
 
 
 def scenario(job):
-    eraser, writer, third = job.ranks(3)
-    writer.must("field = numpy.ones(100 << 17)")  # 100 MiB.
-    eraser.start(SWEEP)
-    writer.start("store.put_array('scratch/field', field)")
-    deadline = time.monotonic() + 30
-    while not writer.done() and time.monotonic() < deadline:
-        time.sleep(0.05)
-    has_ended = writer.done()
-    third("store.put('stop', b'')")
-    eraser.answer()
-    assert isinstance(writer.answer(), int)
-    assert eraser("store.erase_prefix('scratch/').wait()") in (0, 1)
-    return not has_ended and "the put had not ended after 30 s"
+    writer, janitor, _ = job.ranks(3, retry_for=0, memory="2G")
+    writer.must("a = numpy.ones(50_000_000)")
+    alone = writer(PUT)
+    writer("store.erase_array('scratch/field')")
+    janitor.start(JANITOR.format(prefix="other/" if CONTROL else "scratch/", period=alone / 4))
+    took = writer(PUT)
+    print(f"alone {alone:.2f} s; beside a janitor that rests {alone / 4:.2f} s, for 10 s: {took}")
+    return isinstance(took, float) and took > 9.5 and "the put ended only once the janitor did"
 
 
 run(scenario)

@@ -20,6 +20,18 @@ item.version, None if array is None else array.shape
 """
 
 
+def is_caught(writer, consumer, key):
+    """Leaves the writer paused if it has yet to commit."""
+    consumer.start(f"key = {key!r}" + STOP.format(pid=writer.process.pid))
+    time.sleep(0.1)
+    writer.start(f"store.put_array({key!r}, numpy.ones(1_100_000))")
+    if not consumer.answer():
+        return True
+    writer.resume()
+    writer.answer()
+    return False
+
+
 def absent_after_wait(job, pause_seconds, meanwhile="None"):
     """The consumers run `meanwhile` at the end of the pause."""
     ranks = job.ranks(7)
@@ -30,25 +42,22 @@ def absent_after_wait(job, pause_seconds, meanwhile="None"):
             os.sched_setaffinity(thread, core)
             if one in writers:
                 os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
-    keys = [
-        next(k for n in range(999) if job.holders(k := f"field/{w}/{n}")[0] < 5) for w in range(2)
-    ]
+    keys = (k for n in range(999) if job.holders(k := f"field/{n}")[0] < 5)
     late = []
-    for key, writer, consumer in zip(keys, writers, consumers):
-        consumer.start(f"key = {key!r}" + STOP.format(pid=writer.process.pid))
-        time.sleep(0.1)
-        writer.start(f"store.put_array({key!r}, numpy.ones(1_100_000))")
-        late.append(not consumer.answer())
+    for writer, consumer in zip(writers, consumers):
+        late.append(any(is_caught(writer, consumer, next(keys)) for _ in range(20)))
+    assert any(late), "no writer was paused before its commit"
     print("paused before their commits:", late)
     time.sleep(pause_seconds)
     faults = 0
     for writer, consumer, is_late in zip(writers, consumers, late):
-        if is_late:
-            consumer(meanwhile)
+        if not is_late:
+            continue
+        consumer(meanwhile)
         consumer.start(CONSUME)
         time.sleep(0.1)
         writer.resume()
         version, shape = consumer.answer()
         print(f"wait saw {version}, get_array then gave {shape}, put_array gave {writer.answer()}")
         faults += shape is None
-    return faults and f"{faults} of 2 arrays were absent after a wait had seen them"
+    return faults and f"{faults} of {sum(late)} arrays were absent after a wait had seen them"
