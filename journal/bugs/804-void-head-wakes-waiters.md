@@ -11,7 +11,8 @@ Another process's write and erase of the key did the same with no fault.
 A writer whose commit ends `Unknown` notes that itself, so that its repeat frees the chunks.
 
 **Cost.** If a guest, or a rank whose end is not proven, dies in the round trip before such a commit, its chunks stay until the key is next written, its prefix is erased or the rank is restarted. That was so already for a commit that replaces a value ([bug 96](096-chunks-never-freed.md)).
+A write or erase that came before the silence was forgotten, which was [bug 805](805-killed-guests-first-array-stays.md).
 Checkpoints free theirs as before, as nobody waits for a part's key.
 
-**Still open:** the writer is silent in that round trip, another process then writes and erases the key or erases its prefix, and the commit lands after all. A paused writer and a dead one look the same there, so either this is left, or nothing could ever free a killed guest's array within its job.
+**Still open:** the writer is silent in that round trip, another process then writes and erases the key, erases its prefix or finds no room for a large array on it, and the commit lands after all. A paused writer and a dead one look the same there, so either this is left, or nothing could ever free a killed guest's array within its job.
 That second way was not built. Nor was a reader that waits for the second upload, as the key's version would still change twice for one put. A true fence needs a write that is conditional on "absent since", which the core lacks.

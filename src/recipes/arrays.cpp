@@ -88,7 +88,12 @@ class ChunkedPut {
           tidy([&] { uploads_.leave(head_.upload); });
           throw_after_write(failed);
         }
-        tidy([&] { give_up(); });
+        bool may_fit = false;
+        tidy([&] {
+          give_up();
+          may_fit = failed.outcome.status == Status::kFull && uploads_.claim_room();
+        });
+        if (may_fit && !is_repeat) continue;
         // Whatever became of that write, the array has not changed.
         if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
         throw;

@@ -63,12 +63,24 @@ void Uploads::give_up(uint64_t upload, uint64_t chunks) {
   remove(upload);
 }
 
-void Uploads::leave(uint64_t upload) {
-  record_.update([&](List& list) {
-    const auto own = std::ranges::find(list, upload, &Upload::id);
-    if (own == list.end() || own->stage != Stage::kSealed || own->replaces != 0) return false;
-    own->replaces = kAbsentAndSilent;
-    return true;
+void Uploads::leave(uint64_t upload) { mark(upload, kSilent); }
+
+bool Uploads::claim_room() {
+  record_.read();
+  if (!mark(kAll, kOvertaken)) return false;
+  sweep();
+  return true;
+}
+
+// Returns whether any upload has changed.
+bool Uploads::mark(uint64_t upload, Version marks) {
+  return record_.update([&](List& list) {
+    bool has_changed = false;
+    for (Upload& listed : list) {
+      if ((upload == kAll || upload == listed.id) && listed.is_first_commit())
+        has_changed |= listed.mark(marks);
+    }
+    return has_changed;
   });
 }
 
@@ -83,8 +95,9 @@ void Uploads::abandon_first_try(uint64_t upload, uint64_t chunks) {
   const List& list = record_.read();
   const auto own = std::ranges::find(list, upload, &Upload::id);
   if (own == list.end()) return abandon(upload, chunks);
-  if (own->stage == Stage::kSealed && own->replaces == kAbsentAndSilent) return abandon_all();
-  own->replaces == kFirstTry ? sweep(upload) : sweep();
+  if (own->replaces == kFirstTry) return sweep(upload);
+  mark(upload, kOvertaken);
+  sweep();
 }
 
 void Uploads::sweep(std::optional<uint64_t> abandoned) {
@@ -115,8 +128,7 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
   bool has_changed = false;
   for (Upload& upload : list) {
     if (upload.stage >= Stage::kGivenUp) continue;
-    if (upload.id != in_use && upload.stage == Stage::kSealed &&
-        upload.replaces <= kAbsentAndSilent) {
+    if (upload.id != in_use && upload.is_first_commit()) {
       has_changed |= judge_first_commit(upload, current.version, abandoned);
       continue;
     }
@@ -137,12 +149,13 @@ bool Uploads::judge(List& list, std::optional<uint64_t> abandoned) {
 // changed.
 bool Uploads::judge_first_commit(Upload& upload, Version current,
                                  std::optional<uint64_t> abandoned) {
-  const bool is_silent = upload.replaces == kAbsentAndSilent || has_stopped(upload, abandoned);
-  if (abandoned == kAll || (is_silent && current != 0) || client_.crew()->is_gone(upload.owner)) {
+  const bool has_changed =
+      upload.mark((has_stopped(upload, abandoned) ? kSilent : 0) | (current != 0 ? kOvertaken : 0));
+  if (abandoned == kAll || upload.replaces == kBothMarks || client_.crew()->is_gone(upload.owner)) {
     upload.stage = Stage::kVoid;
     return true;
   }
-  return is_silent && std::exchange(upload.replaces, kAbsentAndSilent) == 0;
+  return has_changed;
 }
 
 bool Uploads::has_stopped(const Upload& upload, std::optional<uint64_t> abandoned) {

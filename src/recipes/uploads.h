@@ -17,7 +17,8 @@ namespace holdfast::core {
 // finds its head gone knows that a later write has replaced it, and does not commit again.
 //
 // Plain calls see a void head, so silence alone makes no upload void. Its writer must be gone, or
-// be silent while the key is written or its prefix erased.
+// have been both silent and overtaken, in either order. It is overtaken when the key is written, a
+// write of the key finds no room, or its prefix is erased.
 class Uploads {
  public:
   enum class Stage : uint8_t { kWriting, kSealed, kCommitted, kGivenUp, kVoid, kLast = kVoid };
@@ -39,6 +40,8 @@ class Uploads {
   void give_up(uint64_t upload, uint64_t chunks);
   // For its writer, which ends without knowing whether the upload will count.
   void leave(uint64_t upload);
+  // For a writer that has found no room. Returns whether another try may find some.
+  bool claim_room();
   // For a writer that seems to have died: gives its upload up, unless its commit could still
   // succeed, and sweeps. The upload must have begun, so that one which is not listed can
   // never be sealed.
@@ -63,15 +66,26 @@ class Uploads {
     Owner owner;
     Stage stage = Stage::kWriting;
     HOLDFAST_FIELDS(id, chunks, replaces, owner, stage)
+
+    [[nodiscard]] bool is_first_commit() const {
+      return stage == Stage::kSealed && replaces <= kBothMarks;
+    }
+    bool mark(Version marks) {  // Returns whether any is new.
+      const Version before = std::exchange(replaces, replaces | marks);
+      return replaces != before;
+    }
   };
   using List = std::vector<Upload>;
   static constexpr uint64_t kAll = UINT64_MAX;  // In place of an upload's ID.
   // In `replaces`, until the upload is sealed. No version is longer, so sealing needs no room.
   static constexpr Version kFirstTry = UINT64_MAX;
   static constexpr Version kRepeat = UINT64_MAX - 1;
-  // In place of 0, once the writer has seemed to stop. No key has this version, and it is as short.
-  static constexpr Version kAbsentAndSilent = 1;
+  // Marks on a `replaces` of 0. No key has these versions, and they are as short.
+  static constexpr Version kSilent = 1;  // The writer has seemed to stop.
+  static constexpr Version kOvertaken = 2;
+  static constexpr Version kBothMarks = kSilent | kOvertaken;
 
+  bool mark(uint64_t upload, Version marks);
   // Gives up the writer of `abandoned` and those that have stopped, or without it nobody.
   void sweep(std::optional<uint64_t> abandoned);
   bool judge(List& list, std::optional<uint64_t> abandoned);

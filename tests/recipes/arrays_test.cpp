@@ -42,6 +42,15 @@ class LargeArray : public testing::Test {
     }
     remains.free(other_);
   }
+  void kill_guest_at_commit() {
+    FakeProcess guest(job_);
+    guest.before_call = [is_dead = false](const Call& call) mutable {
+      if (is_dead) return Fault::kUnavailable;
+      is_dead = is_commit(call);
+      return is_dead ? Fault::kUnknownAndNotDone : Fault::kNone;
+    };
+    EXPECT_EQ(put(guest, 'a'), Status::kUnknown);
+  }
 
   FakeJob job_;
   FakeProcess writer_{job_, Member{{1}}};
@@ -243,6 +252,45 @@ TEST_F(LargeArray, TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd) {
     if (is_cut_off) collect({});
     endings[way / 2]();
     EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty()) << way;
+  }
+}
+
+// Nobody knows that a guest has died until its note has stood still, which may be after the cure.
+TEST_F(LargeArray, TheChunksOfAGuestThatDiedAtItsFirstCommitAreFreedInEitherOrder) {
+  const std::vector<std::function<void()>> cures{
+      [&] { put(other_, 'b'), erase(other_); },
+      [&] {
+        put_array(other_, "a", {"u1", false, {1}}, "s"), erase(other_);
+      },
+      [&] { erase_prefix(); },
+  };
+  for (size_t way = 0; way < 2 * cures.size(); ++way) {
+    job_.table.clear();
+    kill_guest_at_commit();
+    if (way % 2 == 1) collect({});
+    cures[way / 2]();
+    if (way % 2 == 0) collect({});
+    EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty()) << way;
+  }
+}
+
+TEST_F(LargeArray, APutGetsTheRoomOfAGuestThatDiedAtItsFirstCommit) {
+  other_.before_call = [&](const Call& call) {
+    const bool is_full =
+        call.op == Op::kPut && is_chunk(call) && job_.keys_with("chunk/").size() > 3;
+    job_.room = is_full ? 0 : SIZE_MAX;
+    return Fault::kNone;
+  };
+  for (const bool is_early : {false, true}) {
+    job_.table.clear();
+    kill_guest_at_commit();
+    if (is_early) {
+      EXPECT_EQ(put(other_, 'b'), Status::kFull);
+      EXPECT_EQ(job_.keys_with("chunk/").size(), 3);  // The guest may still be at work.
+    }
+    collect({});
+    EXPECT_EQ(put(other_, 'b'), Status::kOk) << is_early;
+    EXPECT_EQ(get(), 'b');
   }
 }
 
