@@ -12,7 +12,7 @@ By reading, the same silence is left where the discarding handle took no ticket 
 And of two looks with no ticket between them, neither counts as the older when deciding who is told. Three of the check's four failures in 160,000 orders were of that kind.
 With puts that do not overlap, 640,000 random orders of three lives dropped a step in silence at least 29 times before, and about as many orders 6 times after.
 
-**Cost.** One `Conflict` for a true restart, if the old writers poll and complete a step between the new life's looks and its puts. The manual lists that doubt. Named lives pay nothing.
+**Cost.** One `Conflict` for a true restart, if the old writers poll and complete a step between the new life's looks and its puts. The same if a polling survivor's put is refused after a successor has looked, though no old writer puts later ([bug 806](806-early-successor-is-refused.md)). The manual has a row for the second, and for the first where a replaced writer puts during the new life's first step. Named lives pay nothing.
 
 **Still open,** each seen only with a restart before a life's second step is whole:
 

@@ -1,0 +1,13 @@
+# Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused
+
+Rank: 3. Status: open. Tests: `cases.ensemble.early_successor_is_refused_after_a_start_again`.
+
+**Found by** a model that tried to break the fix of [bug 688](688-woken-writer-drops-a-step.md), which caused it.
+
+**How it showed.** A writer put a step and was killed, and its successor called `latest`. A survivor that calls `latest` after each put then put that step, got `Conflict` and started again. After a barrier both put, the successor got `Conflict`, and the step was not saved.
+In 432 seeded restarts of such writers, 18 needed one more start than before that fix, and 2 one fewer. None mixed a step or stayed stuck.
+
+**Cause.** That fix outdates every ticket taken before a discarded put that followed a look. Here that put is the refused one itself, so its writer is told and the successor's ticket could have stayed.
+
+**Not fixed.** Sparing the tickets when the only such put is the refused handle's own might do, and was not tried: changes to this inference have often broken another order. The fix of bug 688 stays, as a step dropped in silence is worse than one more start.
+`resume` avoids the bug, and so does calling `latest` after the survivor's `Conflict`. The manual lists the doubt.
