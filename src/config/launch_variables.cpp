@@ -2,6 +2,15 @@
 
 namespace holdfast::core {
 
+bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other) {
+  std::error_code ignored;
+  const auto plain = [&](const std::filesystem::path& path) {
+    return (absolute(path, ignored) / "").lexically_normal();
+  };
+  return one.empty() == other.empty() &&
+         (plain(one) == plain(other) || equivalent(one, other, ignored));
+}
+
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {
   std::map<std::string, std::string> changes;
   for (const char* name : {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable,

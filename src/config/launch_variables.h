@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <string>
 
@@ -23,6 +24,9 @@ inline constexpr const char* kLaunchDirVariable = "HOLDFAST_LAUNCH_DIR";
 inline constexpr const char* kLaunchJobVariable = "HOLDFAST_LAUNCH_JOB";
 
 inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
+
+// However they are spelt. Neither need exist yet.
+bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other);
 
 // The changes that take back what a launcher has told this process.
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment);

@@ -124,16 +124,6 @@ std::function<bool()> interrupted_of(const holdfast_options& options) {
   return [options] { return options.interrupted(options.context) != 0; };
 }
 
-// However they are spelt. Neither need exist yet.
-bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other) {
-  std::error_code ignored;
-  const auto plain = [&](const std::filesystem::path& path) {
-    return (absolute(path, ignored) / "").lexically_normal();
-  };
-  return one.empty() == other.empty() &&
-         (plain(one) == plain(other) || equivalent(one, other, ignored));
-}
-
 bool is_elsewhere(const OpenStore& other, const std::string& dir) {
   return !is_same_place(other.dir, dir);
 }

@@ -12,14 +12,8 @@ namespace {
 
 using Changes = std::map<std::string, std::string>;
 
-// Neither need exist yet.
 bool is_same(const std::filesystem::path& one, const std::filesystem::path& other) {
-  std::error_code missing;
-  const auto plain = [&](const std::filesystem::path& path) {
-    return (absolute(path, missing) / "").lexically_normal();
-  };
-  return !one.empty() && !other.empty() &&
-         (plain(one) == plain(other) || equivalent(one, other, missing));
+  return !one.empty() && core::is_same_place(one, other);
 }
 
 // A series has one store at a time, and this one has the store in `outer`.
