@@ -21,19 +21,19 @@ Numbers are not consecutive. All testers were models.
 | [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled (partly fixed) |
 | [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
 | [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step (partly fixed) |
-| [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submits, and that does not use `launch`, starts from the snapshot of before the requeue |
-| [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
 | [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded (partly fixed) |
-| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
-| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told |
-| [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
+| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished (partly fixed) |
+| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told (partly fixed) |
+| [740](740-nested-run-saves-in-jobs-series.md) | 1 | A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data (partly fixed) |
+| [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (partly fixed) |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
 | [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
-| [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
+| [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing (partly fixed) |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
@@ -48,10 +48,10 @@ Numbers are not consecutive. All testers were models.
 | [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
-| [639](639-other-warning-kills-task-before-it-runs.md) | 3 | A warning signal other than SIGTERM, SIGUSR1 or SIGUSR2 that kills a task of `launch` as it starts holds the job up for five minutes |
-| [642](642-two-cuts-fail-start.md) | 3 | Two cuts of different nodes during `open` fail the start |
-| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
+| [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s (partly fixed) |
+| [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
+| [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
 
 ## Fixed
 
@@ -219,8 +219,10 @@ Numbers are not consecutive. All testers were models.
 | [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
 | [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
 | [634](634-other-ditto-marks-are-domains.md) | 1 | `as above`, `do.`, `idem`, `TBA` and typeset ditto marks counted as a domain |
+| [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submitted, and that did not use `launch`, started from the snapshot of before the requeue |
 | [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` named one snapshot of the job's series |
 | [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs` |
+| [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
 | [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
 | [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
 | [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
@@ -230,12 +232,26 @@ Numbers are not consecutive. All testers were models.
 | [687](687-failed-put-drops-saved-part.md) | 1 | A second put of a part that ended `Full` had discarded the first, so the step never became whole |
 | [693](693-caretaker-voids-committed-upload.md) | 1 | A large `put_array` took effect twice, and undid a later `put_if` |
 | [694](694-overlapped-rollback-mixes-step.md) | 1 | Without `resume`, a part from before a rollback completed a step while its writer was putting it again |
+| [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
 | [702](702-finish-true-twice.md) | 1 | `finish` was true twice if two threads finished one claim |
 | [704](704-signal-loses-results.md) | 1 | A signal made Python's `Task.wait` hang, or lost results of a task, a queue, a scan or `finish` |
 | [705](705-fortran-refused-get-array-says-ok.md) | 1 | Fortran's `get_array` said OK and read nothing into an array that it should have refused |
 | [706](706-put-array-closed-but-stored.md) | 1 | A large `put_array` ended `Closed`, though it had replaced the array |
 | [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
 | [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
+| [741](741-stop-hides-failed-last-save.md) | 1 | `serve --stop` exited with 0 though the job had closed without its last snapshot |
+| [743](743-early-failure-loads-other-stage.md) | 1 | With `--respawn`, a stage whose ranks failed once before `open` started from another stage's snapshot |
+| [744](744-upgraded-stage-loads-earlier-stage.md) | 1 | If a job was requeued across an upgrade from e3f1ec6, each later stage started from the first one's snapshot |
+| [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
+| [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
+| [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
+| [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
+| [763](763-guest-of-killed-job-makes-next-private.md) | 1 | A guest of a killed job opened the next job as a private store, which started empty and saved nothing |
+| [764](764-killed-first-task-hides-failures.md) | 1 | `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did |
+| [770](770-comment-after-word-splits-rack.md) | 1 | `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan` |
+| [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
+| [784](784-retire-ends-full-but-erases.md) | 1 | `retire` ended `Full`, though it had erased the results and ended all loops |
+| [800](800-put-array-undoes-later-array.md) | 1 | A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix` |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -336,9 +352,24 @@ Numbers are not consecutive. All testers were models.
 | [685](685-suspended-rank-hangs-in-barrier.md) | 2 | A suspended rank never passed a barrier once all others had called `close` |
 | [690](690-survivor-of-polling-writer-is-refused.md) | 2 | A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put |
 | [692](692-handler-finish-deadlocks.md) | 2 | A signal handler's `finish` hung its process for good, if another thread was finishing a task |
+| [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
 | [703](703-handler-close-hangs-in-retire.md) | 2 | A Python signal handler's `close` hung if it had interrupted `retire` |
 | [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
 | [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
+| [745](745-lost-half-with-all-deaths-never-resumes.md) | 2 | After the loss of half the nodes and the death of the other ranks, `launch` moved ranks to spares, but the job never resumed |
+| [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
+| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
+| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
+| [769](769-early-leaver-on-lost-node-blocks-resume.md) | 2 | A job did not resume from its snapshot if a rank had ended early and its node was then lost |
+| [772](772-killed-task-blocks-resume.md) | 2 | After a task of `launch` was killed, a job whose ranks all died never resumed |
+| [776](776-array-task-is-never-cancelled.md) | 2 | A task of a job array that had lost its batch node held its nodes after its ranks had ended |
+| [777](777-drained-node-restarts-moved-rank.md) | 2 | When a store resumed, a drained node started a rank that had moved to a spare, and the job never ended |
+| [781](781-claim-repeated-on-new-handle.md) | 2 | A claim that ended `Unknown` stranded its task if it was repeated through a new handle |
+| [801](801-erase-prefix-starves-put-array.md) | 2 | A large `put_array` never ended while another process kept erasing its prefix |
+| [802](802-second-puts-starve-each-other.md) | 2 | A second put of a large part never ended while another writer kept putting its own part again |
+| [803](803-item-of-replaced-array.md) | 2 | Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read |
+| [805](805-killed-guests-first-array-stays.md) | 2 | A killed guest's first large array outlasted its cures, and could keep the store `Full` for good |
+| [821](821-slow-uplinks-keep-node-out.md) | 2 | Where all domains' uplinks were equally slow, a mended node never returned from suspension |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -406,8 +437,11 @@ Numbers are not consecutive. All testers were models.
 | [630](630-no-respawn-after-warning.md) | 3 | For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank |
 | [632](632-overtaken-snapshot-command-fails.md) | 3 | A `holdfast snapshot` that two periodic saves overtook failed, and blamed its path |
 | [633](633-stop-misses-job-after-killed-one.md) | 3 | If a directory's last job had been killed, `serve --stop` did not stop the one that was gathering |
+| [639](639-other-warning-kills-task-before-it-runs.md) | 3 | A warning signal other than SIGTERM, SIGUSR1 or SIGUSR2 that killed a task of `launch` as it started held the job up for five minutes |
+| [642](642-two-cuts-fail-start.md) | 3 | Two cuts of different nodes during `open` fail the start |
 | [645](645-broken-link-blames-healthy-rank.md) | 3 | A large start with one blocked link failed only at its timeout, and named a healthy rank |
 | [646](646-numbered-racks-refused.md) | 3 | Tables with names like `Row 1 Rack #2`, or a rack `DO`, were refused |
+| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [660](660-ticket-of-another-job.md) | 3 | `settle` took another job's ticket for one of its own |
 | [661](661-retry-for-ends-early.md) | 3 | A call with `retry_for` ended early on a rank that had been paused |
 | [662](662-cut-to-busy-caller.md) | 3 | Across a bad link to a primary that shares no range with it, a busy caller's small calls kept failing |
@@ -417,3 +451,19 @@ Numbers are not consecutive. All testers were models.
 | [701](701-fortran-refuses-strided-row.md) | 3 | Fortran refused `z(::4, :)` if that was one row |
 | [709](709-guests-evict-each-other.md) | 3 | Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job |
 | [720](720-caretaker-races-with-open.md) | 3 | A rank's caretaker read the store's options while `open` still wrote them |
+| [742](742-backslash-in-directory-fails-launch.md) | 3 | `launch` could not start its tasks in a directory whose name has a backslash |
+| [746](746-undecided-drain-blocks-respawn.md) | 3 | After a `drain` that timed out and was never granted, `--respawn` never restarted that node's ranks |
+| [747](747-failed-start-uses-up-all-respawns.md) | 3 | After one start that timed out, the restarts of `--respawn` failed at once with its error, and used up their tries |
+| [748](748-here-document-is-dropped.md) | 3 | `launch` gave its ranks an empty input in place of a here-document, and said nothing |
+| [749](749-launches-side-by-side-share-a-store.md) | 3 | Two launches that a script started side by side made one store out of ranks of both programs |
+| [766](766-cut-off-spare-is-never-replaced.md) | 3 | Ranks that had moved to a spare with no network never moved on |
+| [773](773-scratch-store-in-restarting-job.md) | 3 | A guest's scratch store used the job's series while `--respawn` restarted all ranks |
+| [774](774-local-input-file-is-dropped.md) | 3 | Ranks silently got no input if that was a file on the batch node's own disk |
+| [775](775-members-get-no-input.md) | 3 | With `--members`, the program silently got an empty input |
+| [780](780-suspended-rank-claims-own-task.md) | 3 | A suspended rank was given the task that it held, again and again |
+| [782](782-blocked-finish-holds-up-others.md) | 3 | A `finish` that was storing its result held up those of other claims |
+| [783](783-mpi4py-imported-after-open.md) | 3 | If mpi4py was imported after `open`, a rank that called `sys.exit(1)` counted as closing |
+| [787](787-guest-wait-gives-up-early.md) | 3 | A guest's wait for a large value ended `Unavailable` with most of its timeout left |
+| [788](788-busy-guests-never-move.md) | 3 | Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job |
+| [830](830-paused-guest-drops-answer.md) | 3 | A guest that was paused across a wait's timeout ended `Unavailable`, though the value had come in time |
+| [831](831-restart-in-open-changes-network.md) | 3 | A rank that was restarted during `open` moved the whole job to a worse network |
