@@ -8,6 +8,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.member_loses_colon_argument`.
 
 **Cause.** `srun` takes a lone colon anywhere for the start of another program.
 
-**Fix.** Such a command is quoted and run through `sh -c exec`.
+**Fix.** Such a command is quoted and run through a shell's `exec`.
 
 **Cost.** None is known.

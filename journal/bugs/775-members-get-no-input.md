@@ -6,4 +6,4 @@ Rank: 3. Status: fixed. Tests: `cases.operator.members_get_no_input`.
 
 **Cause.** The input reached the process that runs a member's `srun`, but not that `srun`.
 
-**Fix.** Each `srun` gets it, from its start, and passes it on to all its tasks.
+**Fix.** Each task opens it. The first fix had `srun` forward it, which was [bug 832](832-large-input-harms-members.md).

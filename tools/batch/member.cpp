@@ -1,16 +1,13 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <thread>
 
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
-#include "tools/system/files.h"
 
 namespace holdfast::tools {
 namespace {
@@ -29,14 +26,29 @@ void cancel_steps_named(const std::string& name, const Orders& orders) {
   }
 }
 
-// srun takes a lone colon, wherever it stands, for the start of another program.
-std::vector<std::string> shielded_from_srun(const std::vector<std::string>& command) {
-  if (std::ranges::count(command, ":") == 0) return command;
-  std::string script = "exec";
-  for (const std::string& word : command) {
-    script += fmt::format(" '{}'", absl::StrReplaceAll(word, {{"'", "'\\''"}}));
+std::string for_shell(const std::string& word) {
+  return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", "'\\''"}}));
+}
+
+// Two things must not pass through srun. It takes a lone colon, wherever it stands, for the start
+// of another program. And as it forwards an input, a task that does not read it all stalls the
+// others, or fails the step by ending. So each task opens the input itself.
+std::vector<std::string> shielded_from_srun(const Orders& orders) {
+  const std::vector<std::string>& command = orders.command;
+  if (orders.input.empty() && std::ranges::count(command, ":") == 0) return command;
+  std::string script;
+  if (!orders.input.empty()) {
+    script = fmt::format(
+        "if [ -r {0} ]; then exec <{0}; else echo {1} >&2; fi; ", for_shell(orders.input),
+        for_shell(
+            fmt::format("holdfast: a task gets no standard input, as its node cannot read {:?}",
+                        orders.input)));
   }
-  return {"/bin/sh", "-c", script};
+  // Like srun, it looks in the working directory last.
+  script += fmt::format(R"sh(exec -- "$(PATH=$PATH:. type -P -- {0} || printf %s {0})")sh",
+                        for_shell(command.front()));
+  for (size_t index = 1; index < command.size(); ++index) script += " " + for_shell(command[index]);
+  return {"/bin/bash", "-c", script};  // Other shells drop exported functions, such as `module`.
 }
 
 // Returns whether it had to wait.
@@ -73,7 +85,7 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       fmt::format("--nodelist={}", fmt::join(nodes, ",")),
       fmt::format("--ntasks={}", width * orders->member_tasks_per_node),
       fmt::format("--ntasks-per-node={}", orders->member_tasks_per_node)};
-  std::ranges::copy(shielded_from_srun(orders->command), std::back_inserter(words));
+  std::ranges::copy(shielded_from_srun(*orders), std::back_inserter(words));
   Launch launch = step_launch(*orders, words);
   launch.environment["HOLDFAST_MEMBER"] = std::to_string(member);
   launch.environment["HOLDFAST_MEMBERS"] = std::to_string(roster->members.size());
@@ -84,9 +96,6 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       cancel_steps_named(name, *orders);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
-    // srun passes it on to every task. Each try reads it from its start.
-    const Descriptor input(open(orders->input.c_str(), O_RDONLY | O_CLOEXEC));
-    launch.input = input.get();
     const int code = shell_code_of(Process(launch).wait());
     if (code == 0 || !await_controller(*orders)) return code;
     board.announce(fmt::format("Slurm answers again; restarting member {}", member));
