@@ -82,7 +82,8 @@ class ChunkedPut {
       try {
         store_chunks(is_repeat);
         if (const std::optional<Version> version = commit()) return *version;
-        give_up();
+        // What is left of a void upload may be the room that the next needs.
+        void_ && void_->upload == head_.upload ? uploads_.sweep() : give_up();
       } catch (CallFailed& failed) {
         if (commit_.status == Status::kOk || commit_.status == Status::kUnknown) {
           tidy([&] { uploads_.leave(head_.upload); });
@@ -94,6 +95,7 @@ class ChunkedPut {
           may_fit = failed.outcome.status == Status::kFull && uploads_.claim_room();
         });
         if (may_fit && !is_repeat) continue;
+        if (void_) throw_after_write(failed);
         // Whatever became of that write, the array has not changed.
         if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
         throw;
@@ -102,6 +104,13 @@ class ChunkedPut {
   }
 
  private:
+  // A commit of this call that landed after its chunks had been freed. Others may have seen it, so
+  // the put has taken effect, and the head stays until one with new chunks takes its place.
+  struct VoidCommit {
+    uint64_t upload = 0;
+    Version version = 0;
+  };
+
   void store_chunks(bool is_repeat) {
     uploads_.begin(head_.upload, head_.chunks(), is_repeat);
     client_.run_all(
@@ -117,12 +126,19 @@ class ChunkedPut {
 
   // Returns nothing if another process has given the upload up.
   std::optional<Version> commit() {
-    for (Version replaces = first_version_;;) {
+    for (Version replaces = void_ ? void_->version : first_version_;;) {
       if (uploads_.seal(head_.upload, replaces)) {
         const Outcome outcome = client_.run({Op::kPutIf, key_, head_.with({}), replaces}, &commit_);
         if (outcome.status == Status::kOk) return conclude(replaces, outcome.version);
       }
       const Outcome current = client_.get(key_);
+      if (void_ && current.version != void_->version) {
+        tidy([&] {
+          forget_void();
+          give_up();
+        });
+        return void_->version;
+      }
       if (is_later_array(current)) {
         tidy([&] { give_up(); });
         return current.version;
@@ -136,12 +152,12 @@ class ChunkedPut {
     const std::optional<Uploads::Stage> stage =
         replaces == 0 ? uploads_.confirm(head_.upload) : Uploads::Stage::kCommitted;
     // A head that is gone was replaced by a later write, which a second commit would undo.
-    if (stage != Uploads::Stage::kCommitted &&
-        client_.run({Op::kEraseIf, key_, {}, version}).status == Status::kOk) {
-      commit_ = {};
+    if (stage != Uploads::Stage::kCommitted && client_.get(key_).version == version) {
+      void_ = {head_.upload, version};
       return std::nullopt;
     }
     tidy([&] {
+      forget_void();
       if (stage == Uploads::Stage::kVoid) uploads_.give_up(head_.upload, head_.chunks());
       uploads_.sweep();
       note_.remove();
@@ -162,6 +178,11 @@ class ChunkedPut {
     note_.remove();
   }
 
+  // Call it once the key has left that head.
+  void forget_void() {
+    if (void_) uploads_.give_up(void_->upload, head_.chunks());
+  }
+
   Client& client_;
   const std::string& key_;
   std::string_view elements_;
@@ -170,7 +191,28 @@ class ChunkedPut {
   NoteKeeper note_;
   Version first_version_ = 0;
   WriteFate commit_;
+  std::optional<VoidCommit> void_;
 };
+
+// For a head whose upload has been given up. While its writer may store it again, this waits for as
+// long as a plain call may take.
+bool is_head_replaced(Client& client, const std::string& key, Version version,
+                      const Uploads& uploads, uint64_t upload) {
+  const Time deadline = client.now() + client.patience();
+  for (uint32_t pauses = 0; client.get(key).version == version; ++pauses) {
+    if (!uploads.may_be_stored_again(upload)) return false;
+    if (client.now() >= deadline) {
+      throw CallFailed(
+          {Status::kUnavailable},
+          fmt::format("the writer of the array {:?} was taken for dead, and has yet to "
+                      "store it again; repeat the call, or if that writer has ended, "
+                      "put or erase the array",
+                      key));
+    }
+    client.sleep(doubled(milliseconds(1), pauses, kHeartbeatPeriod));
+  }
+  return true;
+}
 
 // Returns false if a chunk is gone. A read that `is_hurried` keeps the chunks until it has all, so
 // that a slow transposition gives no writer the time to replace them.
@@ -278,9 +320,9 @@ Version get_array(Client& client, const std::string& key, const ArrayRead& read)
       throw std::invalid_argument(
           fmt::format("{:?} holds plain bytes, which have no shape; read them with get", key));
     }
-    if (head->upload != 0 &&
-        Uploads(client, key).confirm(head->upload) >= Uploads::Stage::kGivenUp) {
-      if (client.get(key).version == got.version) return 0;
+    if (Uploads uploads(client, key);
+        head->upload != 0 && uploads.confirm(head->upload) >= Uploads::Stage::kGivenUp) {
+      if (!is_head_replaced(client, key, got.version, uploads, head->upload)) return 0;
       continue;
     }
     const Selection selection(head->shape, read.slices,

@@ -25,12 +25,14 @@ void throw_after_write(const CallFailed& failed) {
   throw failed.outcome.status == Status::kUnknown ? failed : CallFailed({Status::kUnknown});
 }
 
+Duration Client::patience() const { return std::max(retry_for(), kCallDeadline); }
+
 CrewPtr Client::crew() {
   const Epoch wanted = [&] {
     const std::scoped_lock lock(epoch_mutex_);
     return newest_epoch_;
   }();
-  const Time deadline = now() + std::max(retry_for(), kCallDeadline);
+  const Time deadline = now() + patience();
   for (uint32_t pauses = 0;; ++pauses) {
     if (CrewPtr held = held_crew(wanted); held->epoch() >= wanted) return held;
     if (now() >= deadline) {

@@ -79,6 +79,7 @@ class Client {
   // which what it has read was written. So ask after the reads that it is to be combined with.
   // Waits for such a view as long as a call may take, and then throws CallFailed.
   CrewPtr crew();
+  [[nodiscard]] Duration patience() const;  // As long as a plain call may take.
 
   // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
   // `fate` is filled in even if this throws.

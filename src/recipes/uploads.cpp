@@ -193,6 +193,12 @@ bool Uploads::is_open(uint64_t upload) const {
   return own != record_->end() && own->stage <= Stage::kSealed;
 }
 
+bool Uploads::may_be_stored_again(uint64_t upload) const {
+  const auto own = std::ranges::find(*record_, upload, &Upload::id);
+  return own != record_->end() && own->stage == Stage::kVoid && !client_.is_snapshot() &&
+         !client_.crew()->is_gone(own->owner);
+}
+
 bool Uploads::keeps(uint64_t upload) const {
   return std::ranges::count(*record_, upload, &Upload::id) > 0;
 }

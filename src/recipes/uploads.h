@@ -14,7 +14,8 @@ namespace holdfast::core {
 // version can succeed, so its chunks may go. But "absent" comes back after an erase. So a head that
 // was committed on an absent key counts only once this list confirms it, and never if the list has
 // made it void first. Nobody tidies a void head away while its writer may live. So a writer that
-// finds its head gone knows that a later write has replaced it, and does not commit again.
+// finds its head gone knows that a later write has replaced it, and does not commit again. One that
+// finds it there uploads again and replaces it, and readers wait for that.
 //
 // Plain calls see a void head, so silence alone makes no upload void. Its writer must be gone, or
 // have been both silent and overtaken, in either order. It is overtaken when the key is written, a
@@ -33,8 +34,7 @@ class Uploads {
   // Says that all chunks are stored, and that the commit will be at version `replaces`. False if
   // they have been given up already.
   [[nodiscard]] bool seal(uint64_t upload, Version replaces);
-  // For an upload that a head has named. Returns its stage afterwards, if it is still listed. A
-  // head whose upload is void stands for an absent key.
+  // For an upload that a head has named. Returns its stage afterwards, if it is still listed.
   [[nodiscard]] std::optional<Stage> confirm(uint64_t upload);
   // For its writer, which knows that no head names the upload or ever will.
   void give_up(uint64_t upload, uint64_t chunks);
@@ -54,9 +54,11 @@ class Uploads {
   void abandon_all() { sweep(kAll); }
   // The same, but it gives up no writer. A plain put or erase of the key leaves this to be done.
   void free_replaced() { sweep(std::nullopt); }
-  // These two are as of the last call.
+  // These three are as of the last call.
   [[nodiscard]] bool keeps(uint64_t upload) const;
   [[nodiscard]] bool is_open(uint64_t upload) const;  // Whether it may still be sealed.
+  // Whether it is void and its writer may live. Any other void head stands for an absent key.
+  [[nodiscard]] bool may_be_stored_again(uint64_t upload) const;
 
  private:
   struct Upload {

@@ -51,6 +51,21 @@ class LargeArray : public testing::Test {
     };
     EXPECT_EQ(put(guest, 'a'), Status::kUnknown);
   }
+  // The writer's commit lands after its chunks were freed. `then` runs before each later call.
+  Status put_with_void_commit(const std::function<Fault(int calls)>& then) {
+    writer_.before_call = [&, calls = -1](const Call& call) mutable {
+      if (calls >= 0) return then(calls++);
+      if (!is_commit(call)) return Fault::kNone;
+      calls = 0;
+      collect({});
+      erase_prefix();
+      EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
+      return Fault::kNone;
+    };
+    const Status status = put(writer_, 'a');
+    writer_.before_call = nullptr;
+    return status;
+  }
 
   FakeJob job_;
   FakeProcess writer_{job_, Member{{1}}};
@@ -143,7 +158,7 @@ TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
       put(other_, 'b');
       erase(other_);
     } else if (turn == 1 && !std::exchange(has_committed, true)) {
-      EXPECT_EQ(get(), '-');
+      EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
       EXPECT_EQ(put(third, 'c'), Status::kOk);
       EXPECT_EQ(get(), 'c');
     }
@@ -227,6 +242,64 @@ TEST_F(LargeArray, ACommitThatIsOnlyLateCanBeRead) {
     EXPECT_EQ(put(writer_, 'a'), Status::kOk);
     erase(other_);
     EXPECT_THAT(job_.keys_with(""), IsEmpty()) << way;
+  }
+}
+
+TEST_F(LargeArray, AVoidCommitIsNeverReadAsAbsent) {
+  std::string seen;
+  const Status status = put_with_void_commit([&](int) {
+    char element = 'u';
+    EXPECT_THAT(status_of([&] { element = get(); }),
+                testing::AnyOf(Status::kOk, Status::kUnavailable));
+    seen += element;
+    collect(std::chrono::hours(1));
+    Uploads(other_, "a").free_replaced();
+    return Fault::kNone;
+  });
+  EXPECT_EQ(status, Status::kOk);
+  EXPECT_THAT(seen, testing::MatchesRegex("u+a+"));
+  erase(other_);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, AVoidCommitDoesNotComeBackOverALaterWrite) {
+  const std::vector<std::pair<char, std::function<void()>>> later_writes{
+      {'l', [&] { put(other_, 'l'); }},
+      {'-', [&] { erase(other_); }},
+      {'-', [&] { erase_prefix(); }},
+      {'a', [&] { collect({}); }},
+  };
+  for (const auto& later : later_writes) {
+    for (int at = 0;; ++at) {
+      job_.table.clear();
+      bool has_written = false;
+      const Status status = put_with_void_commit([&](int calls) {
+        if (calls == at) later.second(), has_written = true;
+        return Fault::kNone;
+      });
+      EXPECT_EQ(status, Status::kOk) << at;
+      if (!has_written) break;
+      EXPECT_EQ(get(), later.first) << at;
+      erase(other_);
+      EXPECT_THAT(job_.keys_with(""), IsEmpty()) << at;
+    }
+  }
+}
+
+TEST_F(LargeArray, AVoidCommitWhoseSecondUploadFailsIsAnErrorUntilTheRepeatOrARestore) {
+  for (const bool is_restored : {false, true}) {
+    job_.table.clear();
+    const Status status = put_with_void_commit([&](int) {
+      job_.room = 0;
+      return Fault::kNone;
+    });
+    EXPECT_EQ(status, Status::kUnknown);
+    EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
+    job_.room = SIZE_MAX;
+    is_restored ? job_.restore() : void(put(writer_, 'a'));
+    EXPECT_EQ(get(), is_restored ? '-' : 'a');
+    erase(other_);
+    EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
   }
 }
 
@@ -383,7 +456,7 @@ TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
         job_.change_view({.resumed = {Member{{1}}}});
         if (is_unlisted) job_.table.clear();
       } else if (turn == 1 && !std::exchange(has_committed, true) && !is_unlisted) {
-        EXPECT_EQ(get(), '-');
+        EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
       }
       return Fault::kNone;
     };

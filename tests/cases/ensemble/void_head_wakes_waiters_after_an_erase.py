@@ -4,8 +4,6 @@ just before its commit on an absent key, and the key was written and erased mean
 With --control nobody writes the key meanwhile.
 """
 
-# Expected to fail in some runs: bug 804.
-
 from late_commit import absent_after_wait
 from procs import CONTROL, run
 

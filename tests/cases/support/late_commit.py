@@ -15,6 +15,7 @@ key in store
 """
 CONSUME = """
 item = store.wait(key, timeout=20)
+{kill}
 array = store.get_array(key)
 item.version, None if array is None else array.shape
 """
@@ -32,8 +33,10 @@ def is_caught(writer, consumer, key):
     return False
 
 
-def absent_after_wait(job, pause_seconds, meanwhile="None"):
-    """The consumers run `meanwhile` at the end of the pause."""
+def absent_after_wait(job, pause_seconds, meanwhile="None", kills=False):
+    """The consumers run `meanwhile` at the end of the pause. With `kills`, each kills its writer
+    once the wait has ended, and that rank is started again.
+    """
     ranks = job.ranks(7)
     consumers, writers = ranks[:2], ranks[5:]
     core = {min(os.sched_getaffinity(0))}
@@ -54,10 +57,15 @@ def absent_after_wait(job, pause_seconds, meanwhile="None"):
         if not is_late:
             continue
         consumer(meanwhile)
-        consumer.start(CONSUME)
+        kill = f"os.kill({writer.process.pid}, signal.SIGKILL)" if kills else ""
+        consumer.start(CONSUME.format(kill=kill))
         time.sleep(0.1)
         writer.resume()
+        if kills:
+            writer.process.wait(30)
+            job.ranks(7, [ranks.index(writer)])
         version, shape = consumer.answer()
-        print(f"wait saw {version}, get_array then gave {shape}, put_array gave {writer.answer()}")
+        put = "no answer" if kills else writer.answer()
+        print(f"wait saw {version}, get_array then gave {shape}, put_array gave {put}")
         faults += shape is None
     return faults and f"{faults} of {sum(late)} arrays were absent after a wait had seen them"

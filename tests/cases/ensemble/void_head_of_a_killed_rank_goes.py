@@ -1,0 +1,15 @@
+"""A wait says that a large array is there, and get_array then finds none, if its writer was down
+just before its commit on an absent key, the key was written and erased meanwhile, and the writer is
+killed just after that commit and restarted.
+
+With --control nobody writes the key meanwhile.
+"""
+
+# Expected to fail in some runs: bug 804.
+
+from late_commit import absent_after_wait
+from procs import CONTROL, run
+
+MEANWHILE = "None" if CONTROL else "store.put_array(key, numpy.zeros(3)); del store[key]"
+
+run(lambda job: absent_after_wait(job, 5, MEANWHILE, kills=True))
