@@ -52,7 +52,8 @@ class Respawner {
 
   bool restarts(const tools::Exit& exit) {
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
-    if (exit.ok() || !notes_.may_restart(exit.rank.value) || !budgets_[exit.rank].spend(code)) {
+    if (exit.ok() || !notes_.may_restart(exit.rank.value) ||
+        !budgets_[exit.rank].spend(code, notes_.is_held_up(exit.rank.value))) {
       ended_.insert_or_assign(exit.rank, exit);
       return false;
     }

@@ -7,6 +7,7 @@
 #include "bootstrap/bootstrap_root.h"
 #include "bootstrap/rejoining.h"
 #include "directory/job_search.h"
+#include "directory/launcher_marks.h"
 #include "runtime/socket.h"
 
 namespace holdfast::core {
@@ -102,11 +103,18 @@ class Startup {
 };
 
 ViewPtr Startup::through_directory() {
-  while (true) {
-    start_.looks.note_look();
-    review_record();
-    if (ViewPtr view = take_step()) return view;
-    back_off();
+  try {
+    while (true) {
+      start_.looks.note_look();
+      review_record();
+      if (ViewPtr view = take_step()) return view;
+      back_off();
+    }
+  } catch (const StartError&) {
+    if (start_.config.restarts.value_or(0) > 0 && search_ && search_->job_is_dead()) {
+      LauncherMarks(start_.config.dir).mark_found_dead({start_.config.rank});
+    }
+    throw;
   }
 }
 

@@ -15,6 +15,7 @@ constexpr const char* kUnusedMark = "unused";
 constexpr const char* kOpenStoreSuffix = ".opened";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
+std::string found_dead_mark(Rank rank) { return fmt::format("found-dead.{}", rank.value); }
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
   return fmt::format("lived.{:016x}.{}", launch, restarts);
 }
@@ -48,6 +49,10 @@ bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(
 void LauncherMarks::mark_opened(Rank rank) const { mark(opened_mark(rank)); }
 bool LauncherMarks::has_opened(Rank rank) const { return is_marked(opened_mark(rank)); }
 void LauncherMarks::forget_opened(Rank rank) const { forget(opened_mark(rank)); }
+
+void LauncherMarks::mark_found_dead(Rank rank) const { mark(found_dead_mark(rank)); }
+bool LauncherMarks::has_found_dead(Rank rank) const { return is_marked(found_dead_mark(rank)); }
+void LauncherMarks::forget_found_dead(Rank rank) const { forget(found_dead_mark(rank)); }
 
 void LauncherMarks::mark_lived(uint64_t launch, uint32_t restarts) const {
   mark(lived_mark(launch, restarts));

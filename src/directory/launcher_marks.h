@@ -25,6 +25,11 @@ class LauncherMarks {
   void forget_opened(Rank rank) const;
   [[nodiscard]] bool has_opened(Rank rank) const;
 
+  // A restart has proved the store dead, and then failed to start a new one with the others.
+  void mark_found_dead(Rank rank) const;
+  void forget_found_dead(Rank rank) const;
+  [[nodiscard]] bool has_found_dead(Rank rank) const;
+
   // This life of rank 0 has been in that launch, so a later store that it opens is meant to be new.
   void mark_lived(uint64_t launch, uint32_t restarts) const;
   [[nodiscard]] bool has_lived(uint64_t launch, uint32_t restarts) const;

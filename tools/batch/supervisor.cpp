@@ -63,6 +63,8 @@ DeadStoreWatch::Ranks ranks_to_watch(const Roster& roster, const Evidence& evide
       } else if (std::ranges::count(slot.done, rank) > 0 ||
                  evidence.exit_codes.contains({false, rank, slot.moves})) {
         ranks.ended.insert(rank);
+      } else if (evidence.nodes.at(slot.node) == NodeHealth::kSilent) {
+        ranks.silent.insert(rank);
       }
     }
   }

@@ -376,7 +376,8 @@ class Task {
     take_sigterm();
     return (orders_.respawns || orders_.members > 0) && !child.ending.is_member &&
            !is_terminated_ && code != 0 && !obeys_sigterm(code) &&
-           notes_.may_restart(child.ending.number) && !has_moved() && child.budget.spend(code);
+           notes_.may_restart(child.ending.number) && !has_moved() &&
+           child.budget.spend(code, notes_.is_held_up(child.ending.number));
   }
 
   // A handler may end its process in any way, but for SIGKILL.

@@ -150,6 +150,8 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   const std::optional<core::JobRecord> job = files.read_job();
   if (unsettled.empty() || !job || job->finished) return false;
   const Census census = take_census(notes, ranks, unsettled);
+  const auto is_watched = [&](Rank rank) { return !ranks.silent.contains(rank.value); };
+  notes.note_held_up(census.has_waiters && std::ranges::any_of(census.running, is_watched));
   const bool revives =
       !ranks.ended.empty() && revived_in_ != job->launch().value && !has_failed_to_start(files);
   if (census.running.empty() && !(revives && census.has_waiters)) return false;

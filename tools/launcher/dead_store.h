@@ -12,13 +12,15 @@ namespace holdfast::tools {
 // A store resumes from its snapshot only once every rank is a restart that waits. But a restart may
 // have rejoined before the last rank died, and keep alive a store that has lost its data. And a
 // rank may have ended for good before the others died. This tells the launcher to start such ranks
-// again (JobNotes::is_stranded).
+// again (JobNotes::is_stranded). A rank that has left the store may also run on, and its work must
+// not be cut short. This tells the launcher not to give the others up meanwhile (is_held_up).
 class DeadStoreWatch {
  public:
   struct Ranks {
     uint32_t size = 0;
-    std::set<uint32_t> ended;  // They have exited, and were not restarted.
-    std::set<uint32_t> gone;   // They have no node, so cannot be.
+    std::set<uint32_t> ended;   // They have exited, and were not restarted.
+    std::set<uint32_t> gone;    // They have no node, so cannot be.
+    std::set<uint32_t> silent;  // Their node may never report their end.
   };
 
   // It may take seconds while ranks are being restarted. True if it has given a store up.

@@ -22,6 +22,7 @@ constexpr std::string_view kMoved = "moved";
 constexpr std::string_view kRespawned = "respawned";
 constexpr std::string_view kUnsettled = "unsettled";
 constexpr std::string_view kStranded = "stranded";
+constexpr std::string_view kHeldUp = "held-up";
 constexpr std::string_view kStop = "stop";
 constexpr std::string_view kSaved = "saved";
 
@@ -163,6 +164,7 @@ void JobNotes::unmark_rank(std::string_view kind, uint32_t rank) const {
 
 void JobNotes::note_restarting(uint32_t rank) const {
   marks_.forget_opened({rank});
+  marks_.forget_found_dead({rank});
   unmark_rank(kStranded, rank);
   mark_rank(kRespawned, rank);
   mark_rank(kUnsettled, rank);
@@ -200,6 +202,21 @@ bool JobNotes::is_stranded(uint32_t rank) const {
 bool JobNotes::has_stranded_ranks() const {
   std::error_code missing;
   return fs::directory_iterator(note(kStranded), missing) != fs::directory_iterator();
+}
+
+void JobNotes::note_held_up(bool is_held_up) const {
+  const fs::path path = note(kHeldUp);
+  if (path.empty() || exists_afresh(path) == is_held_up) return;
+  std::error_code ignored;
+  if (is_held_up) {
+    std::ofstream{path};
+  } else {
+    fs::remove(path, ignored);
+  }
+}
+
+bool JobNotes::is_held_up(uint32_t rank) const {
+  return marks_.has_found_dead({rank}) && !has_opened(rank) && exists_afresh(note(kHeldUp));
 }
 
 bool JobNotes::came_too_late(uint32_t rank) const {

@@ -46,6 +46,10 @@ class JobNotes {
   void note_stranded(uint32_t rank) const;
   [[nodiscard]] bool is_stranded(uint32_t rank) const;
   [[nodiscard]] bool has_stranded_ranks() const;
+  // Whether restarts wait while another process of the store still runs.
+  void note_held_up(bool is_held_up) const;
+  // Whether the rank is a restart that could not start a new store for lack of such a process.
+  [[nodiscard]] bool is_held_up(uint32_t rank) const;
   [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
   // Whether the rank's restart has nothing left to join, and would wait for a new job.
   [[nodiscard]] bool came_too_late(uint32_t rank) const;

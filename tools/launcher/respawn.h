@@ -10,9 +10,14 @@ namespace holdfast::tools {
 class RespawnBudget {
  public:
   // Whether a rank that has just ended, with this code as a shell gives it, is to start again.
-  bool spend(int code) {
+  // One that `was_held_up` (JobNotes::is_held_up) has only run out of time, unless it failed at
+  // once.
+  bool spend(int code, bool was_held_up) {
     const auto now = std::chrono::steady_clock::now();
-    if (now - std::exchange(started_, now) > kLongLife) spent_ = 0;
+    const auto life = now - std::exchange(started_, now);
+    const bool has_only_waited = was_held_up && life > kShortestWait;
+    if (life > kLongLife || has_only_waited) spent_ = 0;
+    if (has_only_waited) return true;
     // A kill from outside says little about the program.
     spent_ += code == 128 + SIGKILL ? 1 : kKillsPerFailure;
     return spent_ <= kMostFailures * kKillsPerFailure;
@@ -20,6 +25,7 @@ class RespawnBudget {
 
  private:
   static constexpr std::chrono::seconds kLongLife{600};
+  static constexpr std::chrono::seconds kShortestWait{1};
   static constexpr int kMostFailures = 3;
   static constexpr int kKillsPerFailure = 100;
 

@@ -1,6 +1,4 @@
-"""A job does not resume from its snapshot while a rank that has left the store still runs."""
-
-# Expected to fail: bug 750.
+"""A job never resumes from its snapshot if a rank that has left the store runs on for long."""
 
 from saving import CONTROL, main, until
 
