@@ -142,6 +142,15 @@ TEST_F(Dispatch, ALostNodesFinishedRanksRunAgainOnlyForAStoreThatHasDied) {
   EXPECT_THAT(roster.slots[3].done, IsEmpty());
 }
 
+TEST_F(Dispatch, ADeadStoreNeedsTheFinishedRanksOfANodeThatWasStillAtWork) {
+  start();
+  exit_ranks({7});
+  evidence.nodes["d"] = NodeHealth::kGone;
+  evidence.store = {.is_unreachable = true, .waiting = {0, 1, 2, 3, 4, 5}};
+  EXPECT_THAT(decide(), ElementsAre("node d is lost; restarting ranks 6 to 7 on s"));
+  EXPECT_THAT(roster.slots[3].done, IsEmpty());
+}
+
 TEST_F(Dispatch, MembersWaitForTheirStoreToLoadItsSnapshot) {
   start(2);
   evidence.store = {.is_running = true, .is_loading = true, .launch = 7};

@@ -136,10 +136,9 @@ class Dispatcher {
     for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
       if (roster_.members.empty() && is_done(slot, rank)) done.push_back(rank);
     }
-    if (done.size() == slot.ranks) {
-      if (!all_others_wait()) return;
-      done.clear();  // Their work has gone with the store, which cannot resume without them.
-    }
+    // Their work has gone with a dead store, which cannot resume without them.
+    if (all_others_wait()) done.clear();
+    if (done.size() == slot.ranks) return;
     recall_reserve();
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;

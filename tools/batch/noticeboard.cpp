@@ -78,20 +78,29 @@ void Noticeboard::post(Ending ending, uint32_t exit_code) const {
   write_file(exit_path(ending, exit_code), "");
 }
 
-void Noticeboard::withdraw(Ending ending, uint32_t exit_code) const {
-  fs::remove(exit_path(ending, exit_code));
+void Noticeboard::withdraw(const std::set<Ending>& endings) const {
+  for (const auto& [ending, code] : exits()) {
+    if (endings.contains(ending)) fs::remove(exit_path(ending, code));
+  }
 }
 
 std::map<Ending, uint32_t> Noticeboard::exit_codes() const {
   std::map<Ending, uint32_t> codes;
+  for (const auto& [ending, code] : exits()) {
+    codes[ending] = std::min(codes.try_emplace(ending, code).first->second, code);
+  }
+  return codes;
+}
+
+std::vector<std::pair<Ending, uint32_t>> Noticeboard::exits() const {
+  std::vector<std::pair<Ending, uint32_t>> codes;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_ / "exits")) {
     const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
     Ending ending{words[0] == "member"};
     uint32_t code = 0;
     if (words.size() == 4 && absl::SimpleAtoi(words[1], &ending.number) &&
         absl::SimpleAtoi(words[2], &ending.run) && absl::SimpleAtoi(words[3], &code)) {
-      // A rank may have ended by itself before its task was killed.
-      codes[ending] = std::min(codes.try_emplace(ending, code).first->second, code);
+      codes.emplace_back(ending, code);
     }
   }
   return codes;

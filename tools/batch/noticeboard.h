@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "tools/batch/roster.h"
 #include "wire/codec.h"
@@ -36,7 +37,7 @@ class Noticeboard {
     replace("nodes/" + node, core::encode(report));
   }
   void post(Ending ending, uint32_t exit_code) const;
-  void withdraw(Ending ending, uint32_t exit_code) const;
+  void withdraw(const std::set<Ending>& endings) const;  // All their codes.
 
   // True for one caller. The supervisor of an earlier term stands down when it sees that.
   [[nodiscard]] bool claim_term(uint32_t term) const { return raise(flag_of(term)); }
@@ -55,6 +56,8 @@ class Noticeboard {
 
  private:
   [[nodiscard]] std::filesystem::path exit_path(Ending ending, uint32_t exit_code) const;
+  // A rank has two codes if it ended by itself before its task was killed.
+  [[nodiscard]] std::vector<std::pair<Ending, uint32_t>> exits() const;
   static std::string flag_of(uint32_t term) { return "term." + std::to_string(term); }
   template <class Item>
   [[nodiscard]] std::optional<Item> read(const std::string& name) const {

@@ -317,12 +317,12 @@ void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
   for (Slot& slot : roster_.slots) {
     std::erase_if(slot.done, [&](uint32_t rank) { return notes.is_stranded(rank); });
   }
-  std::erase_if(evidence.exit_codes, [&](const auto& entry) {
-    const auto& [ending, code] = entry;
-    if (ending.is_member || !notes.is_stranded(ending.number)) return false;
-    board_.withdraw(ending, code);
-    return true;
-  });
+  std::set<Ending> revived;
+  for (const auto& [ending, code] : evidence.exit_codes) {
+    if (!ending.is_member && notes.is_stranded(ending.number)) revived.insert(ending);
+  }
+  board_.withdraw(revived);
+  for (const Ending ending : revived) evidence.exit_codes.erase(ending);
 }
 
 bool Supervisor::run_round() {
