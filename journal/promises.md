@@ -467,7 +467,7 @@ The rows that the [review](review.md#eased) had called eased:
 | `Recover.DoesNotTrustAnOldView…` | Yes, with a record and without |
 | `Detector.ACutLinkCostsOneEnd…`, `Pace.ALargeJob…` | **No**, and unchanged. Each states what the design now costs |
 | MPICH's exit code, and the `nodes` case of `test_slurm.py` | Unchanged. Both were corrections |
-| `Search.AJoinThatCanNeverApply…` | **No.** It names two seeds whose schedules have moved again, so it no longer tests what its name says. The same holds for any script that names a seed |
+| `Search.AJoinThatCanNeverApply…` | Yes, as the script `Join.ThatANewEraHasOutdatedIsNotDecidedForEver`, which has replaced its two seeds. Without the rule it fails, at view 278, where it allows 6. Other tests that name a seed lose their aim when schedules move |
 
 **This harness's own change for `Lost` and `retry_for`** (14d6aca) was right in kind, but too loose in two ways. Both are now closed.
 

@@ -180,7 +180,7 @@ It judged by reading, and removed no rule to see a test fail.
 | `wanted_block` | Yes, in CI wherever network namespaces can be made |
 | `--overload-alone` | **No**: in CI only with the allowance above |
 | `Aftermath::is_forgotten` | Yes: it is gone, and the product finds the job on record. The simulated record is always current, and a real one may lag |
-| Tests that name a seed | Partly. Seed 43368 is scripted. `AJoinThatCanNeverApply…` still names two, whose schedules have changed since |
+| Tests that name a seed | Partly. Seed 43368 is scripted. `AJoinThatCanNeverApply…` still named two, whose schedules had changed. It has since been scripted too |
 
 The reading also found that `holdfast chaos` took a false `Lost` for `Unavailable`. It is now a violation there.
 

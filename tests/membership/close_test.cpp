@@ -24,6 +24,24 @@ Duration time_to_succeed(Troupe& job, const std::vector<CallId>& calls) {
   return taken;
 }
 
+// Otherwise the floor would count on it for good, and later leavers would wait for it.
+TEST(Close, ALeaverThatIsTakenForDeadStaysUntilItsDepartureIsConfirmed) {
+  WarmTroupe job(12, 1, 4);
+  const Rank leaver =
+      job.ranks_where([&](Rank rank) { return !job.view().is_seated(job.view().member(rank)); })[0];
+  job.reject(
+      [&](const Letter& letter) { return letter.from.rank == leaver || letter.to.rank == leaver; });
+  job.run(5s);
+  ASSERT_TRUE(job.view().is_dead(job.view().member(leaver)));
+  const CallId leave = job.call(leaver, {.op = Op::kLeave});
+  // Its probes get no answer, so it cannot return.
+  job.drop(
+      [&](const Letter& letter) { return letter.to.rank == leaver && letter.is<ProbeAnswer>(); });
+  job.run_until([&] { return job.outcomes.contains(leave); });
+  EXPECT_EQ(job.outcomes.at(leave).status, Status::kOk);
+  EXPECT_EQ(job.actor(leaver).context.view->state(leaver).departure, Departure::kConfirmed);
+}
+
 TEST(Close, EndsPromptlyInJobsOfEverySize) {
   for (const uint32_t ranks : {1U, 2U, 3U, 4U, 7U, 64U}) {
     Troupe job(ranks, 1, 0, 8);

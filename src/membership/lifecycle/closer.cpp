@@ -61,9 +61,10 @@ void Closer::on_view() {
     if (part_by_ == kNever) council_client_.request({.leaves = {{self, Departure::kReleased}}});
     return;
   }
+  // One that was taken for dead before must wait too, or the floor would count on it for good.
+  if (state.departure < Departure::kConfirmed) return;
   left_ = view.is_dead(self);
-  if (!left_ && state.departure >= Departure::kConfirmed &&
-      std::exchange(accused_since_, state.since) != state.since) {
+  if (!left_ && std::exchange(accused_since_, state.since) != state.since) {
     council_client_.accuse(self, true);
   }
 }
