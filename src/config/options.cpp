@@ -135,6 +135,20 @@ bool names_snapshot(const std::filesystem::path& path) {
          exists(path / kManifestName, ignored);
 }
 
+// Also through links whose target has been pruned, at which weakly_canonical stops.
+std::filesystem::path final_target_of(std::filesystem::path path) {
+  constexpr int kMostLinks = 40;
+  std::error_code error;
+  for (int links = 0; links < kMostLinks; ++links) {
+    path = weakly_canonical(path, error);
+    if (!path.has_filename()) path = path.parent_path();
+    const std::filesystem::path target = read_symlink(path, error);
+    if (error) break;
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
 // Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
 void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
                          const std::string& jobs_series) {
@@ -154,9 +168,8 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     // Another series may be a folder in the job's.
     return is_jobs((snapshot / "..").lexically_normal()) && names_snapshot(snapshot);
   };
-  std::error_code ignored;
   if (is_jobs(read.restore) || is_in_jobs(read.restore) ||
-      is_in_jobs(std::filesystem::weakly_canonical(read.restore, ignored))) {
+      is_in_jobs(final_target_of(read.restore))) {
     read.restore.clear();
   }
 }
