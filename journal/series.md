@@ -10,6 +10,7 @@ Each snapshot of a series now has an [origin](../docs/snapshot-format.md#the-ori
 | What may a job remove? | Its own launch's snapshots, the one that it resumed from, and that one's ancestors |
 | Which is newest? | The highest number. It is drawn before the cut, so that snapshot has all that was acknowledged before any other was asked for |
 | What does a requeue take? | The newest with its batch job's ID |
+| May a store start in it? | Not while the store that it names answers ([bug 740](bugs/740-nested-run-saves-in-jobs-series.md)) |
 | When must a run stop saving? | When the series has something of a later run, numbered above all that was there at its own launch. That tells a requeue from an old job with the same ID |
 
 ## Options

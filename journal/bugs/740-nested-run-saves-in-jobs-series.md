@@ -1,6 +1,6 @@
 # A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data
 
-Rank: 1. Status: partly fixed. Tests: `cases.snapshots.nested_run_saves_in_jobs_series`, `cases.snapshots.nested_run_takes_requeues_snapshot`, `cases.snapshots.nested_run_of_plain_rank_saves_in_jobs_series`, `cases.snapshots.run_beside_a_rank_saves_in_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.nested_run_saves_in_jobs_series`, `cases.snapshots.nested_run_takes_requeues_snapshot`, `cases.snapshots.nested_run_of_plain_rank_saves_in_jobs_series`, `cases.snapshots.run_beside_a_rank_saves_in_jobs_series`, `cases.snapshots.second_job_saves_in_running_jobs_series`.
 
 **Found by** a model reading `launch`, and reproduced by the one that fixed it.
 
@@ -15,7 +15,20 @@ Before and after that store, it may use the series, like any later `open`. If th
 **What failed.** The first fix knew the outer job and its series only from our own launchers' variables. A model testing it showed the bug under other launchers, and with a wrapper that sets the series.
 The series is now also taken from the outer store's view. Without our launchers, `run` looks for ancestors that have the library's threads, and asks the stores in their `HOLDFAST_DIR` and its own. A shell that has only exported the variables does not count, as it may be starting the next job.
 
-**Still open.** Under another launcher, a `run` that does not descend from a process with the store open, such as one beside it in a task's script, is a second job in the series.
-The rule that would end the whole kind has not been tried: a series names the directory of the store that saves in it, and `open` refuses it while that store answers.
+That left a `run` that does not descend from a process with the store open, such as one beside it in a task's script.
 
-**Cost.** To read the running job's snapshots, such a job must name one of them, or pass `restore` to `open`. An outer store that does not answer within a second counts as ended.
+**The rule.** A series has one store at a time (`api/tenancy`). It names that store's directory, and rank 0 of any other launch that would save there asks that store first. If it answers for 3 s, `open` fails on every rank.
+The name is in a claim until the store's first save, and then in each snapshot. A store looks again after it has made its claim, so only one of two that start at once goes on.
+Nothing is asked of a store in the same directory, or of an earlier run of a requeued job. A store with no `HOLDFAST_DIR` keeps its record in its claim.
+The earlier fixes stay: a store that is known to be private should run, and not be refused.
+
+| Option | Why not |
+|---|---|
+| Make the second store private | A job that was started twice by mistake would start empty, save nothing and exit with 0. So the case of a `run` beside a rank now accepts the refusal, with its message |
+| One file in the series for the store's whole life | Scripts list the series, and every killed job would leave it there |
+| A lock, or a file that the saver touches | A paused rank holds a lock for ever, and not every file system has them. Waiting for a touch would delay every start after a kill |
+
+**Cost.** To read the running job's snapshots, a nested job must name one of them, or pass `restore` to `open`. Each snapshot has one more small file, and the view one more field.
+A start waits 5 s if the last store's ranks are silent, and is refused while any of them answers.
+
+**Limit.** A store that is silent for those 5 s, or whose directory the new rank 0 cannot read, counts as ended. So does one that found no room for its claim, until it saves.

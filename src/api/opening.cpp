@@ -120,12 +120,14 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     if (is_shown) log_to_stderr(line);
   };
 
-  const OutsetChooser outset(options);
+  Tenancy tenancy;
+  const OutsetChooser outset(options, tenancy);
   outset.configure(config);
   const std::function<bool()> interrupted = config.interrupted;
   SavePlan plan;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);
+    tenancy.keep(*started);
     bool is_restoring = false;
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();

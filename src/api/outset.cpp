@@ -20,7 +20,8 @@ constexpr uint64_t kNewestInSeries = 2;
 
 }  // namespace
 
-OutsetChooser::OutsetChooser(const RankOptions& options) : options_(options) {
+OutsetChooser::OutsetChooser(const RankOptions& options, Tenancy& tenancy)
+    : options_(options), tenancy_(tenancy) {
   std::error_code ignored;  // Rank 0 tries again if it launches a job, and then reports it.
   if (options.series.saves_itself()) fs::create_directories(options.series.directory, ignored);
   if (options.restore.empty()) return;
@@ -51,14 +52,15 @@ void OutsetChooser::configure(RankConfig& config) const {
 
 Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   const SeriesOptions& series = options_.series;
+  Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   if (series.saves_itself()) {
     // So that a job which could never save fails now, and not hours later.
     std::error_code error;
     fs::create_directories(series.directory, error);
     if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
+    outset.plan.tenant = tenancy_.take(series.directory, options_.config.dir, options_.system_job);
     claim_series(series.directory, options_.system_job);
   }
-  Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   if (RestoreSource source = choose_source(dead); !source.path.empty()) {
     const bool is_named =
         named_ && source.reason == Reason::kNamed && source.path == options_.restore;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/tenancy.h"
 #include "config/options.h"
 #include "snapshot/restore.h"
 
@@ -9,8 +10,8 @@ namespace holdfast::core {
 // that only rejoins needs no snapshot, and a series is searched once in a job of any size.
 class OutsetChooser {
  public:
-  // `options` must outlast this.
-  explicit OutsetChooser(const RankOptions& options);
+  // Both must outlast this.
+  OutsetChooser(const RankOptions& options, Tenancy& tenancy);
 
   // Sets what `config` says about snapshots. It refers to this until open_rank has returned.
   void configure(RankConfig& config) const;
@@ -30,6 +31,7 @@ class OutsetChooser {
   [[nodiscard]] std::string as_told() const;
 
   const RankOptions& options_;
+  Tenancy& tenancy_;
   bool names_series_ = false;
   std::optional<Restore> named_;  // If HOLDFAST_RESTORE names one snapshot.
 };

@@ -93,6 +93,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] Recovery recovery_of(std::vector<Rank> dead) const {
     return recovery_on_record(config_.dir, net_.identity.secret, std::move(dead));
   }
+  [[nodiscard]] JobRecord record(const View& view) const {
+    return record_of(net_.identity.secret, view);
+  }
   [[nodiscard]] const std::shared_ptr<const Layout>& layout() const { return layout_; }
 
   [[nodiscard]] bool awaits_notice_sender() const {
@@ -313,6 +316,11 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   [[nodiscard]] LaunchId launch() const override { return machine().launch(); }
   [[nodiscard]] Recovery recovery_of(std::vector<Rank> dead) const override {
     return machine().recovery_of(std::move(dead));
+  }
+  void record_in(const std::string& directory) override {
+    JobRecord record;
+    inspect([&](const Peer& peer) { record = machine().record(peer.view()); });
+    Directory(directory).write(record);
   }
 };
 

@@ -91,6 +91,8 @@ void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manif
 
 void SnapshotFileWriter::add(const SnapshotOrigin& origin) { add_frame(origin); }
 
+void SnapshotFileWriter::add(const Tenant& tenant) { add_frame(tenant); }
+
 SnapshotPart SnapshotFileWriter::finish() {
   file_.sync_and_close();
   part_.hash = hash_.result();
@@ -144,6 +146,23 @@ std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
 void write_origin(const fs::path& directory, const SnapshotOrigin& origin) {
   SnapshotFileWriter file(directory / kOriginName);
   file.add(origin);
+  file.finish();
+}
+
+std::optional<Tenant> read_tenant(const fs::path& directory) {
+  std::optional<Tenant> tenant;
+  try {
+    read_frames<Tenant>(directory / kTenantName,
+                        [&](Tenant&& found) { tenant = std::move(found); });
+  } catch (const SnapshotError&) {
+    return std::nullopt;
+  }
+  return tenant;
+}
+
+void write_tenant(const fs::path& directory, const Tenant& tenant) {
+  SnapshotFileWriter file(directory / kTenantName);
+  file.add(tenant);
   file.finish();
 }
 

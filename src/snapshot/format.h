@@ -17,6 +17,7 @@ namespace holdfast::core {
 inline constexpr uint32_t kSnapshotFormat = 1;
 inline constexpr std::string_view kManifestName = "manifest";
 inline constexpr std::string_view kOriginName = "origin";
+inline constexpr std::string_view kTenantName = "tenant";
 
 // One range's file.
 struct SnapshotPart {
@@ -50,6 +51,7 @@ class SnapshotFileWriter {
   void add(const std::vector<Item>& items);
   void add(const SnapshotManifest& manifest);
   void add(const SnapshotOrigin& origin);
+  void add(const Tenant& tenant);
   SnapshotPart finish();  // Syncs and closes the file.
 
   [[nodiscard]] uint64_t bytes() const { return part_.bytes; }
@@ -70,6 +72,9 @@ uint64_t id_of(const SnapshotManifest& manifest);
 
 std::optional<SnapshotOrigin> read_origin(const std::filesystem::path& directory);
 void write_origin(const std::filesystem::path& directory, const SnapshotOrigin& origin);
+
+std::optional<Tenant> read_tenant(const std::filesystem::path& directory);  // If it can be read.
+void write_tenant(const std::filesystem::path& directory, const Tenant& tenant);
 
 // Hands over the items a page at a time, each checked first. Only the end of the file shows whether
 // it is the one that the manifest lists, so the items count for nothing if this throws.

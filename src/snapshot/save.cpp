@@ -57,7 +57,9 @@ void sweep(const fs::path& staging, const SnapshotManifest& manifest) {
   for (const SnapshotPart& part : manifest.parts) unseen.insert(part.name);
   std::error_code ignored;
   for (const fs::path& file : fs::directory_iterator(staging)) {
-    if (unseen.erase(file.filename()) == 0 && file.filename() != kOriginName) remove(file, ignored);
+    const std::string name = file.filename();
+    if (unseen.erase(name) == 0 && name != kOriginName && name != kTenantName)
+      remove(file, ignored);
   }
   // Opening a file gets past a network file system's cached listing.
   for (const std::string& name : unseen) const File file(staging / name, File::Mode::kRead);
@@ -148,6 +150,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
       const bool is_last = view.last_save.stage != LastSave::Stage::kOwed;
       write_origin(staging, {view.plan.lineage, number, hooks.is_jobs_saver,
                              is_last ? view.last_save.sealed_in.value : 0});
+      if (view.plan.tenant) write_tenant(staging, *view.plan.tenant);
     }
     const SaveHooks steps = touching(staging, hooks);
     const auto manifest =

@@ -105,6 +105,16 @@ uint64_t newest_number(const fs::path& directory) {
   return entries.empty() ? 0 : entries.front().number;
 }
 
+// A snapshot now names the tenant. A claim that stands in for its directory is needed to the end.
+void drop_tenants_claim(const fs::path& directory, const ViewImage& view) {
+  const std::optional<Tenant>& tenant = view.plan.tenant;
+  if (!tenant) return;
+  const bool is_its_directory = fs::path(tenant->directory).filename() == tenant->claim;
+  if (is_its_directory && view.last_save.stage == LastSave::Stage::kOwed) return;
+  std::error_code ignored;
+  remove_all(directory / tenant->claim, ignored);
+}
+
 }  // namespace
 
 // The number is drawn before the cut. So the highest has every write that was acknowledged before
@@ -114,7 +124,8 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
   std::error_code error;
   fs::create_directories(series.directory, error);
   if (error) throw SnapshotError("create", series.directory, error);
-  const Lineage lineage = view_to_save(endpoint).plan.lineage;
+  const ViewImage view = view_to_save(endpoint);
+  const Lineage& lineage = view.plan.lineage;
   prune(series, lineage, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
     const uint64_t number = std::max(newest_number(series.directory), lineage.newest_at_launch) + 1;
@@ -137,6 +148,7 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
       if (later == entries.end()) throw;
       return summary_of(later->path, read_manifest(later->path));
     }
+    drop_tenants_claim(series.directory, view);
     try {
       prune(series, lineage, hooks.is_jobs_saver);
     } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,12 +47,22 @@ struct RestoreSource {
   HOLDFAST_FIELDS(id, path, reason)
 };
 
+// The store that saves itself in a series, and where to ask whether it still runs. It is stored.
+struct Tenant {
+  std::string claim;      // The name of the folder in the series by which it first said so.
+  std::string directory;  // Absolute. If the store has no HOLDFAST_DIR, that folder stands in.
+  BatchJob batch_job;
+  bool operator==(const Tenant&) const = default;
+  HOLDFAST_FIELDS(claim, directory, batch_job)
+};
+
 // Rank 0 decides this at the launch, for all ranks and for their restarts.
 struct SavePlan {
   SeriesOptions series;
   Lineage lineage;
   RestoreSource source;
-  HOLDFAST_FIELDS(series, lineage, source)
+  std::optional<Tenant> tenant;  // If it saves itself.
+  HOLDFAST_FIELDS(series, lineage, source, tenant)
 };
 
 // How far a job that saves itself has come with its last snapshot.

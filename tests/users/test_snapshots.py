@@ -93,7 +93,7 @@ class Series(Test):
         output = run_job(sys.executable, "-c", COUNT_RUNS, nodes=1, env=env, code=1)
         self.assertIn("names no usable snapshot", output)
         series = self.scratch / "series"
-        spoil = f"import holdfast, os\nwith holdfast.open(): os.rmdir('{series}')"
+        spoil = f"import holdfast, shutil\nwith holdfast.open(): shutil.rmtree('{series}')"
         spoil += f"; open('{series}', 'w')"
         env = {"HOLDFAST_SNAPSHOT_DIR": series}
         output = run_job(sys.executable, "-c", spoil, nodes=1, env=env, code=1)

@@ -11,6 +11,7 @@ CPP = r"""
 #include <holdfast/store.h>
 #include <unistd.h>
 #include <cstdlib>
+#include <filesystem>
 %s
 int main() {
   %s
@@ -18,7 +19,7 @@ int main() {
   for (int n = 0; n < 100; ++n) store->put("result", "42").check();
   store->barrier("open").value();
   const char* saved = std::getenv("HOLDFAST_SNAPSHOT_DIR");  // Spoilt, as by a full or lost file system.
-  if (store->rank() == 0 && (rmdir(saved) || symlink("no-such-place/x", saved))) return 2;
+  if (store->rank() == 0 && (!std::filesystem::remove_all(saved) || symlink("no-such-place/x", saved))) return 2;
 }
 """ % (("", HOLDER) if CONTROL else (HOLDER, ""))
 

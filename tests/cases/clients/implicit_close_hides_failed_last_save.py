@@ -10,10 +10,10 @@ from compiled import build
 from procs import BUILD, CONTROL, run
 
 PYTHON = f"""
-import holdfast, os
+import holdfast, os, shutil
 store = holdfast.open()
 store.put(f"result/{{store.rank}}", b"42")
-if store.rank == 0: saved = os.environ["HOLDFAST_SNAPSHOT_DIR"]; store.barrier("open"); os.rmdir(saved); open(saved, "w")
+if store.rank == 0: saved = os.environ["HOLDFAST_SNAPSHOT_DIR"]; store.barrier("open"); shutil.rmtree(saved); open(saved, "w")
 else: store.barrier("open")
 {"store.close()" * CONTROL}
 """
@@ -21,12 +21,13 @@ CPP = r"""
 #include <holdfast/store.h>
 #include <unistd.h>
 #include <cstdlib>
+#include <filesystem>
 int main() {
   holdfast::Store store = holdfast::Store::open().value();
   store.put("result", "42").check();
   store.barrier("open").value();
   const char* saved = std::getenv("HOLDFAST_SNAPSHOT_DIR");
-  if (store.rank() == 0 && (rmdir(saved) || symlink("/dev/null", saved))) return 2;
+  if (store.rank() == 0 && (!std::filesystem::remove_all(saved) || symlink("/dev/null", saved))) return 2;
   %s
 }
 """ % ("return !store.close();" * CONTROL)

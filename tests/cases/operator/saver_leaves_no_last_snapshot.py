@@ -2,6 +2,7 @@
 exit code 0.
 """
 
+import glob
 import os
 import subprocess
 import sys
@@ -39,7 +40,7 @@ with tempfile.TemporaryDirectory() as root:
         time.sleep(0.1)
     if DRAIN:
         subprocess.run([BUILD + "/bin/holdfast", "drain", f"node{LAST}"], env=env, timeout=60)
-    code, saved = job.wait(60), os.listdir("saved")
+    code, saved = job.wait(60), glob.glob("saved/snapshot-*")
     if not os.path.exists("last"):
         sys.exit(2)
 print("exit code", code, "snapshots", saved)

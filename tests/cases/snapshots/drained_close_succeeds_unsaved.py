@@ -5,7 +5,7 @@ import time
 from saving import CONTROL, main, until
 
 MODEL = """
-import holdfast, os, time
+import glob, holdfast, os, time
 root = os.environ["ROOT"]
 store = holdfast.open(retry_for=20)
 rank = store.rank
@@ -13,7 +13,7 @@ open(f"{root}/open.{rank}", "w").close()
 while rank and not os.path.exists(root + "/go"): time.sleep(0.05)
 store.put(f"result/{rank}", b"1")
 store.close()
-if rank == 0: print("CLOSED with", os.listdir(root + "/saved"))  # It would now read the results.
+if rank == 0: print("CLOSED with", glob.glob(root + "/saved/snapshot-*"))  # It would now read the results.
 """
 
 

@@ -1,0 +1,150 @@
+#include "api/tenancy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "bootstrap/start_context.h"
+#include "config/launch_variables.h"
+#include "directory/directory.h"
+#include "guest/attach.h"
+#include "snapshot/series_entries.h"
+#include "snapshot/writer.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Scripts that list a series know to pass over what is partial.
+constexpr std::string_view kClaimPrefix = ".tenant.partial-";
+// Some ranks of a store still answer for a moment after others have closed it.
+constexpr std::chrono::seconds kTimeToVacate{3};
+constexpr std::chrono::milliseconds kTenantLookInterval{100};
+constexpr int kMostClaimsTried = 8;
+
+std::vector<fs::path> claims_in(const fs::path& series) {
+  std::vector<fs::path> claims;
+  std::error_code ignored;
+  for (fs::directory_iterator file(series, ignored); file != end(file); file.increment(ignored)) {
+    if (file->path().filename().native().starts_with(kClaimPrefix)) claims.push_back(file->path());
+  }
+  return claims;
+}
+
+std::optional<Tenant> tenant_of_newest(const fs::path& series) {
+  for (const SeriesEntry& entry : list_series(series)) {
+    if (entry.is_partial) continue;
+    if (std::optional<Tenant> tenant = read_tenant(entry.path)) return tenant;
+  }
+  return std::nullopt;
+}
+
+// The claims are read first, as a store drops its own only once a snapshot names it.
+std::vector<Tenant> tenants_of(const fs::path& series) {
+  std::vector<Tenant> tenants;
+  const auto add = [&](const std::optional<Tenant>& tenant) {
+    if (tenant && std::ranges::count(tenants, *tenant) == 0) tenants.push_back(*tenant);
+  };
+  for (const fs::path& claim : claims_in(series)) add(read_tenant(claim));
+  add(tenant_of_newest(series));
+  return tenants;
+}
+
+// A guest waits for a store that is starting. The directory may have gone to another store since,
+// or the series may be a copy.
+bool still_saves_in(const fs::path& series, const std::string& directory) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToVacate;
+  for (;; std::this_thread::sleep_for(kTenantLookInterval)) {
+    ViewPtr view;
+    try {
+      view = view_in(attach(directory)->run({.op = Op::kView}));
+    } catch (const StartError&) {
+      return false;
+    }
+    if (view && (view->closing() || !view->plan().series.saves_itself() ||
+                 !is_same_place(view->plan().series.directory, series))) {
+      return false;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) return true;
+  }
+}
+
+// A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
+// nodes live on.
+void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own) {
+  if (is_same_place(other.directory, own.directory) || own.batch_job.supersedes(other.batch_job) ||
+      !still_saves_in(series, other.directory)) {
+    return;
+  }
+  const std::string store = fs::path(other.directory).filename() == other.claim
+                                ? "a store with no HOLDFAST_DIR"
+                                : "the store in " + quoted_path(other.directory);
+  throw SnapshotError(
+      fmt::format("{} still runs and saves in {}; give each store its own HOLDFAST_SNAPSHOT_DIR, "
+                  "or start this one when all ranks of that one have ended",
+                  store, quoted_path(series)));
+}
+
+}  // namespace
+
+// Each store looks again once it has made its claim. So of two that start at once, at least one
+// sees the other, and withdraws until it knows whether that one runs.
+Tenant Tenancy::take(const fs::path& series, const std::string& directory, const BatchJob& job) {
+  is_directory_ = directory.empty();
+  for (int tries = 0; tries < kMostClaimsTried; ++tries) {
+    withdraw();
+    const std::string name = fmt::format("{}{}", kClaimPrefix, unique_suffix());
+    Tenant own{name, is_directory_ ? series / name : fs::absolute(directory), job};
+    const std::vector<Tenant> earlier = tenants_of(series);
+    for (const Tenant& other : earlier) refuse_if_held(series, other, own);
+    claim_ = series / name;
+    stake(own);
+    const auto is_new = [&](const Tenant& other) {
+      return other != own && std::ranges::count(earlier, other) == 0;
+    };
+    if (std::ranges::any_of(tenants_of(series), is_new)) continue;
+    std::error_code ignored;
+    for (const fs::path& claim : claims_in(series)) {
+      if (std::ranges::count(earlier, claim.filename().native(), &Tenant::claim) > 0) {
+        remove_all(claim, ignored);
+      }
+    }
+    return own;
+  }
+  throw SnapshotError(
+      fmt::format("other stores keep starting with {}; give each its own HOLDFAST_SNAPSHOT_DIR",
+                  quoted_path(series)));
+}
+
+// With no room for a claim the store must still start, and its first snapshot names it instead.
+void Tenancy::stake(const Tenant& tenant) {
+  try {
+    create_directory(claim_);
+    if (is_directory_) Directory(claim_).write(Meeting{});  // So guests wait for the record.
+    write_tenant(claim_, tenant);
+  } catch (const std::runtime_error&) {
+    withdraw();
+  }
+}
+
+void Tenancy::keep(LocalRank& rank) {
+  if (is_directory_ && !claim_.empty()) {
+    try {
+      rank.record_in(claim_);
+    } catch (const StartError&) {
+      return withdraw();
+    }
+    Directory(claim_).remove_meeting();
+  }
+  claim_.clear();
+}
+
+void Tenancy::withdraw() {
+  std::error_code ignored;
+  if (!claim_.empty()) remove_all(claim_, ignored);
+  claim_.clear();
+}
+
+}  // namespace holdfast::core

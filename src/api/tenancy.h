@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "rank/rank.h"
+#include "wire/saving.h"
+
+namespace holdfast::core {
+
+// A series has one store at a time, or each would resume from what the other has saved. The series
+// names that store's directory: first in a claim, and then in each snapshot. Nothing need be
+// released, as a store that has ended or died does not answer there.
+class Tenancy {
+ public:
+  Tenancy() = default;
+  Tenancy(const Tenancy&) = delete;
+  Tenancy& operator=(const Tenancy&) = delete;
+  ~Tenancy() { withdraw(); }
+
+  // For rank 0, as it launches a store in `directory`, which may be empty. Throws SnapshotError if
+  // another store answers, which takes seconds to tell unless that has finished or exited.
+  Tenant take(const std::filesystem::path& series, const std::string& directory,
+              const BatchJob& job);
+  // The store has been launched, so its claim outlasts this.
+  void keep(LocalRank& rank);
+
+ private:
+  void stake(const Tenant& tenant);
+  void withdraw();
+
+  std::filesystem::path claim_;  // Empty if there is none to withdraw.
+  bool is_directory_ = false;    // It stands in for HOLDFAST_DIR.
+};
+
+}  // namespace holdfast::core
