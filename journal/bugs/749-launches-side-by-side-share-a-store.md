@@ -6,6 +6,6 @@ Rank: 3. Status: fixed. Tests: `cases.operator.launches_side_by_side_share_a_sto
 
 **Cause.** `launch` saw only a store that had started. Both had one directory and one batch job, so each rank's number went to whichever process came first.
 
-**Fix.** `launch` holds a name on the batch node, made of the job's run and the directory, until it ends. One that finds it held by the same user is refused.
+**Fix.** `launch` holds a name on the batch node, made of the job's run, until it ends. One that finds it held by the same user is refused.
 
-**Cost.** Launches side by side need a directory each even if their programs open no store there.
+**Cost.** The first fix allowed launches side by side if each had a directory, which was [bug 833](833-launch-ends-job-under-another.md).

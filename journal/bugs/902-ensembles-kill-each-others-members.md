@@ -1,6 +1,6 @@
 # Of two ensembles side by side, a member that restarted killed the other's of that number
 
-Rank: 2. Status: fixed. Tests: `cases.operator.ensembles_side_by_side_kill_each_other`.
+Rank: 2. Status: fixed. Tests: `cases.operator.launch_runs_beside_another`.
 
 **Found by** a model that tried two launches at once in one script, each with its own `HOLDFAST_DIR`.
 
@@ -8,8 +8,8 @@ Rank: 2. Status: fixed. Tests: `cases.operator.ensembles_side_by_side_kill_each_
 
 **Cause.** A member that restarts cancels what is left of its last step, which it finds by name. That was `member-N` in every launch of the job.
 
-**Fix.** The name ends in a hash of the launch's noticeboard.
+**Fix.** A second launch is refused ([bug 833](833-launch-ends-job-under-another.md)). The first fix put a hash of the noticeboard in the name, and went when that rule came.
 
 **Test.** The case fails before the fix.
 
-**Cost.** Steps have longer names in `squeue` and `sacct`.
+**Cost.** That of bug 833.

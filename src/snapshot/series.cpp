@@ -168,6 +168,10 @@ bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& las
   });
 }
 
+bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor) {
+  return entry.origin && includes(entry.origin->lineage.ancestors, identity_of(ancestor));
+}
+
 void trace_lineage(Lineage& lineage, const fs::path& directory, const RestoreSource& source) {
   const std::vector<SeriesEntry> entries = list_series(directory);
   lineage.newest_at_launch = entries.empty() ? 0 : entries.front().number;

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "snapshot/save.h"
+#include "snapshot/series_entries.h"
 
 // Saving into a series, a directory of snapshots named snapshot-NUMBER. A job removes only what it
 // saved itself or descends from, as each snapshot's origin file shows.
@@ -16,6 +17,9 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
 // Whether the series has the job's last snapshot, for one who has not seen the closing view.
 // `own_view` is the latest that it has seen, and `last` is from that.
 bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last);
+
+// Whether the store that saved `entry` began with what `ancestor` holds, at any remove.
+bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor);
 
 // For a launch that restores `source`: fills in what it descends from in `directory`.
 void trace_lineage(Lineage& lineage, const std::filesystem::path& directory,

@@ -65,9 +65,9 @@ bool began_before(const RunPlaces& run, const core::SeriesEntry& snapshot) {
          equivalent(snapshot.path.parent_path(), run.series, ignored);
 }
 
-bool precedes_first_run(const core::SeriesEntry& snapshot, const RunPlaces& run) {
+bool precedes(const core::SeriesEntry& snapshot, const RunPlaces& run) {
   std::error_code ignored;
-  return run.run == 1 && snapshot.number <= run.newest_before &&
+  return snapshot.number <= run.newest_before &&
          equivalent(snapshot.path.parent_path(), run.series, ignored);
 }
 
@@ -103,7 +103,7 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::
   Stage& stage = stages_[index_];
   stage.last_run = job_.run;
   stage.submitted = submitted;
-  stage.has_ended = false;
+  stage.tries = std::exchange(stage.has_ended, false) ? 1 : stage.tries + 1;
   const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
   stage.runs.insert(stage.runs.begin(),
                     {places.series, notes, job_.run, newest_whole_number(places.series), turn});
@@ -166,6 +166,22 @@ const Stage* EarlierRuns::heir_of(const core::SeriesEntry& old) const {
   return heir != stages_.end() ? &*heir : nullptr;
 }
 
+// A stage that had ended begins new work, as in a script's loop.
+std::optional<core::SeriesEntry> EarlierRuns::interrupted_work() const {
+  const RunPlaces& first = own().runs.at(own().tries - 1);
+  std::optional<core::SeriesEntry> last_tried;
+  const auto is_of_this_work = [&](const core::SeriesEntry& entry) {
+    if (!entry.origin || saver_of(entry) != &own() || precedes(entry, first)) return false;
+    last_tried = entry;
+    return true;
+  };
+  try {
+    return own().tries > 1 && newest_of(own(), {is_of_this_work}) ? last_tried : std::nullopt;
+  } catch (const core::SnapshotError&) {
+    return std::nullopt;  // The search among all stages' snapshots reports it.
+  }
+}
+
 void EarlierRuns::note_success() {
   stages_[index_].has_ended = true;
   store(own());
@@ -186,17 +202,18 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
   for (const std::string& series : series_of(own())) {
     if (fs::exists(series)) core::claim_series(series, job_);
   }
+  const std::optional<core::SeriesEntry> work = chained ? interrupted_work() : std::nullopt;
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
+    if (work) return entry.path == work->path || core::descends_from(entry, *work);
     if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
-    if (!entry.origin) return false;
+    if (!entry.origin || entry.origin->lineage.batch_job.id != job_.id) return false;
+    if (chained) return true;  // As of an `srun` between two stages.
     // The list of stages may have found no room either, or may have been removed.
     const auto rules_out = [&](const RunPlaces& run) {
-      return began_before(run, entry) || precedes_first_run(entry, run);
+      return began_before(run, entry) || (run.run == 1 && precedes(entry, run));
     };
-    return entry.origin->lineage.batch_job.id == job_.id &&
-           std::ranges::none_of(stages_, [&](const Stage& stage) {
-             return std::ranges::any_of(stage.runs, rules_out);
-           });
+    return std::ranges::none_of(
+        stages_, [&](const Stage& stage) { return std::ranges::any_of(stage.runs, rules_out); });
   };
   return newest_of(own(), {is_its_own, [&](std::string_view line) { news.emplace_back(line); }});
 }

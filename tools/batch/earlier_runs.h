@@ -32,8 +32,8 @@ class EarlierRuns {
   void note_success();
 
   // The newest snapshot that an earlier run has saved. That of another stage counts only if the
-  // stages are `chained`. It claims each series of the stage, and adds to `news` what it passes
-  // over.
+  // stages are `chained`, and if it has this stage's interrupted work. It claims each series of
+  // the stage, and adds to `news` what it passes over.
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
                                                        std::vector<std::string>& news) const;
 
@@ -43,6 +43,7 @@ class EarlierRuns {
   // The stage whose launch saved it, if that is on record.
   [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
   [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
+  [[nodiscard]] std::optional<core::SeriesEntry> interrupted_work() const;
   void store(const Stage& stage) const;
 
   std::filesystem::path folder_;

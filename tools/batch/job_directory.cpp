@@ -66,19 +66,19 @@ void refuse_if_in_use(const std::filesystem::path& path, const core::JobRecord& 
       id.empty() ? "another job" : "batch job " + id, path.native()));
 }
 
-// The ranks of two launches of one script would pass for each other while they start. Another user
-// may hold the name, and that must stop nothing.
-core::Presence claim_for_launch(const std::filesystem::path& path, const std::string& run_name) {
+// A launch requeues or cancels the whole job, so it must be the only one. The directory tells the
+// jobs of two clusters apart. Another user may hold the name, and that must stop nothing.
+core::Presence claim_for_launch(const std::string& run_name) {
   const std::string name =
-      fmt::format("holdfast-script/{}/{:x}", run_name, core::hash_of(canonical(path).native()));
+      fmt::format("holdfast-script/{}/{:x}", run_name,
+                  core::hash_of(core::process_environment("SLURM_SUBMIT_DIR")));
   core::Presence claim(name);
   if (claim.is_held()) return claim;
   std::this_thread::sleep_for(std::chrono::seconds(1));  // Its holder may have yet to listen.
   if (!core::PresenceWatch(name).exists()) return core::Presence(name);
   throw std::runtime_error(
-      fmt::format("another launch of this job still runs in {:?}; wait for it, or give each its "
-                  "own HOLDFAST_DIR",
-                  path.native()));
+      "another launch of this job still runs, and either may have to requeue or cancel the job; "
+      "wait for it, or submit each as a job of its own");
 }
 
 // One that the next run finds, even if it has another HOLDFAST_DIR.
@@ -98,9 +98,7 @@ std::filesystem::path lasting_folder(const core::BatchJob& job,
 Invocation invocation_of(const Orders& orders, const std::string& series) {
   if (!orders.stage.empty()) return {.name = orders.stage};
   // A script that ends in `exec` can have only one such launch in a run, whatever its command.
-  if (core::process_environment("SLURM_TASK_PID") == std::to_string(getpid())) {
-    return {.series = series};
-  }
+  if (orders.is_script) return {.series = series};
   return {
       .series = series,
       .command = fmt::format("{:?} {}", std::filesystem::current_path().native(), orders.command)};
@@ -121,7 +119,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   JobDirectory made{.run_name = job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id};
   made.path = named.empty() ? parent / ("holdfast-" + made.run_name) : parent;
   make_own_directory(made.path);
-  made.claim.emplace(claim_for_launch(made.path, made.run_name));
+  made.claim.emplace(claim_for_launch(made.run_name));
   const core::BatchJob store_job = core::batch_job_of(variable);
   made.store_job = store_job.id;
   if (const std::optional<core::JobRecord> record = core::Directory(made.path).read_job()) {

@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "base/checksum.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
@@ -70,9 +69,7 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   if (!orders || !roster || member >= roster->members.size()) {
     throw std::runtime_error(fmt::format("{:?} has no member {}", board_path.native(), member));
   }
-  // Another launch of the same job has members of the same numbers.
-  const std::string name =
-      fmt::format("member-{}-{:x}", member, core::hash_of(board_path.native()));
+  const std::string name = fmt::format("member-{}", member);
   const uint32_t attempt = roster->members[member].attempt;
 
   const size_t width = roster->slots_per_member();

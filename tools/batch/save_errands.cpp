@@ -51,6 +51,13 @@ void do_without_the_dead(const Noticeboard& board, const Orders& orders, const R
 
 }  // namespace
 
+bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
+  Errand errand(requeue_command(board, orders.job, why));
+  if (errand.await()) return true;
+  board.announce("Slurm did not requeue the job: " + errand.output());
+  return false;
+}
+
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
                       std::string_view why) {
   Errand save(save_command(board, orders.series));

@@ -51,6 +51,9 @@ class SaveErrands {
   std::string last_failure_;
 };
 
+// Asks Slurm to run the job again. Returns whether it agreed.
+bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
+
 // For a job that Slurm is ending. Asks it to run the job again, saves the store without the
 // batch node, and waits for both.
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,

@@ -75,6 +75,7 @@ class Script {
       correct_restart_count(*status);
       orders_.submitted = status->submitted;
     }
+    orders_.is_script = variable("SLURM_TASK_PID") == std::to_string(getpid());
     input_ = peek_at_input();
     read_allocation();
     prepare_directory(id);

@@ -37,7 +37,8 @@ struct Stage {
   bool has_ended = false;       // It succeeded, or the script went on to another.
   std::vector<RunPlaces> runs;  // Latest first.
   std::string submitted;        // When Slurm queued its last run, if that is known.
-  HOLDFAST_FIELDS(file, last_run, invocation, has_ended, runs, submitted)
+  uint32_t tries = 0;           // How many of `runs` are at the same work: all since it last ended.
+  HOLDFAST_FIELDS(file, last_run, invocation, has_ended, runs, submitted, tries)
 };
 
 // The index of the stage that a launch in `run` carries on. Nothing if it begins a new one.

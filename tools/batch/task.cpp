@@ -466,9 +466,15 @@ class Task {
     } else if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") {
       return;
     }
-    board_.announce(fmt::format(
-        "all ranks have ended, with exit code {}; cancelling the job, as its script is lost",
-        *roster_->exit_code));
+    const std::string news =
+        fmt::format("all ranks have ended, with exit code {}{}", *roster_->exit_code,
+                    orders_.is_script ? "" : ", but the rest of the script may not have run");
+    const bool has_work_left = !orders_.is_script && *roster_->exit_code == 0;
+    if (has_work_left && orders_.requeues && orders_.restart_count < kMostRequeues &&
+        requeue(board_, orders_, news)) {
+      return;
+    }
+    board_.announce(news + "; cancelling the job, as its script is lost");
     Errand(slurm_command({"scancel", ask_name_to_cancel(orders_.job)})).await();
   }
 

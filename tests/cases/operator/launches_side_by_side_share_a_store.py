@@ -1,7 +1,7 @@
 """Two launches that a script starts side by side make one store out of ranks of both programs."""
 
 # Needs: slurm.
-# Both have the default directory. In the control each has its own.
+# Both have the default directory. In the control they run in turn.
 
 from slurm import CONTROL, give_up, play, verdict
 
@@ -18,7 +18,7 @@ with holdfast.open(timeout=10) as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --nodes=6
 for name in a b; do
-  {"HOLDFAST_DIR=$name" if CONTROL else ""} holdfast launch --stage $name "$PYTHON" rank.py $name &
+  holdfast launch --stage $name "$PYTHON" rank.py $name {"" if CONTROL else "&"}
 done
 wait
 """
