@@ -6,11 +6,11 @@ Rank: 3. Status: fixed. Tests: `cases.core.paused_guest_drops_waits_answer`, `ca
 
 **Cause.** The loop polls after a pause, and reads a rank's small lanes at once. But a guest's one connection counts as bulk, so its read is deferred until after deadlines have been judged.
 
-**Fix.** A guest does a turn of its deferred work before it gives up a call. If that brings news of its gateway, a long wait has the 1.9 s that it had before bug 785.
+**Fix.** A guest does a turn of its deferred work before it gives up a call. If it has heard from its gateway since it woke, a long wait has 1.9 s from then.
 The first step alone saved only about 120 KB of answers, as a model testing it showed: the connection had ended behind those, and the others had no time to be asked again.
 
 **Test.** Each case fails before its step of the fix.
 
-**Cost.** An overdue call may end later by the time that 256 KiB take to read. After a pause of over 1.9 s past the timeout, only what that turn reads is saved.
+**Cost.** An overdue call may end later by the time that 256 KiB take to read.
 
 **Wrong guesses.** A stop interrupts `epoll_wait`, so the wait was repeated after that. Then the socket's watcher was told to look, in case the other thread had taken its event. The first case failed in every run of both. For the second, we took the rest of the answers to be still on their way, until a trace showed the gateway gone.

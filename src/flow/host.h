@@ -24,6 +24,8 @@ class Host {
   // What the small lanes that are in use have sent since this was last called.
   virtual SentByPeer take_sent_packets() { return {}; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
+  // The wait has heard "not yet" so late that it will end kTimeout, unless its value comes first.
+  virtual void foresee_timeout(CallId /*wait*/) {}
   // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.

@@ -289,9 +289,14 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
       answer(asker, GuestOutcome{number, std::move(outcome)});
     }
   };
-  const CallId id =
-      machine_.calls.add(op, std::make_shared<PendingCalls::Group>(
-                                 PendingCalls::Group{.done = done, .is_machines = true}));
+  auto group =
+      std::make_shared<PendingCalls::Group>(PendingCalls::Group{.done = done, .is_machines = true});
+  if (asked.request.wants_not_yet) {
+    group->on_timeout_foreseen = [this, number, weak = std::weak_ptr(guest)] {
+      if (const ClientPtr asker = weak.lock()) answer(asker, GuestNotYet{number});
+    };
+  }
+  const CallId id = machine_.calls.add(op, std::move(group));
   if (op == Op::kWait) guest->waits[number] = id;
   machine_.submit(id, std::move(asked.request.call), reactor_.now() - asked.began);
 }

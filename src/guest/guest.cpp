@@ -219,6 +219,9 @@ void Guest::on_packet(Packet&& packet) {
     link_->on(std::move(*envelope));
   } else if (const auto* held = std::get_if<GuestHeld>(&packet)) {
     on_held(held->number);
+  } else if (const auto* not_yet = std::get_if<GuestNotYet>(&packet)) {
+    const auto found = pending_.find(not_yet->number);
+    if (found != pending_.end()) found->second.has_heard_not_yet = true;
   } else if (const auto* echo = std::get_if<Echo>(&packet)) {
     echo->is_cut_off ? seek_better_gateway() : better_search_.reset();
     if (echoes_.empty()) return;

@@ -48,9 +48,10 @@ class Guest final : public Machine {
     Time began;
     Time deadline;
     GuestFlight flight;
-    uint64_t answer_bytes = 0;      // If the gateway has said so.
-    std::optional<Outcome> answer;  // While its value is on the way.
-    bool is_settling = false;       // A write with retry_for that a lost gateway may have made.
+    uint64_t answer_bytes = 0;       // If the gateway has said so.
+    std::optional<Outcome> answer;   // While its value is on the way.
+    bool is_settling = false;        // A write with retry_for that a lost gateway may have made.
+    bool has_heard_not_yet = false;  // See GuestNotYet.
   };
   // What the job's record showed. A background task fills it, as reading the file may block.
   struct RecordNews {
@@ -92,7 +93,6 @@ class Guest final : public Machine {
   void on_held(CallId id);
   void on_answer(GuestOutcome&& answer);
   void give_up_overdue();
-  void allow_time_for_value(CallId id);
   void pull_answer(CallId id, const BlockHandle& handle);
   bool tries_again(CallId id, const Outcome& outcome);
   void send_again(CallId id);
@@ -129,6 +129,8 @@ class Guest final : public Machine {
   GuestLine small_;
   GuestLine large_;
   Time room_at_ = kNever;
+  Time flushed_at_;
+  Time woke_at_;  // From the last pause.
   AnswerSizes answer_sizes_;
   size_t waits_ = 0;
   absl::btree_map<CallId, Pending> pending_;

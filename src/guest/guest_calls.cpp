@@ -22,17 +22,24 @@ bool has_own_timeout(const Call& call) {
   return call.op == Op::kWait || (lasts(call) && call.timeout > 0s);
 }
 
+// The guest ends such a wait at its timeout, which is before its gateway does.
+bool is_long_wait(const Call& call) {
+  return call.op == Op::kWait && call.timeout > kPromisedBound && !is_patient(call.retry_for);
+}
+
 }  // namespace
 
 void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (job_ended_) return calls.complete(id, {Status::kClosed});
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
-  if (is_patient(call.retry_for) || call.op == Op::kWait) deadline -= kCallDeadline;
+  if (is_patient(call.retry_for)) deadline -= kCallDeadline;
   if (call.op == Op::kWait) {
     if (waits_ >= kMaxWaits) return calls.complete(id, {Status::kUnavailable});
     ++waits_;
-    if (call.timeout <= kPromisedBound && !is_patient(call.retry_for)) {
+    if (is_long_wait(call)) {
+      deadline = after(began, call.timeout);
+    } else if (!is_patient(call.retry_for)) {
       call.timeout = std::min(call.timeout, kLongestGuestWait);
       deadline = began + kGuestDeadline;
     }
@@ -58,24 +65,34 @@ void Guest::cancel(CallId id) {
 }
 
 // The gateway's socket is read as deferred work, and answers may have come in time, during a pause.
-// If there is news, more may follow, or have gone with the connection and be asked for again.
+// More may follow, or have gone with the connection, so a long wait has time to ask for them again.
 void Guest::give_up_overdue() {
   const auto is_overdue = [&] {
     return !deadlines_.empty() && deadlines_.begin()->first <= reactor_.now();
   };
   if (!is_overdue()) return;
-  const auto last_heard = [&] { return gateway_ ? gateway_->last_heard() : kNever; };
-  const Time heard_before = last_heard();
   reactor_.work();
-  const bool has_news = last_heard() != heard_before;
+  const bool has_news = gateway_ && gateway_->last_heard() >= woke_at_;
+  const Time caught_up_at = woke_at_ + (has_news ? kGuestDeadline : kReviewInterval);
   while (is_overdue()) {
     const CallId id = deadlines_.begin()->second;
-    if (has_news) allow_time_for_value(id);
-    if (pending_[id].deadline <= reactor_.now()) give_up(id);
+    Pending& pending = pending_[id];
+    if (is_long_wait(pending.call) && reactor_.now() < caught_up_at) {
+      deadlines_.erase({pending.deadline, id});
+      pending.deadline = caught_up_at;
+      deadlines_.emplace(pending.deadline, id);
+    } else if (pending.has_heard_not_yet) {
+      finish(id, {Status::kTimeout});
+    } else {
+      give_up(id);
+    }
   }
 }
 
 Time Guest::flush() {
+  // Reviews keep a guest with calls under way from being idle for so long.
+  if (reactor_.now() > flushed_at_ + 2 * kReviewInterval) woke_at_ = reactor_.now();
+  flushed_at_ = reactor_.now();
   give_up_overdue();
   room_at_ = kNever;
   move_if_asked();
@@ -186,6 +203,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
     const Duration left = answer_bytes > 0 ? 0s : call.timeout - request.waited;
     request.call.timeout = std::max<Duration>(left, 1ms);
     request.waited = {};
+    request.wants_not_yet = is_long_wait(call) && answer_bytes == 0;
   } else if (call.op == Op::kSettle) {
     std::optional<Call> settlement = writes_.settlement(call.argument);
     if (!settlement) {
@@ -261,7 +279,6 @@ void Guest::on_answer(GuestOutcome&& answer) {
       op == Op::kWait && (status == Status::kTimeout ? pending.answer_bytes > 0 || has_time
                                                      : has_missed_value && has_time);
   if (tries_again(id, answer.outcome)) return;
-  if (answer.value || answer.withheld_bytes > 0) allow_time_for_value(id);
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     pull_answer(id, *answer.value);
@@ -309,16 +326,6 @@ void Guest::send_again(CallId id) {
   line(pending.call.value.large()).push_front(id, pending.call.is_alone);
 }
 
-// A long wait whose key gets a value just in time must not fail for want of time to receive it.
-void Guest::allow_time_for_value(CallId id) {
-  Pending& pending = pending_[id];
-  const Call& call = pending.call;
-  if (call.op != Op::kWait || call.timeout <= kPromisedBound || is_patient(call.retry_for)) return;
-  deadlines_.erase({pending.deadline, id});
-  pending.deadline = after(pending.began, call.timeout) + kGuestDeadline;
-  deadlines_.emplace(pending.deadline, id);
-}
-
 void Guest::pull_answer(CallId id, const BlockHandle& handle) {
   Pending& pending = pending_[id];
   pending.flight.block = handle.block;
@@ -341,9 +348,10 @@ void Guest::pull_answer(CallId id, const BlockHandle& handle) {
     outcome.value = value;
     finish(id, std::move(outcome));
   };
-  if (!link_->fetch(
-          handle,
-          {.deadline = pending.deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
+  // A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
+  const Time deadline = after(pending.deadline, is_long_wait(pending.call) ? kGuestDeadline : 0s);
+  if (!link_->fetch(handle,
+                    {.deadline = deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
     give_up(id);
   }
 }

@@ -149,7 +149,7 @@ class Origin : private CallGate::Caller {
   void await_check(uint64_t number, Pending& pending);
   void begin_checks(RangeId range);
   void leave_line(Pending& pending);
-  [[nodiscard]] bool has_recent_word(const Pending& pending) const;
+  [[nodiscard]] static bool has_recent_word(const Pending& pending, Time at);
   bool prolong_wait(uint64_t number, Pending& pending);
 
   // Sending again and giving up, in origin_retries.cpp.

@@ -282,7 +282,8 @@ void Origin::expire(uint64_t number, Pending& pending) {
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
   if (!is_write(pending.call.op) || !sent_.contains(number) || withdraw_block(pending)) {
     if (!replaced && prolong_wait(number, pending)) return;
-    const Status status = has_recent_word(pending) ? Status::kTimeout : Status::kUnavailable;
+    const Status status =
+        has_recent_word(pending, context_.now) ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
   if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.

@@ -21,6 +21,7 @@ void Origin::on_not_yet(uint64_t number, Pending& pending) {
   pending.hold = checks_.hold(context_.now - pending.began, deadline - context_.now);
   pending.watch = Watch::kHeld;
   pending.permit = {.credit = checks_.credit()};
+  if (has_recent_word(pending, deadline)) context_.host.foresee_timeout(pending.id);
   send(number, pending);
 }
 
@@ -53,14 +54,15 @@ void Origin::leave_line(Pending& pending) {
 }
 
 // "Timeout" claims that the key is not newer, which takes recent word from its range.
-bool Origin::has_recent_word(const Pending& pending) const {
-  return pending.heard_not_yet > context_.now - pending.hold * kWaitHold - kPromisedBound;
+bool Origin::has_recent_word(const Pending& pending, Time at) {
+  return pending.heard_not_yet > at - pending.hold * kWaitHold - kPromisedBound;
 }
 
 // With retry_for, a wait whose range is silent at its timeout goes on trying to reach it.
 bool Origin::prolong_wait(uint64_t number, Pending& pending) {
   const Time retry_until = pending.began + pending.call.timeout + pending.call.retry_for;
-  if (!pending.is_lasting_wait() || has_recent_word(pending) || context_.now >= retry_until) {
+  if (!pending.is_lasting_wait() || has_recent_word(pending, context_.now) ||
+      context_.now >= retry_until) {
     return false;
   }
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));

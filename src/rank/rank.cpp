@@ -184,6 +184,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
+  void foresee_timeout(CallId wait) override { calls.foresee_timeout(wait); }
   void log(std::string_view line) override {
     if (config_.log)
       background_.post([sink = config_.log, text = std::string(line)] { sink(text); });

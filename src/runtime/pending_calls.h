@@ -38,6 +38,7 @@ class PendingCalls {
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
     bool is_machines = false;  // Its `done` is part of the machine, and no caller's.
+    std::function<void()> on_timeout_foreseen;  // As in Host, but called only once.
   };
 
   // Small calls and large ones have an account each, so that none waits for a block's turn.
@@ -78,6 +79,12 @@ class PendingCalls {
     if (!node) return;
     const Entry& entry = node.mapped();
     entry.group ? tell(id, entry, std::move(outcome)) : late_.keep(id, std::move(outcome));
+  }
+
+  void foresee_timeout(CallId id) {
+    const auto found = calls_.find(id);
+    if (found == calls_.end() || !found->second.group) return;
+    if (const auto tell = std::exchange(found->second.group->on_timeout_foreseen, nullptr)) tell();
   }
 
   // The answer to a settle of a write that was given up here. Otherwise the machine is to answer,

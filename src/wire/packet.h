@@ -31,7 +31,8 @@ struct GuestCall {
   Duration waited{};                 // Of its time, at the guest.
   uint64_t answer_bytes = 0;         // As far as the guest can tell.
   std::optional<BlockHandle> value;  // In place of a block.
-  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value)
+  bool wants_not_yet = false;        // See GuestNotYet.
+  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet)
 };
 
 struct GuestOutcome {
@@ -44,6 +45,13 @@ struct GuestOutcome {
 
 // The call waits for a range that does not serve, so it says nothing of the load.
 struct GuestHeld {
+  uint64_t number = 0;
+  HOLDFAST_FIELDS(number)
+};
+
+// The key of a wait was not newer shortly before its timeout. So the guest can end it kTimeout on
+// time, without hearing from the gateway again.
+struct GuestNotYet {
   uint64_t number = 0;
   HOLDFAST_FIELDS(number)
 };
@@ -80,8 +88,9 @@ struct EndNotice {
   HOLDFAST_FIELDS(closed_in)
 };
 
-using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
-                            Progress, EncodedRoster, Registrations, RegistrationAnswers,
-                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove>;
+using Packet =
+    std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration, Progress,
+                 EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld,
+                 GuestDone, ReadReceipt, EndNotice, GuestMove, GuestNotYet>;
 
 }  // namespace holdfast::core

@@ -1,6 +1,5 @@
 """A guest's wait of over 2 s ends 0.3 s after its timeout if its gateway is silent."""
 
-# Expected to fail: bug 785.
 # The control pauses nobody.
 
 import time
@@ -13,15 +12,16 @@ def scenario(job):
     guest = job.guest()
     guest.start("""
 began = time.monotonic()
-try: store.wait("absent", 0, 2.5)
-except holdfast.Unavailable: pass
-result = time.monotonic() - began
+try: how = store.wait("absent", 0, 2.5)
+except holdfast.Unavailable: how = "Unavailable"
+result = how, time.monotonic() - began
 """)
     time.sleep(1)
     if not CONTROL:
         rank.pause()
-    took = guest.answer()
-    return took > 2.7 and f"a guest's wait with a timeout of 2.5 s took {took:.2f} s"
+    how, took = guest.answer()
+    if how is not None or not 2.49 < took <= 2.7:
+        return f"a guest's wait with a timeout of 2.5 s ended {how} after {took:.2f} s"
 
 
 run(scenario)

@@ -1,6 +1,6 @@
 """A guest's wait outlasts its timeout by up to 1.9 s if its gateway falls silent. A rank's does not.
 
-It may take 0.3 s more to hear from its rank. --control pauses nobody.
+--control pauses nobody.
 """
 
 import time
