@@ -1,14 +1,17 @@
 # A guest's calls never ended `Closed` if the finished job's directory was removed
 
-Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.guest_without_rank_misses_end`.
+Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.guest_without_rank_misses_end`.
 
 **Found** by a model testing the clients. A monitor that repeats after `Unavailable` never ended. e3f1ec6 has it too.
 
 **Cause.** A guest that was idle at the end learnt of it only from the job's record.
 
-**Fix.** A rank that stops because the job has ended tells its guests so.
+**Fix.** A rank that stops because the job has ended tells its guests so. A guest whose rank leaves or dies looks for another for 0.6 s, even while it is idle.
+A rank that drops an idle guest for lack of places says so, and that guest stays away, or idle guests would displace each other for ever.
 
-**Test.** The first case fails before the fix.
+**Test.** The first two cases each fail before their part of the fix. With 210 idle guests for about 120 places, no connection changed in the 3 s after an attach or a kill.
 
-**Left.** A guest that has no rank at that moment, as its own has left and it has made no call since, still needs the record. A missing record and vacant ports are no proof:
-a file system that is away after rolling restarts looks the same, which would bring [bug 11](011-guest-closed-by-old-record.md) back.
+**Cost.** An idle guest keeps a place at another rank.
+
+**Left.** A guest that has no rank at that moment, as its own is silent, has dropped it or has only just left, still needs the record. A missing record and vacant ports are no proof:
+a file system that is away after rolling restarts looks the same, which would bring [bug 11](011-guest-closed-by-old-record.md) back. Holding a file of the directory open would make its removal fail on NFS.

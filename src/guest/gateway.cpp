@@ -44,6 +44,7 @@ bool Gateway::free_a_place() {
   };
   if (const ClientPtr& first = *std::ranges::min_element(guests_, {}, kept_until);
       kept_until(first) <= reactor_.now()) {
+    first->connection->send_last(GuestMove{});  // Or it would take another idle guest's place.
     dismiss(first);
     return true;
   }

@@ -132,7 +132,7 @@ void Guest::search() {
 // The contacts on record change as ranks die and restart. Refusals may come from a firewall, so
 // they are no reason to stop dialing.
 void Guest::review_search() {
-  if (attached_ && pending_.empty()) return search_.reset();
+  if (attached_ && pending_.empty() && reactor_.now() >= idle_search_ends_) return search_.reset();
   review_.set_after(kReviewInterval);
   if (!search_) return;
   bool starts_again = attached_ && search_->all_refused();
@@ -198,7 +198,7 @@ void Guest::use(ConnectionPtr gateway) {
   news_.reset();
   exited_since_ = kNever;
   gateway_ = std::move(gateway);
-  gateway_->on.ended = [this](Ending) { lose_gateway(); };
+  gateway_->on.ended = [this](Ending) { on_gateway_ended(); };
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
   link_ = std::make_unique<GuestLink>(reactor_, *gateway_, GuestLink::End::kGuest);
   // A small start: the writes that a stopped gateway has been sent end unknown.
@@ -235,6 +235,17 @@ void Guest::on_packet(Packet&& packet) {
   } else if (std::holds_alternative<EndNotice>(packet)) {
     has_end_notice_ = true;
   }
+}
+
+// Even an idle guest needs a rank, to hear of the job's end once the record may be gone. It looks
+// only briefly, and gives up if it is turned away.
+void Guest::on_gateway_ended() {
+  const bool may_search =
+      attached_ && !pinned_ && !is_asked_to_move_ && reactor_.now() >= idle_search_ends_;
+  lose_gateway();
+  if (!may_search || job_ended_ || search_) return;
+  idle_search_ends_ = reactor_.now() + kGuestSilence;
+  search();
 }
 
 void Guest::lose_gateway() {

@@ -73,6 +73,7 @@ class Guest final : public Machine {
   bool has_job_ended(const RecordNews& news);
   void use(ConnectionPtr gateway);
   void on_packet(Packet&& packet);
+  void on_gateway_ended();
   void lose_gateway();
   void move_if_asked();
   void watch_gateway();
@@ -112,6 +113,7 @@ class Guest final : public Machine {
   std::shared_ptr<RecordNews> news_;  // While a read is under way.
   Time exited_since_ = kNever;
   std::optional<JobSearch> search_;
+  Time idle_search_ends_;
   std::optional<JobSearch> better_search_;  // While the gateway is cut off.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;

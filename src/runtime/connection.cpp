@@ -34,6 +34,10 @@ bool Connection::send(const Packet& packet) {
   return true;
 }
 
+void Connection::send_last(const Packet& packet) {
+  if (send(packet)) write_some();
+}
+
 void Connection::say_goodbye() {
   if (std::exchange(said_goodbye_, true)) return;
   send(Goodbye{});

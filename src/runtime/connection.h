@@ -48,6 +48,8 @@ class Connection final : public Watcher, public Stream {
 
   // Queues a packet, even before the connection is open. False if it is too large for a frame.
   bool send(const Packet& packet);
+  // For one that is about to be dropped. The packet is lost unless the socket takes it at once.
+  void send_last(const Packet& packet);
 
   bool push(Envelope&& envelope) override { return send(std::move(envelope)); }
   void say_goodbye() override;

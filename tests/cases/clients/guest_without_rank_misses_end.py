@@ -3,7 +3,8 @@
 It makes no call between that leaving and the job's end. With --control the directory stays.
 """
 
-# Expected to fail: bug 710.
+# Expected to fail in some runs: bug 710.
+# The job ends within milliseconds, so the guest may not have found another rank yet.
 
 import shutil
 import time
