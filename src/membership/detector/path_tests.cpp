@@ -119,6 +119,14 @@ std::optional<Member> PathTests::control_for(Member suspect, const Members& slow
     return node == node_of(suspect) || node == node_of(context_.self) ||
            std::ranges::any_of(slow, [&](Member each) { return node == node_of(each); });
   });
+  // With two domains the best witness is in this rank's own, and so avoids the uplink too.
+  const auto is_far_and_up = [&](Rank rank) {
+    return !is_near(rank) && context_.view->is_up(rank);
+  };
+  if (!context_.view->is_up(suspect) && !is_near(suspect.rank) &&
+      std::ranges::any_of(ranks, is_far_and_up)) {
+    std::erase_if(ranks, is_near);
+  }
   if (ranks.empty()) return std::nullopt;
   std::ranges::rotate(ranks, ranks.begin() + context_.random() % ranks.size());
   // A slow control's whole domain may be slow.
