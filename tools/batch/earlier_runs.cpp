@@ -58,10 +58,12 @@ std::optional<fs::path> newest_of(const Stage& stage, const core::SeriesSearch& 
   return std::nullopt;
 }
 
-// In the same run and series. The snapshot must have an origin.
+// In the same series, and in the same run if the store knew its batch job, which a wrapper may
+// hide. The snapshot must have an origin.
 bool began_before(const RunPlaces& run, const core::SeriesEntry& snapshot) {
   std::error_code ignored;
-  return snapshot.origin->lineage.batch_job.run == run.run && run.newest_before < snapshot.number &&
+  const core::BatchJob& job = snapshot.origin->lineage.batch_job;
+  return (job.id.empty() || job.run == run.run) && run.newest_before < snapshot.number &&
          equivalent(snapshot.path.parent_path(), run.series, ignored);
 }
 
@@ -133,21 +135,23 @@ void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& r
   }
 }
 
-// A store leaves no note if that finds no room, or if the program names a directory itself. Its
+// A store leaves no note if that finds no room, if the program names a directory itself, or if a
+// wrapper passes on only the manual's variables. Its
 // launch is then the last that began before the save. But if that has noted a store, this is
 // another that it opened on the side.
 const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
   if (!entry.origin) return heir_of(entry);
   const core::Lineage& lineage = entry.origin->lineage;
   const Stage* saver = nullptr;
-  uint32_t turn = 0;
+  const bool may_be_ours = lineage.batch_job.id == job_.id || lineage.batch_job.id.empty();
+  std::pair<uint32_t, uint32_t> latest;
   for (const Stage& stage : stages_) {
     for (const RunPlaces& run : stage.runs) {
       const auto noted = core::noted_series(run.notes);
       if (std::ranges::count(noted | std::views::keys, lineage.launch) > 0) return &stage;
-      if (lineage.batch_job.id == job_.id && began_before(run, entry) && run.turn >= turn) {
+      if (may_be_ours && began_before(run, entry) && std::pair(run.run, run.turn) >= latest) {
         saver = noted.empty() ? &stage : nullptr;
-        turn = run.turn;
+        latest = {run.run, run.turn};
       }
     }
   }

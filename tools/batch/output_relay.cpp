@@ -23,6 +23,9 @@ void OutputRelay::copy(Source& source, bool is_last) {
   constexpr int kMostPiecesAtOnce = 16;
   static std::string piece(kPieceBytes, '\0');
   const Descriptor file(open(source.path.c_str(), O_RDONLY | O_CLOEXEC));
+  // A shell's `> /dev/stderr` empties the file.
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  if (size >= 0 && static_cast<uint64_t>(size) < source.copied) source.copied = 0;
   for (int pieces = 0; is_last || pieces < kMostPiecesAtOnce; ++pieces) {
     const ssize_t count =
         pread(file.get(), piece.data(), piece.size(), static_cast<off_t>(source.copied));

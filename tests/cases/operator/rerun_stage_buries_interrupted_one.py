@@ -24,7 +24,7 @@ HOLDFAST_RESTORE=$PWD/saved holdfast launch --stage forecast --requeue "$PYTHON"
 """
 output = play(
     """sbatch --nodes=5 two.sbatch; await test -e forecast-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued""",
+    await grep -q 'RUN 0 forecast' slurm-1.out; scontrol requeue 1; release_requeued""",
     {"two.sbatch": SCRIPT, "model.py": MODEL},
     ["KillWait=1"],
 )
