@@ -124,8 +124,9 @@ std::function<bool()> interrupted_of(const holdfast_options& options) {
   return [options] { return options.interrupted(options.context) != 0; };
 }
 
+// Nothing rejoins a store that has no directory, so two such are different stores.
 bool is_elsewhere(const OpenStore& other, const std::string& dir) {
-  return !is_same_place(other.dir, dir);
+  return dir.empty() || !is_same_place(other.dir, dir);
 }
 
 // As against a series. One that is named by its number may have been pruned.
@@ -198,11 +199,13 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
     if (other.series.empty() || !is_same_place(other.series, read.itself.series) ||
         !is_elsewhere(other, dir))
       continue;
+    const std::string store = other.dir.empty() ? "a store with no HOLDFAST_DIR"
+                                                : fmt::format("the store in {:?}", other.dir);
     throw std::invalid_argument(
-        fmt::format("the store in {:?} is open and saves in {:?} already; give each store its own "
+        fmt::format("{} is open and saves in {:?} already; give each store its own "
                     "HOLDFAST_SNAPSHOT_DIR, or open the job's store first, in HOLDFAST_DIR, or "
                     "close the other if its job has died",
-                    other.dir, other.series));
+                    store, other.series));
   }
 }
 
