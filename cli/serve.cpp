@@ -90,7 +90,7 @@ void check_last_snapshot(const std::string& dir, const core::JobRecord& record,
 void await_last_snapshot(const std::string& dir, core::Endpoint& job, const core::JobRecord& record,
                          core::ViewPtr view) {
   if (!view->plan().series.saves_itself()) return;
-  tools::WorkWatch work(record.secret);
+  tools::WorkWatch work(job, view->epoch());
   for (auto answered = Clock::now();
        !view->closing() && Clock::now() < answered + kTimeToConfirm;) {
     std::this_thread::sleep_for(100ms);

@@ -12,4 +12,4 @@ Rank: 1. Status: fixed. Tests: `cases.operator.stop_returns_before_last_snapshot
 
 **Wrong guess.** A slow election. The events show a council that worked, and suspended the second node some seconds after the first.
 
-**Cost.** In a job with working ranks, `--stop` also waits until silent ranks are suspended. It exits with 1 if they are not within 30 s, and so also on a host that can reach only some of the ranks.
+**Cost.** In a job with working ranks, `--stop` also waits until silent ranks are suspended. It exits with 1 if they are not within 30 s. [Bug 842](842-stop-takes-cut-off-servers-for-workers.md) has since replaced the dials.

@@ -3,47 +3,61 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "directory/answering_ranks.h"
+#include "wire/codec.h"
+#include "wire/stats.h"
 
 namespace holdfast::tools {
 namespace {
 
 using core::Rank;
 
-constexpr auto kDialInterval = std::chrono::seconds(2);
+constexpr auto kAskInterval = std::chrono::seconds(2);
 constexpr auto kTimeToFinish = std::chrono::seconds(1);    // For a server that has just woken.
 constexpr auto kTimeToSuspend = std::chrono::seconds(30);  // Even if that takes elections.
-constexpr size_t kMostDialled = 64;
+constexpr size_t kMostAsked = 64;
 
 // The first few that are up.
 std::vector<Rank> unfinished_ranks(const core::View& view) {
   std::vector<Rank> ranks;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     const core::RankState& state = view.state(rank);
-    if (!state.finished && !state.is_down() && ranks.size() < kMostDialled) ranks.push_back(rank);
+    if (!state.finished && !state.is_down() && ranks.size() < kMostAsked) ranks.push_back(rank);
   }
   return ranks;
 }
 
 }  // namespace
 
+// They are asked through the job, as one that is cut off from it may still answer this host.
+bool WorkWatch::have_heard_stop(const std::vector<Rank>& ranks) {
+  std::vector<core::Call> calls;
+  calls.reserve(ranks.size());
+  for (const Rank rank : ranks) calls.push_back({.op = core::Op::kStats, .target = rank.value});
+  std::vector<core::Outcome> outcomes(calls.size());
+  job_.run(calls, outcomes);
+  return std::ranges::all_of(outcomes, [&](const core::Outcome& outcome) {
+    const auto stats = core::decode_value<core::Stats>(outcome.value);
+    return stats && stats->epoch >= stopped_in_;
+  });
+}
+
 bool WorkWatch::goes_on(const core::View& view) {
   const Clock::time_point now = Clock::now();
   if (!std::ranges::equal(suspended_, view.suspended())) {
     suspended_.assign(view.suspended().begin(), view.suspended().end());
-    changed_ = dialled_ = now;
+    changed_ = asked_ = now;
     have_answered_ = false;
   }
   std::vector<Rank> ranks = unfinished_ranks(view);
   if (ranks.empty() || view.closing()) return false;
-  if (have_answered_) return now > dialled_ + kTimeToFinish;
-  if (now < dialled_ + kDialInterval) return false;
+  if (have_answered_) return now > asked_ + kTimeToFinish;
+  if (now < asked_ + kAskInterval) return false;
 
   for (const core::Member seat : view.council()) {
     if (view.is_up(seat) && !view.state(seat.rank).is_down()) ranks.push_back(seat.rank);
   }
-  have_answered_ = core::answering_ranks(secret_, view, ranks).size() == ranks.size();
-  dialled_ = Clock::now();
+  have_answered_ = have_heard_stop(ranks);
+  asked_ = Clock::now();
   if (have_answered_ || now < changed_ + kTimeToSuspend) return false;
   throw std::runtime_error(
       "the job has yet to save its last snapshot, and ranks that it needs for that do not answer; "
