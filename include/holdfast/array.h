@@ -40,13 +40,13 @@ inline constexpr bool kIsComplex = false;
 template <class T>
 inline constexpr bool kIsComplex<std::complex<T>> = true;
 
-// A type such as __float128 or bfloat16 has the size of one of NumPy's, but other bits.
+// A type such as __float128, bfloat16 or complex<int> has the size of one of NumPy's, but other bits.
 template <class T>
 inline constexpr bool kIsForeign =
     std::is_floating_point_v<T> && !std::is_same_v<T, long double> &&
     (sizeof(T) > sizeof(double) || (sizeof(T) == 2 && std::numeric_limits<T>::digits != 11));
 template <class T>
-inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T>;
+inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T> || std::is_integral_v<T>;
 
 template <class T>
 holdfast_array array_of(Order order) {

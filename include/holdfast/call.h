@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <forward_list>
 #include <ranges>
 #include <string>
 #include <string_view>
@@ -142,6 +143,8 @@ class Call {
   }
 
  private:
+  friend class Store;
+
   Call(holdfast_op op, std::string_view key, std::uint64_t version = 0,
        Bytes value = {nullptr, 0}) {
     raw_.op = op;
@@ -150,6 +153,15 @@ class Call {
     raw_.version = version;
     raw_.value = value.data;
     raw_.value_size = value.size;
+  }
+
+  // A null pointer stays, so that the store still refuses one that has a size.
+  void point_at_copies(std::forward_list<std::string>& copies) {
+    const auto copy = [&](const void* data, std::size_t size) -> const char* {
+      return data ? copies.emplace_front(static_cast<const char*>(data), size).data() : nullptr;
+    };
+    raw_.key = copy(raw_.key, raw_.key_size);
+    raw_.value = copy(raw_.value, raw_.value_size);
   }
 
   holdfast_call raw_{};

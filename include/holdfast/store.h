@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <exception>
+#include <forward_list>
 #include <iterator>
 #include <span>
 #include <string>
@@ -231,18 +232,17 @@ class Store {
  private:
   template <class Range, class CallOn>
   std::vector<Result> batch_over(const Range& range, const CallOn& call_on) {
-    using Element = decltype(*std::begin(range));
-    if constexpr (std::is_reference_v<Element> &&
-                  std::forward_iterator<decltype(std::begin(range))>) {
-      std::vector<Call> calls;
-      for (const auto& element : range) calls.push_back(call_on(element));
-      return batch(calls);
-    } else {
-      // A view makes each element on the fly, a stream reuses one, and a Call only points into it.
-      std::vector<std::remove_cvref_t<Element>> kept;
-      for (auto element : range) kept.push_back(std::move(element));
-      return batch_over(kept, call_on);
+    // A Call only points at its key and value. A view makes each element on the fly, a stream
+    // reuses one, and a cursor's point into a page that it will free.
+    constexpr bool kElementsLast = std::is_reference_v<decltype(*std::begin(range))> &&
+                                   std::forward_iterator<decltype(std::begin(range))>;
+    std::vector<Call> calls;
+    std::forward_list<std::string> copies;
+    for (const auto& element : range) {
+      calls.push_back(call_on(element));
+      if constexpr (!kElementsLast) calls.back().point_at_copies(copies);
     }
+    return batch(calls);
   }
 
   template <class Wrapper, class Raw, class Create>
