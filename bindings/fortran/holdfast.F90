@@ -366,7 +366,7 @@ contains
     type(raw_bytes) :: packed
     packed = pack_bytes(values, unfilled)
     call describe(values, packed, array)
-    slices = section_of(array, start)
+    call find_section(array, start, slices)
     call adopt(raw_get_array(store%raw, key, len_trim(key, c_size_t), slices, &
                              size(slices, kind=c_size_t), array), outcome)
     call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))

@@ -6,7 +6,7 @@ module holdfast_ensemble
   use holdfast_handles
   implicit none
   private
-  public :: section_of
+  public :: find_section
 
   type, public :: holdfast_checkpoints
     type(c_ptr) :: raw = c_null_ptr
@@ -42,10 +42,11 @@ contains
 
   ! As much of a stored array as fits `array`, from the indices in `start` on. Without it, all.
   ! `start` is not of class(*), to which gfortran 12 passes the wrong elements of axes%first.
-  function section_of(array, start) result(slices)
+  ! For a function whose result is an array, gfortran 15 reads `start` even if it is absent.
+  subroutine find_section(array, start, slices)
     type(raw_array), intent(inout) :: array
     type(*), intent(in), target, optional :: start(..)
-    type(raw_slice), allocatable :: slices(:)
+    type(raw_slice), allocatable, intent(out) :: slices(:)
     type(raw_bytes) :: packed
     type(raw_array) :: indices
     integer(c_int64_t) :: first
@@ -62,7 +63,7 @@ contains
       if (first >= 1) slices(axis) = raw_slice(start=first - 1, stop=first - 1 + array%shape(axis))
     end do
     call drop_bytes(start, packed)
-  end function
+  end subroutine
 
   ! A step may be negative, so the library would not refuse no_number.
   subroutine check_step(step, outcome)
@@ -111,7 +112,7 @@ contains
     if (.not. outcome%ok) return
     packed = pack_bytes(values, unfilled)
     call describe(values, packed, array)
-    slices = section_of(array, start)
+    call find_section(array, start, slices)
     call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
                                    size(slices, kind=c_size_t), array), outcome)
     call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))

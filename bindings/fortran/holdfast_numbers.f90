@@ -10,6 +10,8 @@ module holdfast_numbers
   ! What anything but a number is read as. No time, count or index may be negative.
   integer(int64), parameter :: no_number = -huge(0_int64)
   integer, parameter :: widest = max(real64, real128)
+  ! x86's real(10). Where there is none, another kind.
+  integer, parameter :: extended = max(real64, selected_real_kind(precision(0.0_real64) + 1))
 
 contains
 
@@ -41,6 +43,10 @@ contains
     select type (time)
     type is (real(real64))
       seconds = time
+    end select
+    select type (time)
+    type is (real(extended))
+      seconds = real(time, c_double)
     end select
     select type (time)
     type is (real(widest))

@@ -253,6 +253,8 @@ contains
     call expect(r%status == HOLDFAST_TIMEOUT, "timeout")
     r = store%wait("claim", newer_than=first, timeout=0.05d0)
     call expect(r%status == HOLDFAST_TIMEOUT, "timeout in double precision")
+    r = store%wait("claim", newer_than=first, timeout=real(0.05, selected_real_kind(16)))
+    call expect(r%status == HOLDFAST_TIMEOUT, "timeout in extended precision")
     r = store%wait("claim", timeout="soon")
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a timeout that is no number")
     r = store%wait("claim")

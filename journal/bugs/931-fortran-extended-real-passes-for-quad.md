@@ -1,0 +1,13 @@
+# Fortran reads an array of `real(10)` as `real(16)`
+
+Rank: 1. Status: open. Tests: `cases.clients.fortran_extended_real_passes_for_quad`.
+
+**Found** by a model testing the clients. 3.0 was read as 1.96E-4942 with OK, and the reverse as 0. So with `complex(10)` and `complex(16)`. Each kind reads its own arrays correctly.
+
+**Cause.** For an argument of any type, gfortran derives the kind from the element's size, which is 16 bytes for both. Both are stored as `V16`.
+
+**Tried.** We printed the standard descriptor and gfortran's own for the four types, under 12.2 and 15.3. Type, kind, element size and spacing are the same for both kinds, so no check can tell.
+A procedure for `real(10)` cannot share a generic name with one for any type. `class(*)` and a procedure for each type know the kind, but move wrong elements of other arrays ([fortran-arguments.md](../fortran-arguments.md)).
+Refusing both kinds would break programs under `-fdefault-real-8`, whose `double precision` is `real(16)`.
+
+**Left.** Types that NumPy lacks are told apart only by size. That holds for C++'s too, such as `__float128` and `complex<long>`.
