@@ -40,7 +40,7 @@ inline constexpr bool kIsComplex = false;
 template <class T>
 inline constexpr bool kIsComplex<std::complex<T>> = true;
 
-// A type such as __float128, bfloat16 or complex<int> has the size of one of NumPy's, but other bits.
+// __float128, bfloat16 and complex<int> have the size of one of NumPy's types, but other bits.
 template <class T>
 inline constexpr bool kIsForeign =
     std::is_floating_point_v<T> && !std::is_same_v<T, long double> &&
