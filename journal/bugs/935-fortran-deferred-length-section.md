@@ -4,7 +4,7 @@ Rank: 1. Status: open. Tests: `cases.clients.fortran_deferred_length_section_is_
 
 **Found** by a model testing the clients. For `names(2:3)`, `put` stores `names(1:2)` with OK. So it is with the keys and values of `put_many` and `get_many`.
 
-**Cause.** gfortran 12.2 passes the address of the array's first element for the section's. A program's own procedure with `character(*) :: x(:)` gets the wrong elements too.
+**Cause.** gfortran 12.2 and 15.3 pass the address of the array's first element for the section's. Under 12.2, a program's own procedure with `character(*) :: x(:)` gets the wrong elements too.
 
 **Tried.** The keys, which are `character(*)`, and the values, which are `type(*)`, go wrong alike. The library gets a valid section at the wrong address, so no check can tell.
 

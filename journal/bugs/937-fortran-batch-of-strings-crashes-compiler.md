@@ -1,0 +1,11 @@
+# gfortran 15 crashes while it compiles a `put_many` of strings
+
+Rank: 3. Status: open. Tests: `cases.clients.fortran_batch_of_strings_crashes_compiler`.
+
+**Found** by a model that was fixing the bindings. gfortran 15.3 stops with "gfc_validate_kind(): Got bad kind", also for `get_many` into strings. gfortran 12.2 compiles both, so the case shows nothing there.
+
+**Cause.** The compiler's. It seems to take an array of strings passed as `type(*)` to a function whose result is an array: `start_put_many` has the same arguments and a scalar result, and compiles.
+
+**Tried.** The plain function, a variable for the constructor, and `allocate(source=)` crash alike. A procedure for strings cannot share a generic name with one for any type, and a subroutine would break every caller.
+
+**Left.** Use `start_put_many`, and `get_many` without `into`.

@@ -1,0 +1,29 @@
+"""gfortran 15 crashes while it compiles a `put_many` of strings. gfortran 12 does not.
+
+With --control the values are integers.
+"""
+
+# Expected to fail in some runs: bug 937.
+
+import subprocess
+import tempfile
+from pathlib import Path
+
+from place import BUILD, CONTROL, give_up, verdict
+
+PROGRAM = """
+program batch
+  use holdfast
+  type(holdfast_store) :: store
+  type(holdfast_result), allocatable :: results(:)
+  results = store%put_many(["a", "b"], VALUES)
+end program
+""".replace("VALUES", "[1, 2]" if CONTROL else '["1", "2"]')
+with tempfile.TemporaryDirectory() as folder:
+    Path(folder, "batch.f90").write_text(PROGRAM)
+    command = ["gfortran", "-c", f"-I{BUILD}/fortran", "batch.f90"]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
+has_crashed = "internal compiler error" in done.stderr
+if done.returncode and not has_crashed:
+    give_up(done.stderr)
+verdict(has_crashed and done.stderr.splitlines()[0])
