@@ -1,6 +1,6 @@
 # A guest's calls never ended `Closed` if the finished job's directory was removed
 
-Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.guest_without_rank_misses_end`.
+Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.idle_guests_displace_each_other`, `cases.clients.guest_without_rank_misses_end`.
 
 **Found** by a model testing the clients. A monitor that repeats after `Unavailable` never ended. e3f1ec6 has it too.
 
@@ -9,7 +9,7 @@ Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_dir
 **Fix.** A rank that stops because the job has ended tells its guests so. A guest whose rank leaves or dies looks for another for 0.6 s, even while it is idle.
 A rank that drops an idle guest for lack of places says so, and that guest stays away, or idle guests would displace each other for ever.
 
-**Test.** The first two cases each fail before their part of the fix. With 210 idle guests for about 120 places, no connection changed in the 3 s after an attach or a kill.
+**Test.** The first two cases each fail before their part of the fix, and the third if a dropped guest is not told. With 210 idle guests for about 120 places, no connection changed in the 3 s after an attach or a kill.
 
 **Cost.** An idle guest keeps a place at another rank.
 
