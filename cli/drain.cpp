@@ -83,7 +83,10 @@ size_t ranges_left(const core::Drain& drain, const core::View& view) {
     const auto is_drained = [&](core::Member who) {
       return std::ranges::binary_search(drain.members, who);
     };
-    count += holders.size() < copies || std::ranges::any_of(holders, is_drained) ? 1 : 0;
+    // A suspended holder is no copy. But no wait brings back a range whose holders are all dead.
+    const bool is_short =
+        holders.size() < copies || (!view.serves(range) && !view.has_only_dead_holders(range));
+    count += is_short || std::ranges::any_of(holders, is_drained) ? 1 : 0;
   }
   return count;
 }
