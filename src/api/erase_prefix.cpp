@@ -14,6 +14,7 @@
 #include "api/session_client.h"
 #include "base/memory_reserve.h"
 #include "flow/deadlines.h"
+#include "recipes/hidden_keys.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -56,7 +57,7 @@ class Eraser {
       : endpoint_(endpoint), options_(options), patience_(std::max(patience, options.retry_for)) {}
 
   // The scan goes on while earlier pages are erased, so that all ranges work at once.
-  int64_t run(Scanner& scanner, ArrayRemains& remains) {
+  int64_t run(Scanner& scanner, std::string_view prefix, ArrayRemains& remains) {
     std::vector<ScannedPage> pages;
     uint64_t pages_read = 0;
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
@@ -68,7 +69,9 @@ class Eraser {
         tolerate(status);
       }
       for (ScannedPage& page : pages) {
-        std::erase_if(page.items, [&](const ItemView& item) { return remains.take(item.key); });
+        std::erase_if(page.items, [&](const ItemView& item) {
+          return is_of_shorter_name(item.key, prefix) || remains.take(item.key);
+        });
         if (!page.items.empty()) start(std::move(page));
         finish_until(reserve::is_drawn_on() ? 0 : kWindowPages);
       }
@@ -227,7 +230,7 @@ class Eraser {
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
                      const CallOptions& options, Duration patience, ArrayRemains& remains) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint, options, patience).run(scanner, remains);
+  return Eraser(endpoint, options, patience).run(scanner, prefix, remains);
 }
 
 int64_t erase_prefix(Session& session, const std::string& prefix) {

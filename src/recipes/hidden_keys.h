@@ -19,4 +19,10 @@ inline bool is_hidden(std::string_view key) {
   return key.find(kHiddenMark) != std::string_view::npos;
 }
 
+// Whether a key that starts with `prefix` is behind a name that does not: the prefix ends inside
+// the mark.
+inline bool is_of_shorter_name(std::string_view key, std::string_view prefix) {
+  return key.find(kHiddenMark) < prefix.size() && !is_hidden(prefix);
+}
+
 }  // namespace holdfast::core
