@@ -44,7 +44,7 @@ refused. Safety does not rest on that time.
 
 **Who is told** is a rule of its own, and changes no verdict. A replaced writer hears at its next put, which may never come. So a put that discards a part which may be of its own life is refused too. A life's
 puts follow all its looks, so that is a part whose writer joined after this handle's look, or put it after that look and after one of its own ([bug 680](bugs/680-last-step-dropped-in-silence.md)).
-Where an older life's put discards a survivor's part, the tickets before that part are outdated ([688](bugs/688-woken-writer-drops-a-step.md)).
+Where an older life's put or another survivor's discards a part, the tickets before that part are outdated ([688](bugs/688-woken-writer-drops-a-step.md)).
 
 ## What no rule can do
 

@@ -14,3 +14,11 @@ They stay listed as writers: when the life was ended instead, its slow starters 
 `checkpoints_under_fire` showed that mix in 2 of 6 runs.
 
 **Still open** without `resume`: while all old writers live, `latest` can give different steps ([why](../checkpoint-lives.md#what-no-rule-can-do)). Nothing is mixed.
+
+| Calls | No restart | A restart |
+|---|---|---|
+| `b0` calls `latest`, and gets 1 | `b0` is a monitor | `b0` is the first process of a new life |
+| The writers, which all live, complete step 2 | Their puts must succeed | They were taken for hung |
+| `b1` calls `latest` | `b1` reads the result, and must get 2 | `b1` is `b0`'s fellow, and must get 1 |
+
+The calls are the same, so no rule serves both. Refusing the writers' puts, or giving `b1` step 1, would break a model that has no fault.

@@ -12,3 +12,10 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.restart_in_first_step_mixe
 A model that starts with `resume` never mixes.
 
 **Still open** without `resume`, if the old writer lives: the calls are those of a healthy model ([why](../checkpoint-lives.md#what-no-rule-can-do)). The step is mended when the successor puts part 0.
+
+| Calls | A healthy model of two guests | A model of one guest, started twice |
+|---|---|---|
+| `a`: `latest`, put part 0 | `a` computes, or is paused | `a` then hangs, or is paused |
+| `b`: `latest`, put part 1 | `b` began late. The step must be whole | `b` begins with the other part. The step must not be whole |
+
+No rule can tell these apart, not even one that sees the pause, which both may have. e3f1ec6's manual allows the first.

@@ -12,3 +12,11 @@ while a step is unfinished, or puts that step after a later barrier of the store
 **Cost.** Such a survivor gets one `Conflict`; the second case now allows that, where it demanded success. See also bug 194.
 
 **Still open** without `resume`: if no process is replaced and none reads, the calls are those of writers that poll ([why](../checkpoint-lives.md#what-no-rule-can-do)).
+
+| Calls | Writers that poll | A rollback to memory |
+|---|---|---|
+| `a` and `b` save step 1. `b` puts its part of step 2 | | |
+| Both call `latest`, and read nothing | They log the step | They go back to their copies of step 1 |
+| `a` puts its part of step 2 | The step must be whole, as `b` will not put it again | The step must not be whole |
+
+No rule can tell these apart. A `Conflict` for `a` would be safe, but a model whose writers poll could then never save.

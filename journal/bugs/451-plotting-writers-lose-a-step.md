@@ -11,3 +11,12 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.plotting_writers_lose_thei
 **Cost.** Survivors that do go back and read all parts get one `Conflict`, now whichever of them puts first.
 
 **Still open** without `resume`: the step is not saved. The calls are exactly those of bug 441, where saving it mixes two lives. That one writer looked before the other's put is no sign of a poll, as a survivor may learn of a restart late.
+
+| Calls | Writers that plot | A rollback |
+|---|---|---|
+| `a` calls `latest`, and reads all parts | It plots step 2 | It goes back to step 2 |
+| `b` puts its part of step 3 | | `b` has not heard of the restart yet |
+| `b` calls `latest`, and reads all parts | It plots step 2 | It goes back to step 2 |
+| `a` puts its part of step 3 | The step must be whole | The step must not be whole |
+
+No rule can tell these apart. What is left is a `Conflict` in the first, and no wrong answer.

@@ -18,5 +18,13 @@ The lead had blamed only what a start that saves nothing leaves behind. That is 
 **Still open.** A process that looked and never put, or a dead fellow, makes a late starter a restart. Those are the calls of a kill in a life's first step, where the put must succeed. So the scenario can still fail
 if a process stalls for about a second before its first put. A barrier or `resume` avoids it.
 
+| Calls | One life with no barrier | Two lives |
+|---|---|---|
+| Guest `k` calls `latest`, and is killed | It is of a start that put nothing | `k` and `a` are the first life |
+| Guest `a` calls `latest`, and puts part 0 | | `a` then hangs |
+| Guest `b` calls `latest`, and puts part 1 | `b` began late. The step must be whole, or the put must fail | `b` begins the second life, which has no barrier or no other process. The put must succeed, and the step must not be whole |
+
+No answer serves both. e3f1ec6's manual calls the third guest's put a restart, so the second is kept.
+
 **What failed.** Refusing that put in every model gave a `Conflict` to a true second restart (`cases.ensemble.two_restarts_mix_checkpoint`). Refusing it on any doubt about living writers that poll left 1 failure of the 49, but refused
 new lives that follow the manual.

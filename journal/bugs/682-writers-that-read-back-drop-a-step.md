@@ -13,3 +13,11 @@ Saving the step instead would mix it in a restart without a barrier, which makes
 
 **With two readers, no fix keeps both promises.** If the model went back, `b`'s put must succeed and the step must not be whole, as `a` will put again. If it did not, the put must fail or the step be whole. Refusing `b` would give a `Conflict` to
 every rollback with an unfinished step, which is the recipe of the last release. The code was left as it is. Such a model gets `Conflict` if this happens in any step but its last. `resume`, or reading with `keep=0`, avoids it.
+
+| Calls | No restart | A rollback |
+|---|---|---|
+| `a` puts its part of step 2 | | |
+| `a` and `b` call `latest`, and read their own parts | They check step 1 | They go back to step 1 |
+| `b` puts its part of step 2 | The step must be whole, or the put must fail | The put must succeed, and the step must not be whole |
+
+With one reader it is the same. There `a` reads nothing and a third writer is dead. In the second history `a` has gone back to memory, or will go back, as the model has no barrier.

@@ -1,6 +1,6 @@
 # Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.woken_writer_drops_survivors_last_step`, `cases.ensemble.woken_writer_drops_a_third_lifes_step`, `recipes.SavedModel.ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival`.
+Rank: 1. Status: partly fixed. Tests: `cases.ensemble.woken_writer_drops_survivors_last_step`, `cases.ensemble.woken_writer_drops_a_third_lifes_step`, `cases.ensemble.survivors_drop_a_standbys_last_step`, `recipes.SavedModel.ASuccessorIsToldIfOneSurvivorDiscardsAnothersPart`, `recipes.SavedModel.ASuccessorIsToldIfOneOfAnEarlierRestartDiscardsASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival`.
 
 **Found by** a longer run of the check of lives, in about 1 random order in 50,000 (`--gtest_shuffle --gtest_repeat=2 --gtest_random_seed=21`).
 
@@ -14,9 +14,25 @@ With puts that do not overlap, 640,000 random orders of three lives dropped a st
 
 **Cost.** One `Conflict` for a true restart, if the old writers poll and complete a step between the new life's looks and its puts. The same if a polling survivor's put is refused after a successor has looked, though no old writer puts later ([bug 806](806-early-successor-is-refused.md)). The manual has a row for the second, and for the first where a replaced writer puts during the new life's first step. Named lives pay nothing.
 
-**Still open,** each seen only with a restart before a life's second step is whole:
+**Second fix.** Three more ways to discard a part now outdate the tickets before it.
 
-- The late put discards a part in a life's first step. Outdating all looks there was tried for bug 680, and more starts without a barrier saved nothing.
-- A survivor that reads no part or all had put a step ahead. Its look passes for a poll, and a successor then discards its part, with no late put at all.
+| The part is discarded | The tickets that go |
+|---|---|
+| In a life's first step, together with a refused put whose handle looked no later than the part's writer | Those before that writer's first put |
+| By a new handle that is refused for it, and may be of an earlier restart | Those before the last put that followed a look |
+| By a survivor, if another has put after a look since this one's. Their moments are equal, so the survivor counts the parts as it looks | The same |
+
+The check of lives was run on 600,000 random orders that follow the recipe, with any reads, polls and overlapping puts. The newest life then started again until it saved a step. The figures include the fix of [bug 880](880-refused-lifes-look-is-miscounted.md).
+
+| | Before | After |
+|---|---|---|
+| Steps dropped in silence | 50 | 0 |
+| Orders in which the newest life was refused | 341,794 | 342,462 |
+| Further starts, where writers do not poll | 11,054 | 10,997 |
+| Further starts, where they do | 228,664 | 231,081 |
+
+**Still open:** survivors read no part or all, one had put the step before the restart and discards another's part, and no successor has a ticket from just before. So it is with a standby that has polled.
+Nobody is then left to outdate, and only the survivor could be refused. That was tried. It took 1% more starts where writers poll, and with no barrier it mixed a step that had not mixed (1 in 80,000 orders).
+Outdating tickets whenever a survivor discards a put that followed a look was tried too, and refused 1% more restarts of writers that poll.
 
 `resume` avoids the bug.

@@ -9,5 +9,6 @@ In 432 seeded restarts of such writers, 18 needed one more start than before tha
 
 **Cause.** That fix outdates every ticket taken before a discarded put that followed a look. Here that put is the refused one itself, so its writer is told and the successor's ticket could have stayed.
 
-**Not fixed.** Sparing the tickets when the only such put is the refused handle's own might do, and was not tried: changes to this inference have often broken another order. The fix of bug 688 stays, as a step dropped in silence is worse than one more start.
+**Not fixed.** Sparing the tickets when the only such put is the refused handle's own was tried. It passes the case, and 1% fewer restarts of writers that poll are refused. But in 80,000 random orders with no barrier, 4,487 mixed a step where 4,466 had, as a spared successor can join the next life.
+Sparing them only if a writer is dead still mixed one more. Both were dropped. The fix of bug 688 stays, as a step dropped in silence is worse than one more start.
 `resume` avoids the bug, and so does calling `latest` after the survivor's `Conflict`. The manual lists the doubt.

@@ -189,6 +189,18 @@ bool CheckpointRecord::has_stale_parts() const {
   return std::ranges::any_of(steps, &SavedStep::has_stale_part);
 }
 
+size_t CheckpointRecord::polled_parts(Moment moment) const {
+  size_t count = 0;
+  for (const SavedStep& step : steps) {
+    if (!step.is_whole && step.put_after_poll == moment) count += step.parts.size();
+  }
+  return count;
+}
+
+bool CheckpointRecord::has_polled_part_since(const ResumeLook& look) const {
+  return look.polled_parts && polled_parts(look.at) > *look.polled_parts;
+}
+
 bool CheckpointRecord::may_be_rolled_back(std::optional<int64_t> number) const {
   return std::ranges::any_of(steps, [&](const SavedStep& step) {
     return number.value_or(step.id.number) == step.id.number && !step.put_after_poll &&
@@ -227,6 +239,15 @@ void CheckpointRecord::replace(const PartWriters::Handles& handles, uint64_t ran
   });
 }
 
+// A survivor whose look passed for a poll is about to lose its part. Its new fellows took their
+// tickets before that put, and would find nothing to discard, so they are replaced with it.
+void CheckpointRecord::outdate_fellows_of_pollers() {
+  for (const SavedStep& step : steps) {
+    if (writers.are_established() && !step.is_whole && step.put_after_poll)
+      writers.outdate(Moment::of_ticket(step.put_after_poll->tickets()));
+  }
+}
+
 void CheckpointRecord::replace_doubted(PartWriters::Handles doubted, uint64_t handle,
                                        int64_t number, uint64_t random) {
   if (!std::ranges::binary_search(doubted, handle) &&
@@ -236,13 +257,13 @@ void CheckpointRecord::replace_doubted(PartWriters::Handles doubted, uint64_t ha
   if (doubted.size() > 1 && std::ranges::binary_search(doubted, handle) &&
       !writers.are_established() && has_stale_parts())
     writers.note_refused_pollers();
-  // A survivor whose look passed for a poll loses its part here. Its new fellows took their tickets
-  // before that put, and would find nothing to discard, so they are replaced with it.
-  for (const SavedStep& step : steps) {
-    if (writers.are_established() && !step.is_whole && step.put_after_poll)
-      writers.outdate(Moment::of_ticket(step.put_after_poll->tickets()));
-  }
+  outdate_fellows_of_pollers();
+  // The same holds for a writer that goes with this handle, and may be of a later life.
+  std::optional<Moment> fellows;
+  if (!writers.are_established() && std::ranges::binary_search(doubted, handle))
+    fellows = writers.last_join_of_newer(doubted, handle);
   replace(doubted, random);
+  if (fellows) writers.outdate(Moment::of_ticket(fellows->tickets()));
   writers.note_doubted(std::move(doubted));
 }
 

@@ -79,6 +79,9 @@ struct CheckpointRecord {
   [[nodiscard]] uint64_t handle_of(uint32_t part) const;  // 0 if it has no writer.
   [[nodiscard]] bool has_writer(uint64_t handle) const;
   [[nodiscard]] bool has_stale_parts() const;
+  // How many parts the unfinished steps have whose `put_after_poll` is that moment.
+  [[nodiscard]] size_t polled_parts(Moment moment) const;
+  [[nodiscard]] bool has_polled_part_since(const ResumeLook& look) const;  // At its moment.
   // Whether a step, or that one, has such a part though none of its writers polled before it.
   [[nodiscard]] bool may_be_rolled_back(std::optional<int64_t> number = {}) const;
   [[nodiscard]] bool has_stale_part(int64_t number, uint64_t mark) const;
@@ -100,6 +103,7 @@ struct CheckpointRecord {
   // These two rename the saves that keep other parts, by adding `random` to their names.
   void replace(const PartWriters::Handles& handles, uint64_t random);
   bool drop_stale_part(int64_t number, uint32_t part, uint64_t random);
+  void outdate_fellows_of_pollers();  // Before established writers are replaced.
   // For the doubt that arose when `handle` put the last part of that step.
   void replace_doubted(PartWriters::Handles doubted, uint64_t handle, int64_t number,
                        uint64_t random);

@@ -89,6 +89,18 @@ std::vector<uint32_t> PartWriters::parts_of(const Handles& handles) const {
   return parts;
 }
 
+std::optional<Moment> PartWriters::last_join_of_newer(const Handles& handles,
+                                                      uint64_t writer) const {
+  const Moment look = find(writer)->look.at;
+  std::optional<Moment> last;
+  for (const PartWriter& each : writers_) {
+    if (each.handle != writer && each.look.at >= look &&
+        std::ranges::binary_search(handles, each.handle))
+      last = std::max(last.value_or(each.joined), each.joined);
+  }
+  return last;
+}
+
 Moment PartWriters::after(uint64_t tickets) const {
   return {2 * std::max(tickets, tickets_) + 1, joins_};
 }
@@ -321,7 +333,8 @@ void PartWriters::remove(const Handles& handles, uint32_t parts) {
       last = silent.first_after(last);
     }
     ended_looks_ = std::max(last, first->look.at);
-    ended_puts_ = first->joined;
+    // It never goes back, as the looks of a later life that has ended too may be among those.
+    ended_puts_ = std::max(ended_puts_, first->joined);
     for (const PartWriter& writer : writers_) {
       if (!goes(writer)) continue;
       ended_looks_ = std::max(ended_looks_, writer.look.at);

@@ -49,6 +49,9 @@ struct ResumeLook {
   std::optional<StepId> base;    // Nothing if it has not called `latest`.
   uint64_t restarts = 0;         // Of the job's ranks.
   bool has_reopened = false;     // Its process has freed a handle that had looked and not put.
+  // For a writer's look, CheckpointRecord::polled_parts at its moment. Puts share that moment, and
+  // this tells if one came later. It is not stored.
+  std::optional<size_t> polled_parts;
   HOLDFAST_FIELDS(at, follows_another, base, restarts, has_reopened)
 };
 
@@ -85,6 +88,9 @@ class PartWriters {
   [[nodiscard]] Handles all() const { return joined_before({UINT64_MAX}); }
   [[nodiscard]] Handles joined_before(Moment moment) const;
   [[nodiscard]] std::vector<uint32_t> parts_of(const Handles& handles) const;  // Sorted.
+  // The last first put among the others of them that looked no earlier than `writer`.
+  [[nodiscard]] std::optional<Moment> last_join_of_newer(const Handles& handles,
+                                                         uint64_t writer) const;
   // Whether the present writers have made a step whole.
   [[nodiscard]] bool are_established() const { return are_established_; }
   [[nodiscard]] bool do_writers_poll() const { return do_writers_poll_; }

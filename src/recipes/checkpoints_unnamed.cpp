@@ -101,6 +101,7 @@ void Checkpoints::look(Record& record, StepId base) {
     if (!unless_full([&] { write_marks(mark); })) write_marks(1);  // That takes no room.
     revisit_ = {{record->writers.after(read_tickets()), true, base}, mark, client_.next_barrier()};
     revisit_->look.restarts = client_.crew()->restarts();
+    revisit_->look.polled_parts = record->polled_parts(revisit_->look.at);
     read_parts_.clear();
     return;
   }
@@ -282,6 +283,9 @@ bool Checkpoints::clear_way(Record& record, const PartWriter& newcomer, int64_t 
     if (is_refused_ || earlier->empty()) return false;
     is_refused_ =
         state.may_be_fellows(*earlier, newcomer.look.at, step, state.writers.writer_of(part));
+    // The refused one may be of an earlier life, and a survivor is not refused for such a part.
+    if (is_refused_ || state.has_polled_part_since(newcomer.look))
+      state.outdate_fellows_of_pollers();
     state.replace(*earlier, client_.random());
     return true;
   });

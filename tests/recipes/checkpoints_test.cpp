@@ -231,6 +231,58 @@ TEST_F(SavedModel, ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival
   EXPECT_EQ(third.put(2, 1, {3}), Status::kConflict);
 }
 
+// The first survivor reads nothing, so its look passes for a poll.
+TEST_F(SavedModel, ASuccessorIsToldIfOneSurvivorDiscardsAnothersPart) {
+  for (const bool polls : {false, true}) {
+    job_.table.clear();
+    std::deque<ModelProcess> model;
+    for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job_, 3).latest();
+    for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
+    model[2].process.die();
+    ModelProcess successor(job_, 3);
+    const std::array life{&model[0], &model[1], &successor};
+    successor.latest();
+    if (polls) model[1].latest();
+    ASSERT_EQ(model[1].put(2, 1, {1}), Status::kOk);
+    for (const uint32_t part : {0, 1}) model[part].latest();
+    for (const uint32_t part : {0, 1}) ASSERT_EQ(model[part].put(2, part, {2}), Status::kOk);
+    EXPECT_EQ(successor.put(2, 2, {2}), Status::kConflict) << polls;
+    for (ModelProcess* process : life) process->latest();
+    for (const uint32_t part : {0, 1, 2}) EXPECT_EQ(life[part]->put(2, part, {3}), Status::kOk);
+    EXPECT_THAT(ModelProcess(job_, 3, {}, 0).lives_in(2), ElementsAre(3, 3, 3));
+  }
+}
+
+TEST_F(SavedModel, ASuccessorIsToldIfOneOfAnEarlierRestartDiscardsASurvivorsPart) {
+  auto model = start();
+  save(model, 1, 1);
+  auto successors = start();
+  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {3}), Status::kOk);
+  ASSERT_EQ(successors[0].put(2, 1, {2}), Status::kConflict);
+  EXPECT_EQ(successors[1].put(2, 1, {3}), Status::kConflict);
+}
+
+// The first life's last writer is replaced after a put of the second has been refused.
+TEST_F(SavedModel, TheLookOfARefusedLifeIsNotCountedAsOneOfTheLifeBefore) {
+  std::deque<ModelProcess> model;
+  for (int process = 0; process < 5; ++process) model.emplace_back(job_, 3);
+  const auto look = [&](std::initializer_list<int> processes) {
+    for (const int process : processes) model[process].free_handle(), model[process].latest();
+  };
+  look({2, 1, 0, 0});
+  model[1].put(1, 1, {1});
+  look({1, 3});
+  model[2].put(1, 2, {1});
+  ASSERT_EQ(model[0].put(1, 0, {2}), Status::kConflict);
+  look({0});
+  model[3].put(1, 2, {2});
+  look({3});
+  model[1].put(1, 1, {2});
+  look({4});
+  model[0].put(1, 0, {3});
+  EXPECT_THAT(ModelProcess(job_, 3, {}, 0).lives_in(1), IsEmpty());
+}
+
 TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
   // Each bit picks where the model is killed, who polls, or what they read.
   for (uint32_t way = 0; way < 128; ++way) {

@@ -2,8 +2,6 @@
 writer of the first restart puts between them. With --control that writer does not wake.
 """
 
-# Expected to fail: bug 688.
-
 from procs import CONTROL, run
 
 
