@@ -81,6 +81,8 @@ class Cluster {
   // Whether any view has said so.
   [[nodiscard]] const std::vector<Thinning>& thinnings() const { return thinnings_; }
   void note_thinning(const Thinning& thinning) { thinnings_.push_back(thinning); }
+  [[nodiscard]] const std::vector<Lowering>& lowerings() const { return lowerings_; }
+  void note_lowering(const Lowering& lowering) { lowerings_.push_back(lowering); }
   // Whether the range was lost in view `epoch` or a later one.
   [[nodiscard]] bool was_lost_since(RangeId range, Epoch epoch) const {
     return last_lost_in_.contains(range) && last_lost_in_.at(range) >= epoch;
@@ -116,6 +118,7 @@ class Cluster {
   bool ended_ = false;
   std::map<RangeId, Epoch> last_lost_in_;
   std::vector<Thinning> thinnings_;
+  std::vector<Lowering> lowerings_;
   std::vector<Observer*> observers_;
 };
 

@@ -281,6 +281,11 @@ bool Process::put_on_record(const Thinning& thinning) {
   return true;
 }
 
+bool Process::put_on_record(const Lowering& lowering) {
+  cluster_.note_lowering(lowering);
+  return true;
+}
+
 std::vector<Contact> Process::contacts_on_record() {
   const View& view = cluster_.view();
   std::vector<Contact> contacts;

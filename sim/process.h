@@ -101,6 +101,7 @@ class Process final : Host, Transport, Sleeper {
   Outcome snapshot(RangeId range, std::string_view description) override;
   bool job_has_ended() override;
   bool put_on_record(const Thinning& thinning) override;
+  bool put_on_record(const Lowering& lowering) override;
   std::optional<std::vector<Restart>> restarts_read() override;
   std::vector<Contact> contacts_on_record() override;
   [[nodiscard]] SpareMemory spare_memory() const override { return memory_.spare(); }

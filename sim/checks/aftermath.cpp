@@ -112,6 +112,7 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts(), cluster_.thinnings()};
+    recovery.lowerings = cluster_.lowerings();
     Ranks gone;
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
       if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);

@@ -268,7 +268,8 @@ void Nemesis::recover_through(Process& process) {
   if (!process.live() || std::ranges::count(overlooked_, &process) > 0) return;
   Recovery recovery{.dead = injector_.all_but({}),
                     .restarts = cluster_.restarts(),
-                    .thinnings = cluster_.thinnings()};
+                    .thinnings = cluster_.thinnings(),
+                    .lowerings = cluster_.lowerings()};
   for (Process& other : cluster_.processes()) {
     if (is_overlooked(other, process.peer().view())) {
       overlooked_.push_back(&other);

@@ -87,10 +87,10 @@ bool is_mapped_owner(const std::string& directory, const struct stat& file) {
   return is_ours;
 }
 
-// Ranks that are up on the nodes that `listed` leaves out. The domains take turns, those with the
-// fewest listed nodes first.
+// Those of `candidates` on the nodes that `listed` leaves out. The domains take turns, those with
+// the fewest listed nodes first.
 std::vector<Rank> ranks_of_other_nodes(const View& view, std::span<const Contact> listed,
-                                       std::span<const Rank> up) {
+                                       std::span<const Rank> candidates) {
   const Layout& layout = view.layout();
   std::vector<bool> has_node(layout.node_count());
   std::vector<uint32_t> turns(layout.domain_count());
@@ -103,7 +103,7 @@ std::vector<Rank> ranks_of_other_nodes(const View& view, std::span<const Contact
     if (contact.up) turn_of(contact.rank);
   }
   std::vector<std::pair<uint32_t, Rank>> queue;
-  for (const Rank rank : up) {
+  for (const Rank rank : candidates) {
     if (const auto turn = turn_of(rank)) queue.emplace_back(*turn, rank);
   }
   std::ranges::sort(queue);
@@ -111,10 +111,22 @@ std::vector<Rank> ranks_of_other_nodes(const View& view, std::span<const Contact
   return {first.begin(), first.end()};
 }
 
+// By rank, whether some range lists it as a holder.
+std::vector<bool> ranks_with_copies(const View& view) {
+  std::vector<bool> holds(view.layout().size());
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    for (const Member holder : view.range(id).holders) {
+      if (!view.is_gone(holder)) holds[holder.rank.value] = true;
+    }
+  }
+  return holds;
+}
+
 }  // namespace
 
 // An even sample of the ranks that are up shows whether most of the job has died. It can miss a
-// small domain, which may be all that survives, so further contacts cover those.
+// small domain, which may be all that survives, so further contacts cover those. A suspended holder
+// may survive too, even one that is taken for dead, as a firewall refuses connections as well.
 JobRecord record_of(const Secret& secret, const View& view) {
   JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
   const auto add = [&](Rank rank, bool is_in_sample) {
@@ -127,12 +139,16 @@ JobRecord record_of(const Secret& secret, const View& view) {
   }
   const size_t count = std::min(up.size(), kMaxContacts);
   for (size_t index = 0; index < count; ++index) add(up[index * up.size() / count], true);
+  const std::vector<bool> has_copies = ranks_with_copies(view);
+  std::vector<Rank> further = up;
   for (const Rank rank : view.suspended()) {
-    if (record.contacts.size() < kMaxContacts && view.state(rank).standing == Standing::kSilent) {
+    if (record.contacts.size() >= kMaxContacts) {
+      if (has_copies[rank.value]) further.push_back(rank);
+    } else if (has_copies[rank.value] || view.state(rank).standing == Standing::kSilent) {
       add(rank, false);
     }
   }
-  for (const Rank rank : ranks_of_other_nodes(view, record.contacts, up)) add(rank, false);
+  for (const Rank rank : ranks_of_other_nodes(view, record.contacts, further)) add(rank, false);
   return record;
 }
 

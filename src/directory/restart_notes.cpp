@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxNoteBytes = 512;
 constexpr std::string_view kThin = "thin";
+constexpr std::string_view kLowered = "lowered";
 constexpr std::string_view kFirstNote = "launched";
 
 fs::path folder_of(const std::string& directory, const Secret& job) {
@@ -62,6 +63,14 @@ std::vector<Note> notes_in(const fs::path& folder) {
   throw StartError(fmt::format("cannot read {:?} ({})", folder.string(), error.message()));
 }
 
+std::vector<Lowering> lowerings_in(const std::string& directory, const Secret& job) {
+  std::vector<Lowering> lowerings;
+  for (const Note& note : notes_in(folder_of(directory, job))) {
+    if (note.kind == kLowered) lowerings.push_back({note.first, note.second});
+  }
+  return lowerings;
+}
+
 }  // namespace
 
 void note_restart(const std::string& directory, const Secret& job, const Restart& restart) {
@@ -74,7 +83,7 @@ void note_restart(const std::string& directory, const Secret& job, const Restart
 std::vector<Restart> restarts_in(const std::string& directory, const Secret& job) {
   std::vector<Restart> restarts;
   for (const Note& note : notes_in(folder_of(directory, job))) {
-    if (note.kind == kThin) continue;
+    if (note.kind == kThin || note.kind == kLowered) continue;
     std::string bytes(kMaxNoteBytes, '\0');
     bytes.resize(std::ifstream(note.path).read(bytes.data(), kMaxNoteBytes).gcount());
     Restart details = decode<Restart>(bytes).value_or(Restart{});
@@ -87,6 +96,12 @@ std::vector<Restart> restarts_in(const std::string& directory, const Secret& job
 void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning) {
   write_note(folder_of(directory, job) /
                  fmt::format("{}.{}.{}", thinning.range.value, thinning.generation.value, kThin),
+             "");
+}
+
+void note_lowering(const std::string& directory, const Secret& job, const Lowering& lowering) {
+  write_note(folder_of(directory, job) /
+                 fmt::format("{}.{}.{}", lowering.era_count, lowering.epoch_value, kLowered),
              "");
 }
 
@@ -128,6 +143,7 @@ Recovery recovery_on_record(const std::string& directory, const Secret& job,
   return {.dead = std::move(dead),
           .restarts = restarts_in(directory, job),
           .thinnings = thinnings_in(directory, job),
+          .lowerings = lowerings_in(directory, job),
           .notes_are_missing = !has_first_note(directory, job)};
 }
 

@@ -21,6 +21,9 @@ std::vector<Restart> processes_on_record(const std::string& directory, const Sec
 void note_thinning(const std::string& directory, const Secret& job, const Thinning& thinning);
 std::vector<Thinning> thinnings_in(const std::string& directory, const Secret& job);
 
+// So does a rank before it proposes to lower the floor for ranks that may still run.
+void note_lowering(const std::string& directory, const Secret& job, const Lowering& lowering);
+
 // The lack of a note proves nothing if notes have been deleted, or go to other directories too. So
 // rank 0 leaves a first note at the launch, if all ranks share the directory, and nobody writes
 // that one again. Ask for it after reading the others, in case they are being deleted.

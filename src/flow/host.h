@@ -40,6 +40,7 @@ class Host {
   virtual std::vector<Contact> contacts_on_record() { return {}; }
   // Notes it in the job's directory, without blocking. Repeat the call until it returns true.
   virtual bool put_on_record(const Thinning& /*thinning*/) { return true; }
+  virtual bool put_on_record(const Lowering& /*lowering*/) { return true; }
   // Begins to read which processes have been restarted, by all that the job's directory has.
   virtual void read_restarts() {}
   // What the last such reading has found, once it is done.

@@ -213,6 +213,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     return record_->contacts;
   }
   bool put_on_record(const Thinning& thinning) override { return notes_.put_on_record(thinning); }
+  bool put_on_record(const Lowering& lowering) override { return notes_.put_on_record(lowering); }
   void read_restarts() override { notes_.read_restarts(); }
   std::optional<std::vector<Restart>> restarts_read() override { return notes_.restarts_read(); }
   bool has_exited(Member /*who*/, const Address& address) override {

@@ -41,6 +41,16 @@ bool RecordNotes::put_on_record(const Thinning& thinning) {
   return false;
 }
 
+bool RecordNotes::put_on_record(const Lowering& lowering) {
+  if (config_.dir.empty() || take_result(lowering_) == lowering) return true;
+  if (lowering_.valid()) return false;
+  lowering_ = start_task(background_, [dir = config_.dir, secret = identity_.secret, lowering] {
+    note_lowering(dir, secret, lowering);
+    return lowering;
+  });
+  return false;
+}
+
 void RecordNotes::read_restarts() {
   restarts_ = start_task(background_, [dir = config_.dir, secret = identity_.secret] {
     return processes_on_record(dir, secret);

@@ -17,6 +17,7 @@ class RecordNotes {
       : config_(config), identity_(identity), background_(tasks) {}
 
   bool put_on_record(const Thinning& thinning);
+  bool put_on_record(const Lowering& lowering);
   void read_restarts();
   std::optional<std::vector<Restart>> restarts_read();
 
@@ -25,6 +26,7 @@ class RecordNotes {
   const Identity& identity_;
   BackgroundTasks& background_;
   std::map<RangeId, std::future<Generation>> thinnings_;
+  std::future<Lowering> lowering_;
   std::future<std::vector<Restart>> restarts_;
 };
 

@@ -202,6 +202,15 @@ struct Thinning {
   HOLDFAST_FIELDS(range, generation)
 };
 
+// A note there that a recovery, if it is the change after that view, lowers the floor for ranks
+// that may still run.
+struct Lowering {
+  uint32_t era_count = 0;
+  uint32_t epoch_value = 0;
+  auto operator<=>(const Lowering&) const = default;
+  HOLDFAST_FIELDS(era_count, epoch_value)
+};
+
 // What the user has declared with `holdfast recover`.
 struct Recovery {
   std::vector<Rank> dead;
@@ -209,9 +218,11 @@ struct Recovery {
   bool accept_old_values = false;   // Even if the dead may have taken writes by themselves.
   std::vector<Restart> restarts;    // Left out of a Change.
   std::vector<Thinning> thinnings;  // The same.
-  bool notes_are_missing = false;   // So those two lists may be incomplete.
+  std::vector<Lowering> lowerings;  // The same.
+  bool notes_are_missing = false;   // So those three lists may be incomplete.
   bool operator==(const Recovery&) const = default;
-  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts, thinnings, notes_are_missing)
+  HOLDFAST_FIELDS(dead, reset_lost, accept_old_values, restarts, thinnings, lowerings,
+                  notes_are_missing)
 };
 
 // Begins an era with the successor of view `after`.

@@ -359,6 +359,25 @@ TEST(OneJob, TheRecordListsEveryDomainHoweverSmall) {
   EXPECT_THAT(listed, testing::SizeIs(6));
 }
 
+TEST(OneJob, TheRecordListsSuspendedHoldersUntilTheyAreGone) {
+  for (const uint32_t size : {7, 200}) {
+    std::vector<Site> sites;
+    for (uint32_t rank = 0; rank < size; ++rank) {
+      sites.push_back({"n" + std::to_string(rank), rank == 1 ? "far" : "near"});
+    }
+    const auto lists_far_after = [&](const Change& change) {
+      const ViewPtr first =
+          View::launch(std::make_shared<Layout>(sites, 0), std::vector<Address>(size));
+      const ViewPtr view = View::advance(first, change);
+      return std::ranges::count(record_of({}, *view).contacts, Rank{1}, &Contact::rank) == 1;
+    };
+    const Member far{Rank{1}};
+    EXPECT_TRUE(lists_far_after({.silent = {far}})) << size;
+    EXPECT_TRUE(lists_far_after({.dead = {far}})) << size;
+    EXPECT_FALSE(lists_far_after({.exited = {far}})) << size;
+  }
+}
+
 TEST(OneJob, NoJobStartsOverAWholeRecordOfAnotherVersion) {
   const TestJob job(1);
   std::filesystem::create_directory(job.dir());

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "joins.h"
+#include "membership/lifecycle/old_values.h"
 #include "troupe.h"
 #include "wire/codec.h"
 
@@ -19,6 +20,33 @@ TEST(Recover, NeedsTheFlagIfTheDeadCouldHaveRunTheJobWithARestart) {
     EXPECT_EQ(recover(job, {2}, {.dead = dead, .restarts = {restart}}).status, status);
     EXPECT_EQ(recover(job, {2}, {dead, false, true, {restart}}).status, Status::kOk);
   }
+}
+
+TEST(Recover, NotesAFloorThatItLowersForRanksThatMayStillRun) {
+  WarmTroupe job(7, 1, 5);
+  const View& first = job.view();
+  const std::vector<Member> far{{{5}}, {{6}}};
+  const auto after = [](const View& view, const Change& change) {
+    return *View::advance(View::from_image(view.image()), change);
+  };
+  const auto runs = [](Member) { return false; };
+  const Change lowers{.recoveries = {{.dead = {{4}}}}};
+  const View refused = after(first, {.dead = far});
+  const std::optional<Lowering> note = lowering_by(lowers, refused, runs);
+  ASSERT_TRUE(note);
+  EXPECT_FALSE(lowering_by(lowers, refused, [](Member) { return true; }));
+  EXPECT_FALSE(lowering_by(lowers, after(first, {.exited = far}), runs));
+  EXPECT_FALSE(lowering_by(lowers, after(first, {.silent = far}), runs));
+  EXPECT_FALSE(lowering_by(lowers, after(first, {.dead = {far[0]}}), runs));
+  EXPECT_FALSE(lowering_by({.recoveries = {{.dead = {{5}, {6}}}}}, refused, runs));
+
+  Recovery of_near{.dead = {{0}, {1}, {2}, {3}, {4}}};
+  EXPECT_FALSE(dead_could_have_written(of_near, first));
+  of_near.lowerings = {*note};
+  EXPECT_TRUE(dead_could_have_written(of_near, first));
+  EXPECT_TRUE(dead_could_have_written(of_near, refused));
+  // The note is spent once the survivors know what followed it.
+  EXPECT_FALSE(dead_could_have_written(of_near, after(refused, {.resumed = far})));
 }
 
 // The dead seat decided nothing alone: it could have replaced the other only once that had exited.

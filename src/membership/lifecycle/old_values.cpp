@@ -30,7 +30,44 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
   return dead.size() >= needed || std::ranges::includes(dead, staying);
 }
 
+Lowering lowering_after(const View& view) { return {view.epoch().era.count, view.epoch().value}; }
+
+// Whether the floor may have been lowered for a survivor that never heard of it. A note of this
+// very view concerns only the ranks that it calls dead, so a recovery that failed can be repeated.
+bool may_have_missed(const Lowering& lowering, const Recovery& recovery, const View& view) {
+  if (lowering != lowering_after(view)) return lowering > lowering_after(view);
+  return std::ranges::any_of(view.suspended(), [&](Rank rank) {
+    return view.is_dead(view.member(rank)) && !is_declared(rank, recovery);
+  });
+}
+
 }  // namespace
+
+std::optional<Lowering> lowering_by(const Change& change, const View& view,
+                                    absl::FunctionRef<bool(Member)> has_exited) {
+  if (change.recoveries.empty()) return std::nullopt;
+  const Layout& layout = view.layout();
+  std::set<NodeId> nodes;
+  std::set<DomainId> domains;
+  std::vector<Member> refusing;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const Member who = view.member(rank);
+    if (is_declared(rank, change.recoveries.front())) continue;
+    if (!view.is_dead(who) || std::ranges::count(change.resumed, who) > 0) {
+      nodes.insert(layout.node_of(rank));
+      domains.insert(layout.domain_of(rank));
+    } else if (!view.is_gone(who)) {
+      refusing.push_back(who);
+    }
+  }
+  const bool is_needed = std::ranges::any_of(refusing, [&](Member who) {
+    const bool would_keep_floor_higher =
+        (nodes.size() < view.floor().nodes && !nodes.contains(layout.node_of(who.rank))) ||
+        (domains.size() < view.floor().domains && !domains.contains(layout.domain_of(who.rank)));
+    return would_keep_floor_higher && !has_exited(who);
+  });
+  return is_needed ? std::optional(lowering_after(view)) : std::nullopt;
+}
 
 bool needs_force(Member old, const View& view) {
   return view.council().size() == 2 && view.is_seated(old);
@@ -63,6 +100,10 @@ bool dead_could_have_written(const Recovery& recovery, const View& view) {
     return each.range.value < layout.size() && each.generation >= view.range(each.range).generation;
   };
   if (std::ranges::any_of(recovery.thinnings, may_be_granted)) return true;
+  const auto is_missed = [&](const Lowering& each) {
+    return may_have_missed(each, recovery, view);
+  };
+  if (std::ranges::any_of(recovery.lowerings, is_missed)) return true;
   return dead_span_enough(recovery, view, view.floor().nodes,
                           [&](Rank rank) { return layout.node_of(rank); }) &&
          dead_span_enough(recovery, view, view.floor().domains,

@@ -16,7 +16,13 @@ bool is_unseen(const Restart& restart, const View& view);
 // Whether the ranks that `recovery` declares dead hold most seats, and so could have decided views.
 bool dead_could_have_decided(const Recovery& recovery, const View& view);
 
-// Whether they could also have taken writes in those views that no survivor has. If notes are
+// The note that `change`, a recovery that follows `view`, needs on record first, if any. It lowers
+// the floor for all the dead, but one that has only refused connections may be behind a firewall,
+// outlive the others, and trust the floor that it last saw.
+std::optional<Lowering> lowering_by(const Change& change, const View& view,
+                                    absl::FunctionRef<bool(Member)> has_exited);
+
+// Whether the dead could also have taken writes in views that no survivor has. If notes are
 // missing, any rank may have been started again anywhere.
 bool dead_could_have_written(const Recovery& recovery, const View& view);
 

@@ -249,8 +249,6 @@ void Recoveries::probe() {
 
 void Recoveries::propose() {
   const View& view = *context_.view;
-  attempt_->proposing = true;
-  attempt_->due = kNever;
   const Recovery all = all_dead();
   const auto declared = [&](Rank rank) { return std::ranges::binary_search(all.dead, rank); };
   // This view may be old, and a rank that it calls dead may have come back and know a later one.
@@ -285,7 +283,11 @@ void Recoveries::propose() {
       change.council.push_back(view.member(rank));
     }
   }
-  proposer_.propose(std::move(electorate), [change] { return change; });
+  const auto lowering =
+      lowering_by(change, view, [&](Member who) { return context_.has_exited(who); });
+  attempt_->proposing = !lowering || context_.host.put_on_record(*lowering);
+  attempt_->due = attempt_->proposing ? kNever : context_.now + kProbePause;
+  if (attempt_->proposing) proposer_.propose(std::move(electorate), [change] { return change; });
 }
 
 }  // namespace holdfast::core
