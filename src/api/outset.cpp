@@ -58,7 +58,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     std::error_code error;
     fs::create_directories(series.directory, error);
     if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
-    outset.plan.tenant = tenancy_.take(series.directory, options_.config.dir, options_.system_job);
+    outset.plan.tenant = tenancy_.take(series.directory, options_.config, options_.system_job);
     claim_series(series.directory, options_.system_job);
   }
   if (RestoreSource source = choose_source(dead); !source.path.empty()) {

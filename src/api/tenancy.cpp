@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
 // Scripts that list a series know to pass over what is partial.
 constexpr std::string_view kClaimPrefix = ".tenant.partial-";
 // Some ranks of a store still answer for a moment after others have closed it.
-constexpr std::chrono::seconds kTimeToVacate{3};
+constexpr Duration kTimeToVacate = std::chrono::seconds(3);
+constexpr Duration kLongestTenantSilence = std::chrono::seconds(5);
 constexpr std::chrono::milliseconds kTenantLookInterval{100};
 constexpr int kMostClaimsTried = 8;
 
@@ -54,12 +55,12 @@ std::vector<Tenant> tenants_of(const fs::path& series) {
 
 // A guest waits for a store that is starting. The directory may have gone to another store since,
 // or the series may be a copy.
-bool still_saves_in(const fs::path& series, const std::string& directory) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToVacate;
+bool still_saves_in(const fs::path& series, const std::string& directory, Duration patience) {
+  const auto deadline = std::chrono::steady_clock::now() + std::min(kTimeToVacate, patience);
   for (;; std::this_thread::sleep_for(kTenantLookInterval)) {
     ViewPtr view;
     try {
-      view = view_in(attach(directory)->run({.op = Op::kView}));
+      view = view_in(attach({.dir = directory, .timeout = patience})->run({.op = Op::kView}));
     } catch (const StartError&) {
       return false;
     }
@@ -73,9 +74,10 @@ bool still_saves_in(const fs::path& series, const std::string& directory) {
 
 // A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
 // nodes live on.
-void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own) {
+void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own,
+                    Duration patience) {
   if (is_same_place(other.directory, own.directory) || own.batch_job.supersedes(other.batch_job) ||
-      !still_saves_in(series, other.directory)) {
+      !still_saves_in(series, other.directory, patience)) {
     return;
   }
   const std::string store = fs::path(other.directory).filename() == other.claim
@@ -91,14 +93,16 @@ void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& o
 
 // Each store looks again once it has made its claim. So of two that start at once, at least one
 // sees the other, and withdraws until it knows whether that one runs.
-Tenant Tenancy::take(const fs::path& series, const std::string& directory, const BatchJob& job) {
-  is_directory_ = directory.empty();
+Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const BatchJob& job) {
+  is_directory_ = config.dir.empty();
+  // A claim and a snapshot may each name a silent store, and the start must still have time left.
+  const Duration patience = std::min(kLongestTenantSilence, config.open_timeout / 4);
   for (int tries = 0; tries < kMostClaimsTried; ++tries) {
     withdraw();
     const std::string name = fmt::format("{}{}", kClaimPrefix, unique_suffix());
-    Tenant own{name, is_directory_ ? series / name : fs::absolute(directory), job};
+    Tenant own{name, is_directory_ ? series / name : fs::absolute(config.dir), job};
     const std::vector<Tenant> earlier = tenants_of(series);
-    for (const Tenant& other : earlier) refuse_if_held(series, other, own);
+    for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience);
     claim_ = series / name;
     stake(own);
     const auto is_new = [&](const Tenant& other) {

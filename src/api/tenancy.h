@@ -17,10 +17,9 @@ class Tenancy {
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() { withdraw(); }
 
-  // For rank 0, as it launches a store in `directory`, which may be empty. Throws SnapshotError if
-  // another store answers, which takes seconds to tell unless that has finished or exited.
-  Tenant take(const std::filesystem::path& series, const std::string& directory,
-              const BatchJob& job);
+  // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
+  // seconds to tell unless that has finished or exited.
+  Tenant take(const std::filesystem::path& series, const RankConfig& config, const BatchJob& job);
   // The store has been launched, so its claim outlasts this.
   void keep(LocalRank& rank);
 

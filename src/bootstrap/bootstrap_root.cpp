@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "bootstrap/absent_ranks.h"
 #include "bootstrap/collector.h"
 #include "bootstrap/node_names.h"
@@ -10,12 +12,14 @@
 #include "membership/view/announcements.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
+#include "runtime/thread.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxAddresses = 8;
 constexpr Duration kReviewInterval = 100ms;
+constexpr Duration kChoiceLookInterval = 2ms;
 constexpr int kMaxNamedRuns = 12;
 
 std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::to_string(copies); }
@@ -257,10 +261,27 @@ std::optional<DeadJob> BootstrapRoot::dead_job() const {
   return DeadJob{job->launch().value, identity.snapshot_id, job->finished};
 }
 
+// This rank goes on answering while a series' last store is asked whether it still runs. It may
+// have been given that store's port, and would else pass for a silent rank of it.
+Outset BootstrapRoot::ask_for_outset(const std::optional<DeadJob>& dead) {
+  if (!config_.has_series) return config_.choose_outset(dead);
+  std::packaged_task<Outset()> choice([&] { return config_.choose_outset(dead); });
+  std::future<Outset> chosen = choice.get_future();
+  Thread thread;
+  try {
+    thread = Thread("holdfast-outset", [&] { choice(); });
+  } catch (const std::system_error&) {
+    choice();
+  }
+  const auto is_chosen = [&] { return chosen.wait_for(0s) == std::future_status::ready; };
+  while (!start_.wait(is_chosen, kChoiceLookInterval)) continue;
+  return chosen.get();
+}
+
 Outset BootstrapRoot::choose_outset() {
   if (!config_.choose_outset) return {config_.first_generation, {.source = {config_.snapshot_id}}};
   try {
-    return config_.choose_outset(dead_job());
+    return ask_for_outset(dead_job());
   } catch (const StartError& error) {
     fail(error.what());
   }

@@ -36,6 +36,7 @@ class BootstrapRoot {
   [[nodiscard]] std::vector<Network> networks() const;
   [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
   [[nodiscard]] std::optional<DeadJob> dead_job() const;
+  Outset ask_for_outset(const std::optional<DeadJob>& dead);
   Outset choose_outset();
   std::optional<std::string> prepare_on_a_network(const Outset& outset, uint64_t launch_id,
                                                   const std::vector<Rank>& absent);
