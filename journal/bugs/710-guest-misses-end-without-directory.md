@@ -1,6 +1,6 @@
 # A guest's calls never ended `Closed` if the finished job's directory was removed
 
-Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.idle_guests_displace_each_other`, `cases.clients.guest_without_rank_misses_end`.
+Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.idle_guests_displace_each_other`, `cases.clients.idle_guest_misses_end_after_two_ranks_left`, `cases.clients.guest_without_rank_misses_end`.
 
 **Found** by a model testing the clients. A monitor that repeats after `Unavailable` never ended. e3f1ec6 has it too.
 
@@ -10,6 +10,8 @@ Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_dir
 A rank that drops an idle guest for lack of places says so, and that guest stays away, or idle guests would displace each other for ever.
 
 **Test.** The first two cases each fail before their part of the fix, and the third if a dropped guest is not told. With 210 idle guests for about 120 places, no connection changed in the 3 s after an attach or a kill.
+
+**What failed.** At first a guest gave up at any second loss within the 0.6 s. A model that tried to break the fix made two ranks leave together, as the fourth case does. Now it gives up only if it loses the same rank twice.
 
 **Cost.** An idle guest keeps a place at another rank.
 

@@ -238,10 +238,11 @@ void Guest::on_packet(Packet&& packet) {
 }
 
 // Even an idle guest needs a rank, to hear of the job's end once the record may be gone. It looks
-// only briefly, and gives up if it is turned away.
+// only briefly, and gives up once it has lost the same rank twice, as when all turn it away.
 void Guest::on_gateway_ended() {
-  const bool may_search =
-      attached_ && !pinned_ && !is_asked_to_move_ && reactor_.now() >= idle_search_ends_;
+  if (reactor_.now() >= idle_search_ends_) lately_lost_.clear();
+  const bool is_new_loss = lately_lost_.insert(gateway_->peer().rank).second;
+  const bool may_search = attached_ && !pinned_ && !is_asked_to_move_ && is_new_loss;
   lose_gateway();
   if (!may_search || job_ended_ || search_) return;
   idle_search_ends_ = reactor_.now() + kGuestSilence;

@@ -114,6 +114,7 @@ class Guest final : public Machine {
   Time exited_since_ = kNever;
   std::optional<JobSearch> search_;
   Time idle_search_ends_;
+  absl::btree_set<Rank> lately_lost_;       // Gateways, during that search.
   std::optional<JobSearch> better_search_;  // While the gateway is cut off.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
