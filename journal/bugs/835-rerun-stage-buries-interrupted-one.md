@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.operator.rerun_stage_buries_interrupted_on
 
 **Cause.** Such a stage took any stage's newest snapshot.
 
-**Fix.** If the stage was interrupted, and has saved since it last began new work, it takes only that snapshot or one that descends from it.
+**Fix.** If the stage was interrupted, and has saved since it last began new work, it takes only that snapshot or one that descends from it. The first fix did so too often, which was [bug 839](839-next-turn-gets-last-turns-data.md).
 
 **Wrong guesses.** Always preferring the stage's own snapshot would drop what an earlier stage, run again on top of it, has stored. It would also give a named stage in a script's loop the data of its previous turn, so a stage counts its tries since it last ended.
 

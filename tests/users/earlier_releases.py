@@ -116,12 +116,12 @@ class Release:
 
     def test_a_member_that_is_started_twice(self):
         def run(build, program):
-            member = f"env -u HOLDFAST_RANK {' '.join(MPIEXEC)} 4 {program}"
+            member = f"env -u HOLDFAST_RANK HOLDFAST_MEMBER=0 {' '.join(MPIEXEC)} 4 {program}"
             script = (
                 "import holdfast, os\nwith holdfast.open() as store:\n"
                 f"    if store.rank == 0: os.system('{member} 5 0 && {member} 9 0')"
             )
-            return job(build, sys.executable, "-c", script, HOLDFAST_MEMBER=0)
+            return job(build, sys.executable, "-c", script)
 
         self.assert_same("slurm/member.f90", "member 0", run)
 

@@ -37,6 +37,15 @@ std::vector<Stage> read_stages(const fs::path& folder, const core::BatchJob& job
   return stages;
 }
 
+void write_stage(const fs::path& path, const Stage& stage) {
+  try {
+    const fs::path draft = path.native() + ".new";
+    write_file(draft, core::encode(stage));
+    rename(draft, path);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
+  }
+}
+
 // Latest first. The series of the last run comes last, as that run may have yet to save.
 std::vector<std::string> series_of(const Stage& stage) {
   std::vector<std::string> all;
@@ -87,7 +96,8 @@ std::optional<uint64_t> read_old_mark(const fs::path& file) {
 }  // namespace
 
 EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::string& submitted,
-                         const Invocation& invocation, const Places& places)
+                         const Invocation& invocation, const std::vector<std::string>& command,
+                         const Places& places)
     : folder_(folder),
       job_(std::move(job)),
       old_mark_(job_.run > 1 ? read_old_mark(places.old_mark) : std::nullopt),
@@ -107,8 +117,8 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::
   stage.submitted = submitted;
   stage.tries = std::exchange(stage.has_ended, false) ? 1 : stage.tries + 1;
   const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
-  stage.runs.insert(stage.runs.begin(),
-                    {places.series, notes, job_.run, newest_whole_number(places.series), turn});
+  stage.runs.insert(stage.runs.begin(), {places.series, notes, job_.run,
+                                         newest_whole_number(places.series), turn, command});
   store(own());
 }
 
@@ -186,18 +196,33 @@ std::optional<core::SeriesEntry> EarlierRuns::interrupted_work() const {
   }
 }
 
-void EarlierRuns::note_success() {
-  stages_[index_].has_ended = true;
-  store(own());
+// A store may close as it is told to end, or as its work is done, and then the script may have gone
+// on to that stage's next turn. So the snapshot and the command must agree.
+bool EarlierRuns::goes_on_with(const core::SeriesEntry& work, const fs::path& newer) const {
+  const auto saver = std::ranges::find_if(
+      own().runs, [&](const RunPlaces& run) { return began_before(run, work); });
+  const bool is_same_command =
+      saver != own().runs.end() && saver->command == own().runs.front().command;
+  const bool had_closed = work.origin->sealed_in != 0;
+  if (is_same_command != had_closed) return is_same_command;
+  throw std::runtime_error(fmt::format(
+      "the job has been requeued, and this launch may be meant to carry on from its own {:?}, or "
+      "to begin new work from {:?}; submit the job again with the right one in HOLDFAST_RESTORE, "
+      "and have the script skip finished stages, or give each turn of a loop its own --stage",
+      work.path.native(), newer.native()));
 }
 
-void EarlierRuns::store(const Stage& stage) const {
+fs::path EarlierRuns::file_of(const Stage& stage) const {
+  return folder_ / (stage.file + std::string(kStageExtension));
+}
+
+void EarlierRuns::store(const Stage& stage) const { write_stage(file_of(stage), stage); }
+
+void note_success(const fs::path& stage_file) {
   try {
-    const fs::path path = folder_ / (stage.file + std::string(kStageExtension));
-    const fs::path draft = path.native() + ".new";
-    write_file(draft, core::encode(stage));
-    rename(draft, path);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
+    std::optional<Stage> stage = core::decode<Stage>(read_file(stage_file));
+    if (stage && !std::exchange(stage->has_ended, true)) write_stage(stage_file, *stage);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it had found no room.
   }
 }
 
@@ -206,9 +231,7 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
   for (const std::string& series : series_of(own())) {
     if (fs::exists(series)) core::claim_series(series, job_);
   }
-  const std::optional<core::SeriesEntry> work = chained ? interrupted_work() : std::nullopt;
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    if (work) return entry.path == work->path || core::descends_from(entry, *work);
     if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
     if (!entry.origin || entry.origin->lineage.batch_job.id != job_.id) return false;
     if (chained) return true;  // As of an `srun` between two stages.
@@ -219,7 +242,18 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
     return std::ranges::none_of(
         stages_, [&](const Stage& stage) { return std::ranges::any_of(stage.runs, rules_out); });
   };
-  return newest_of(own(), {is_its_own, [&](std::string_view line) { news.emplace_back(line); }});
+  const auto log = [&](std::string_view line) { news.emplace_back(line); };
+  std::optional<fs::path> newest = newest_of(own(), {is_its_own, log});
+  const std::optional<core::SeriesEntry> work = chained ? interrupted_work() : std::nullopt;
+  if (!newest || !work) return newest;
+  const auto has_work = [&](const core::SeriesEntry& entry) {
+    return entry.path == work->path || (is_its_own(entry) && core::descends_from(entry, *work));
+  };
+  std::optional<fs::path> with_work = newest_of(own(), {has_work});
+  if (with_work == newest || !goes_on_with(*work, *newest)) return newest;
+  log(fmt::format("passing over {:?}, which lacks this stage's interrupted work",
+                  newest->native()));
+  return with_work;
 }
 
 }  // namespace holdfast::tools

@@ -26,14 +26,15 @@ class EarlierRuns {
   // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
   // has a snapshot.
   EarlierRuns(const std::filesystem::path& folder, core::BatchJob job, const std::string& submitted,
-              const Invocation& invocation, const Places& places);
+              const Invocation& invocation, const std::vector<std::string>& command,
+              const Places& places);
 
   [[nodiscard]] const std::string& notes() const { return own().runs.front().notes; }
-  void note_success();
+  [[nodiscard]] std::filesystem::path stage_file() const { return file_of(own()); }
 
   // The newest snapshot that an earlier run has saved. That of another stage counts only if the
-  // stages are `chained`, and if it has this stage's interrupted work. It claims each series of
-  // the stage, and adds to `news` what it passes over.
+  // stages are `chained`, and if it has this stage's interrupted work; it throws if that is in
+  // doubt. It claims each series of the stage, and adds to `news` what it passes over.
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
                                                        std::vector<std::string>& news) const;
 
@@ -44,6 +45,9 @@ class EarlierRuns {
   [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
   [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
   [[nodiscard]] std::optional<core::SeriesEntry> interrupted_work() const;
+  [[nodiscard]] bool goes_on_with(const core::SeriesEntry& work,
+                                  const std::filesystem::path& newer) const;
+  [[nodiscard]] std::filesystem::path file_of(const Stage& stage) const;
   void store(const Stage& stage) const;
 
   std::filesystem::path folder_;
@@ -52,5 +56,8 @@ class EarlierRuns {
   std::vector<Stage> stages_;
   size_t index_ = 0;
 };
+
+// For whichever node sees the stage's ranks succeed. A failure to write is ignored.
+void note_success(const std::filesystem::path& stage_file);
 
 }  // namespace holdfast::tools

@@ -14,6 +14,7 @@
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
+#include "tools/batch/earlier_runs.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -139,11 +140,12 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
   const std::string restore = variable(core::kRestoreVariable);
-  const EarlierRuns& runs = made.runs.emplace(
+  const EarlierRuns runs(
       made.lasting, job, orders.submitted,
-      invocation_of(orders, is_default ? "" : series.directory),
+      invocation_of(orders, is_default ? "" : series.directory), orders.command,
       EarlierRuns::Places{series.directory, restore, made.path, within / "earlier-snapshot"});
   made.series = series.directory;
+  made.stage_file = runs.stage_file();
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {core::kLaunchDirVariable, made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},

@@ -2,11 +2,11 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "runtime/presence.h"
-#include "tools/batch/earlier_runs.h"
 #include "tools/batch/roster.h"
 #include "wire/batch_job.h"
 
@@ -22,8 +22,8 @@ struct JobDirectory {
   std::string store_job;  // These two are as in Orders.
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
-  std::optional<EarlierRuns> runs;
-  std::optional<core::Presence> claim;  // Keeps other launches of the script out of `path`.
+  std::string stage_file;
+  std::optional<core::Presence> claim;  // Keeps other launches of the job from running.
 };
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if

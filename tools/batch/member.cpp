@@ -48,7 +48,8 @@ std::vector<std::string> shielded_from_srun(const Orders& orders) {
   script += fmt::format(R"sh(exec -- "$(PATH=$PATH:. type -P -- {0} || printf %s {0})")sh",
                         for_shell(command.front()));
   for (size_t index = 1; index < command.size(); ++index) script += " " + for_shell(command[index]);
-  return {"/bin/bash", "-c", script};  // Other shells drop exported functions, such as `module`.
+  // Other shells drop exported functions, such as `module`. The options keep start-up files out.
+  return {"/bin/bash", "--norc", "-p", "-c", script};
 }
 
 // Returns whether it had to wait.

@@ -27,6 +27,7 @@ struct Orders {
   std::string batch_node;
   bool is_script = false;  // The script ended in `exec`, so nothing follows this launch.
   bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.
+  std::string stage_file;                 // See note_success.
   std::string series;                     // Where to save a store that knows of no such place.
   std::string store_job;        // The ID of the batch job, as the store's record will have it.
   uint64_t earlier_launch = 0;  // That was on record before this one began.
@@ -36,7 +37,8 @@ struct Orders {
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
-                  earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script)
+                  earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
+                  stage_file)
 };
 
 // The ranks that began on one node, and where they run now.

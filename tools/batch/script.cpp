@@ -12,6 +12,7 @@
 #include "config/sources.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
+#include "tools/batch/earlier_runs.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
 #include "tools/batch/script_input.h"
@@ -103,7 +104,7 @@ class Script {
     }
     relay_.start();
     const int code = supervise(std::move(*roster));
-    if (code == 0) runs_->note_success();
+    if (code == 0) note_success(orders_.stage_file);
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
     if (kill_at_) Errand(slurm_command({"scancel", "--quiet", step_})).await();
     relay_.finish();
@@ -149,7 +150,7 @@ class Script {
     board_prefix_ = "launch-" + prepared.run_name;
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
-    runs_ = std::move(prepared.runs);
+    orders_.stage_file = prepared.stage_file;
     claim_ = std::move(prepared.claim);
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
@@ -373,7 +374,6 @@ class Script {
   fs::path lost_nodes_;  // Has a folder named after each.
   std::string board_prefix_;
   std::vector<std::string> news_;
-  std::optional<EarlierRuns> runs_;
   std::optional<core::Presence> claim_;
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;

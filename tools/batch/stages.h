@@ -27,7 +27,8 @@ struct RunPlaces {
   uint32_t run = 0;
   uint64_t newest_before = 0;  // The number of the series' newest snapshot when it began.
   uint32_t turn = 0;           // How many launches that run had begun before.
-  HOLDFAST_FIELDS(series, notes, run, newest_before, turn)
+  std::vector<std::string> command;
+  HOLDFAST_FIELDS(series, notes, run, newest_before, turn, command)
 };
 
 struct Stage {

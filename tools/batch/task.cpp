@@ -11,6 +11,7 @@
 #include "config/launcher.h"
 #include "guest/attach.h"
 #include "runtime/presence.h"
+#include "tools/batch/earlier_runs.h"
 #include "tools/batch/signal_relay.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
@@ -470,6 +471,7 @@ class Task {
         fmt::format("all ranks have ended, with exit code {}{}", *roster_->exit_code,
                     orders_.is_script ? "" : ", but the rest of the script may not have run");
     const bool has_work_left = !orders_.is_script && *roster_->exit_code == 0;
+    if (has_work_left) note_success(orders_.stage_file);
     if (has_work_left && orders_.requeues && orders_.restart_count < kMostRequeues &&
         requeue(board_, orders_, news)) {
       return;

@@ -27,7 +27,6 @@ output = play(
     if grep -q requeueing holdfast-1/launch.out; then release_requeued; fi
     await job_has_ended; holdfast events | tail -n 1""",
     {"two.sbatch": SCRIPT, "model.py": MODEL},
-    timeout=90,
 )
 print(output)
 if "drained 1 rank" not in output:
