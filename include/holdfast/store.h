@@ -144,7 +144,8 @@ class Store {
   [[nodiscard]] std::vector<Result> get_many(const Keys& keys) {
     return batch_over(keys, [](const auto& key) { return Call::get(key); });
   }
-  // `pairs` is a container or a view of keys and values, such as a std::map.
+  // `pairs` is a container or a view of keys and values, such as a std::map. A view is copied
+  // and sent in batches of about 64 MiB, unless it is contiguous.
   template <class Pairs = std::vector<KeyValue>>
   [[nodiscard]] std::vector<Result> put_many(const Pairs& pairs) {
     return batch_over(pairs, [](const auto& pair) {
@@ -232,17 +233,39 @@ class Store {
  private:
   template <class Range, class CallOn>
   std::vector<Result> batch_over(const Range& range, const CallOn& call_on) {
-    // A Call only points at its key and value. A view makes each element on the fly, a stream
-    // reuses one, and a cursor's point into a page that it will free.
-    constexpr bool kElementsLast = std::is_reference_v<decltype(*std::begin(range))> &&
-                                   std::forward_iterator<decltype(std::begin(range))>;
+    // A Call only points at its key and value. A view may make each element on the fly or reuse
+    // one, as a stream does, and a cursor's point into a page that it will free.
+    constexpr bool kElementsLast =
+        std::is_reference_v<decltype(*std::begin(range))> &&
+        std::forward_iterator<decltype(std::begin(range))> &&
+        (!std::ranges::view<Range> || std::ranges::contiguous_range<Range>);
     std::vector<Call> calls;
-    std::forward_list<std::string> copies;
-    for (const auto& element : range) {
-      calls.push_back(call_on(element));
-      if constexpr (!kElementsLast) calls.back().point_at_copies(copies);
+    if constexpr (kElementsLast) {
+      for (const auto& element : range) calls.push_back(call_on(element));
+      return batch(calls);
+    } else {
+      constexpr std::size_t kMostCopiedBytes = std::size_t{64} << 20;
+      std::vector<Result> results;
+      std::forward_list<std::string> copies;
+      std::size_t bytes = 0;
+      const auto send = [&] {
+        for (Result& result : batch(calls)) results.push_back(std::move(result));
+        calls.clear();
+        copies.clear();
+        bytes = 0;
+      };
+      for (const auto& element : range) {
+        Call& call = calls.emplace_back(call_on(element));
+        bytes += call.raw_.key_size + call.raw_.value_size;
+        if (bytes > kMostCopiedBytes) {
+          send();  // This element is still there, and needs no copy.
+        } else {
+          call.point_at_copies(copies);
+        }
+      }
+      send();
+      return results;
     }
-    return batch(calls);
   }
 
   template <class Wrapper, class Raw, class Create>

@@ -1,14 +1,17 @@
 # C++'s `get_many` over a view of a cursor read freed keys
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_get_many_of_cursor_reads_freed_keys`, `cases.clients.cpp_put_many_of_view_stores_reused_buffer`.
+Rank: 1. Status: fixed. Tests: `cases.clients.cpp_get_many_of_cursor_reads_freed_keys`, `cases.clients.cpp_put_many_of_view_stores_reused_buffer`, `cases.clients.cpp_put_many_of_view_of_references_stores_last`, `cases.clients.cpp_put_many_of_view_of_spans_throws`.
 
 **Found** by a model testing the clients. `get_many(cursor | std::views::take(1000))` found none of 300 keys.
 
 **Cause.** The fix of [bug 407](407-stream-of-keys.md) kept a copy of each element. A cursor's are `string_view`s into a page that the next page frees.
 `put_many` did the same with a view whose pairs point into a reused buffer.
 
-**Fix.** Unless a forward iterator gives references, the bytes of each key and value are copied before the iterator moves on.
+**Fix.** Only a container's or a contiguous view's elements are used in place. For other ranges the bytes of each key and value are copied before the iterator moves on, and sent whenever they pass 64 MiB.
 
-**Test.** Both cases fail before the fix.
+**Wrong at first.** The first fix copied all before it sent any, and trusted any forward iterator that gives references. A model testing it found that a view of spans into a field of 1 GiB threw `bad_alloc` under a memory limit,
+and that a view which returns a reference to a reused buffer still stored only its last pair.
 
-**Cost.** `put_many` over a view that makes its pairs on the fly holds a copy of all values during the call, also where the pairs only point at memory that lasts. Containers are not copied.
+**Test.** The first two cases fail before the fix, and the others with the first fix.
+
+**Cost.** A copy of a view's keys and values, at most 64 MiB at a time. A larger view is several batches, each with its own time limit, so in an outage the call takes that many times as long.
