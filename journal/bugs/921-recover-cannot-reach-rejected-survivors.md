@@ -10,7 +10,7 @@ Rank: 2. Status: fixed. Tests: `cases.membership.recover_cannot_reach_rejected_s
 
 **Fix.** The record lists a suspended rank while a range names it as a holder and it is not known to be gone. In a large job these compete for the 32 further contacts of [bug 33](033-recover-cannot-reach-survivor.md). They are not in the sample, and are dialed last.
 
-**Test.** Both fail before the fix.
+**Test.** The case fails before the fix. The unit test was not run without it.
 
 **Cost.** If such a holder's machine is off, a search for the job waits for it as for a silent rank.
 

@@ -24,16 +24,18 @@ Numbers are not consecutive. All testers were models.
 | [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded (partly fixed) |
 | [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished (partly fixed) |
 | [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told (partly fixed) |
-| [740](740-nested-run-saves-in-jobs-series.md) | 1 | A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data (partly fixed) |
 | [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
+| [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
+| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (partly fixed) |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
 | [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
-| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs (partly fixed) |
 | [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing (partly fixed) |
+| [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
@@ -49,9 +51,11 @@ Numbers are not consecutive. All testers were models.
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
 | [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
-| [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s (partly fixed) |
 | [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
+| [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
+| [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` can wait 60 s for them, not 30 |
+| [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 
 ## Fixed
 
@@ -239,6 +243,7 @@ Numbers are not consecutive. All testers were models.
 | [706](706-put-array-closed-but-stored.md) | 1 | A large `put_array` ended `Closed`, though it had replaced the array |
 | [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
 | [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
+| [740](740-nested-run-saves-in-jobs-series.md) | 1 | A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data |
 | [741](741-stop-hides-failed-last-save.md) | 1 | `serve --stop` exited with 0 though the job had closed without its last snapshot |
 | [743](743-early-failure-loads-other-stage.md) | 1 | With `--respawn`, a stage whose ranks failed once before `open` started from another stage's snapshot |
 | [744](744-upgraded-stage-loads-earlier-stage.md) | 1 | If a job was requeued across an upgrade from e3f1ec6, each later stage started from the first one's snapshot |
@@ -252,6 +257,18 @@ Numbers are not consecutive. All testers were models.
 | [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
 | [784](784-retire-ends-full-but-erases.md) | 1 | `retire` ended `Full`, though it had erased the results and ended all loops |
 | [800](800-put-array-undoes-later-array.md) | 1 | A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix` |
+| [833](833-launch-ends-job-under-another.md) | 1 | Of two launches side by side, one requeued or cancelled the job under the other, which lost its data |
+| [834](834-requeue-skips-step-between-stages.md) | 1 | After a requeue, a stage that carried on from the series missed what an `srun` step had saved there |
+| [835](835-rerun-stage-buries-interrupted-one.md) | 1 | After a requeue, a stage lost its own snapshots if an earlier stage of the same series ran again |
+| [837](837-wrapper-hides-notes-from-requeue.md) | 1 | If a wrapper passed the ranks only the manual's variables, a requeued job started empty |
+| [839](839-next-turn-gets-last-turns-data.md) | 1 | After a requeue, a named stage in a loop began its next turn from its last turn's snapshot |
+| [841](841-mpi-scratch-store-saves-in-jobs-series.md) | 1 | With MPI and no directory, a second store saved in the job's series, and the next run started from it |
+| [842](842-stop-takes-cut-off-servers-for-workers.md) | 1 | `serve --stop` took servers that were cut off from the job for ranks that still work |
+| [880](880-refused-lifes-look-is-miscounted.md) | 1 | Without `resume`, a start after a `Conflict` could mix a model's first step |
+| [881](881-prefix-ends-inside-the-mark.md) | 1 | `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model" |
+| [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
+| [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
+| [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -370,6 +387,14 @@ Numbers are not consecutive. All testers were models.
 | [803](803-item-of-replaced-array.md) | 2 | Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read |
 | [805](805-killed-guests-first-array-stays.md) | 2 | A killed guest's first large array outlasted its cures, and could keep the store `Full` for good |
 | [821](821-slow-uplinks-keep-node-out.md) | 2 | Where all domains' uplinks were equally slow, a mended node never returned from suspension |
+| [832](832-large-input-harms-members.md) | 2 | With `--members`, an input of some megabytes killed or hung healthy members |
+| [900](900-two-early-leavers-block-resume.md) | 2 | A job did not resume if ranks had ended early on two nodes, and one of those was lost |
+| [902](902-ensembles-kill-each-others-members.md) | 2 | Of two ensembles side by side, a member that restarted killed the other's of that number |
+| [904](904-slow-link-between-two-domains-keeps-node-out.md) | 2 | With two domains and a slow link between them, a mended node did not return from suspension |
+| [905](905-drain-succeeds-into-outage.md) | 2 | `drain` succeeded though a node had fallen silent meanwhile, and no range served |
+| [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
+| [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
+| [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -463,7 +488,14 @@ Numbers are not consecutive. All testers were models.
 | [780](780-suspended-rank-claims-own-task.md) | 3 | A suspended rank was given the task that it held, again and again |
 | [782](782-blocked-finish-holds-up-others.md) | 3 | A `finish` that was storing its result held up those of other claims |
 | [783](783-mpi4py-imported-after-open.md) | 3 | If mpi4py was imported after `open`, a rank that called `sys.exit(1)` counted as closing |
+| [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s |
 | [787](787-guest-wait-gives-up-early.md) | 3 | A guest's wait for a large value ended `Unavailable` with most of its timeout left |
 | [788](788-busy-guests-never-move.md) | 3 | Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job |
 | [830](830-paused-guest-drops-answer.md) | 3 | A guest that was paused across a wait's timeout ended `Unavailable`, though the value had come in time |
 | [831](831-restart-in-open-changes-network.md) | 3 | A rank that was restarted during `open` moved the whole job to a worse network |
+| [836](836-lost-batch-node-drops-later-stages.md) | 3 | If the batch node was lost in a script's first stage, the rest never ran, and the events gave exit code 0 |
+| [840](840-private-store-fails-once-link-is-pruned.md) | 3 | A private store could not open once the job had pruned the snapshot that `HOLDFAST_RESTORE` named by a link |
+| [843](843-start-waits-for-its-own-ports.md) | 3 | After a killed job, the next one on the same ports waited 5 s for itself, or never started |
+| [901](901-old-exit-code-ends-resumed-job.md) | 3 | `launch` ended a resumed job under a rank that had ended once before its task was killed |
+| [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
+| [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
