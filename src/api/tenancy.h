@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <memory>
 
 #include "rank/rank.h"
 #include "wire/saving.h"
@@ -17,6 +19,8 @@ class Tenancy {
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() { withdraw(); }
 
+  // Wraps `interrupted`, so that an interruption also ends a wait in take() on another thread.
+  void watch(std::function<bool()>& interrupted) const;
   // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
   // seconds to tell unless that has finished or exited.
   Tenant take(const std::filesystem::path& series, const RankConfig& config, const BatchJob& job);
@@ -27,6 +31,7 @@ class Tenancy {
   void stake(const Tenant& tenant);
   void withdraw();
 
+  std::shared_ptr<std::atomic<bool>> is_interrupted_ = std::make_shared<std::atomic<bool>>(false);
   std::filesystem::path claim_;  // Empty if there is none to withdraw.
   bool is_directory_ = false;    // It stands in for HOLDFAST_DIR.
 };
