@@ -50,6 +50,21 @@ TEST(Close, EndsPromptlyInJobsOfEverySize) {
   }
 }
 
+// The council shrinks at 30 s, while a round of calls to its old seats is under way.
+TEST(Close, WaitsOnlyOnceForTwoSilentSeatsOfFive) {
+  for (uint32_t first = 0; first < 5; ++first) {
+    for (uint32_t second = 0; second < 5; ++second) {
+      if (first == second) continue;
+      WarmTroupe job(5, 1, 1);
+      for (const uint32_t rank : {first, second}) {
+        job.set({{rank}}, State::kSilent);
+        job.run(1500ms);
+      }
+      EXPECT_LT(time_to_succeed(job, close_running(job)), 34s) << first << ", " << second;
+    }
+  }
+}
+
 TEST(Close, WaitsForTheLastRankAndForOneThatIsPaused) {
   WarmTroupe job(16, 2, 4, 8);
   job.set({{9}}, State::kPaused);

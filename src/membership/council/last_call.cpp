@@ -58,8 +58,7 @@ bool LastCall::may_close(Epoch recent) {
 
 // Without a majority the council could have let nobody return, so the wait begins again.
 void LastCall::judge_round() {
-  const size_t seats = context_.view->council().size();
-  if (silent_seats_.size() + majority_of(seats) <= seats) return;
+  if (silent_seats_.size() + majority_of(seats_) <= seats_) return;
   context_.count("last_call_without_majority");
   not_before_ = context_.awake() + kExpectedBack;
 }
@@ -72,6 +71,7 @@ void LastCall::begin_round(const std::vector<Member>& absent) {
     context_.send(absent[called_++ % absent.size()], Probe(probe));
   }
   silent_seats_ = context_.view->council();
+  seats_ = silent_seats_.size();
   std::erase(silent_seats_, context_.self);
   for (const Member seat : silent_seats_) context_.send(seat, Probe(probe));
   round_began_ = context_.now;

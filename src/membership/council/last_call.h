@@ -31,6 +31,7 @@ class LastCall {
   Time due_ = kNever;
   Time round_began_;
   std::vector<Member> silent_seats_;  // In this round.
+  size_t seats_ = 0;                  // When it began. The council may have shrunk since.
   size_t called_ = 0;                 // Probes sent to the absent, which take turns.
   Time not_before_ = Time::min();     // By Context::awake.
 };
