@@ -12,6 +12,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.launch_runs_beside_another`.
 
 **Not built.** Launches could wait for each other before they requeue or cancel. But a requeue also follows a dead store or a lost member, from a supervisor on any node, and each of those would need the others' saves first.
 
-**Test.** The tester's two scripts took two minutes, and cannot be set up now. The case checks the refusal, and fails without the fix. The control of bug 749's case now runs its launches in turn.
+**Test.** The first two scripts took two minutes, and cannot be set up now. The case checks the refusal, and fails without the fix. The control of bug 749's case now runs its launches in turn.
 
 **Cost.** A script that ran launches side by side must run them in turn, or as two jobs. The rule holds on one host, so it does not stop a launch that is started on another node of the job.

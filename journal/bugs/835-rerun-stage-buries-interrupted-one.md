@@ -12,4 +12,6 @@ Rank: 1. Status: fixed. Tests: `cases.operator.rerun_stage_buries_interrupted_on
 
 **Wrong guesses.** Always preferring the stage's own snapshot would drop what an earlier stage, run again on top of it, has stored. It would also give a named stage in a script's loop the data of its previous turn, so a stage counts its tries since it last ended.
 
+**Test.** The case fails before the fix. It waits for the first run's line before it requeues the job, as `launch` copies output every 0.1 s and had once been killed first.
+
 **Cost.** The interrupted stage does not see what the earlier one stored in its second run, unless that began from the interrupted stage's data.

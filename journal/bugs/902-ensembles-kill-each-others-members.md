@@ -10,6 +10,6 @@ Rank: 2. Status: fixed. Tests: `cases.operator.launch_runs_beside_another`.
 
 **Fix.** A second launch is refused ([bug 833](833-launch-ends-job-under-another.md)). The first fix put a hash of the noticeboard in the name, and went when that rule came.
 
-**Test.** The case fails before the fix.
+**Test.** Its own case cannot be set up now. This one checks the refusal.
 
 **Cost.** That of bug 833.

@@ -1,10 +1,10 @@
 """A guest whose rank had left ends `Unavailable` for good if the finished job's directory is removed.
 
-It makes no call between that leaving and the job's end. With --control the directory stays.
+It is paused, and so finds no other rank, between that leaving and the job's end.
+With --control the directory stays.
 """
 
-# Expected to fail in some runs: bug 710.
-# The job ends within milliseconds, so the guest may not have found another rank yet.
+# Expected to fail: bug 710.
 
 import shutil
 import time
@@ -16,10 +16,12 @@ def scenario(job):
     ranks = job.ranks(4)
     guest = job.process(node="n3")
     guest.must("store = holdfast.attach()")
+    guest.pause()
     assert ranks[3]("store.leave()") is None
     assert together(ranks[:3], "store.close()") == [None] * 3
     if not CONTROL:
         shutil.rmtree(job.dir)
+    guest.resume()
     end = time.time() + 12
     while (got := guest("store.get('step')")) == "Unavailable" and time.time() < end:
         pass

@@ -7,7 +7,7 @@ import time
 
 from job import CONTROL, run
 
-LONGEST = 3 + 0.3 + 0.3  # The last is for the process to wake.
+LONGEST = 3 + 0.3  # The margin is for the process to wake.
 WAIT = """
 began = time.monotonic()
 try: how = store.wait("absent", 0, 3)

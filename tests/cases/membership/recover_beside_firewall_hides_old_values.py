@@ -33,7 +33,7 @@ def firewall(fate):
 def recover(job, *words):
     code, text = job.tool("recover", *words)
     print("$ holdfast recover", *words, f"\n{text}\nexit code {code}")
-    return code
+    return code, text
 
 
 def scenario(job):
@@ -56,7 +56,7 @@ def scenario(job):
     until(lambda: CRASHED in ranks[0]("down_ranks"), "the death")
     print(job.tool("status")[1])
     if not CONTROL:
-        assert recover(job, "--dead", f"n{CRASHED}") == 0  # True, and it names nobody else.
+        assert recover(job, "--dead", f"n{CRASHED}")[0] == 0  # True, and it names nobody else.
     time.sleep(1)
     results = ranks[0]("put_many", [(key, b"new") for key in KEYS])
     acknowledged = [key for key, result in zip(KEYS, results) if isinstance(result, int)]
@@ -80,8 +80,10 @@ def scenario(job):
         snapshot = holdfast.open_snapshot(saved)
         values = [snapshot[key] for key in acknowledged]
     else:
-        if recover(job, "--dead", *(f"n{rank}" for rank in dead)) != 0:
-            return None  # It asks for --accept-old-values.
+        code, text = recover(job, "--dead", *(f"n{rank}" for rank in dead))
+        if code != 0:
+            assert "--accept-old-values" in text
+            return None
         time.sleep(1)
         values = [item[0] for item in ranks[FAR[0]]("get_many", acknowledged) if item]
     old = values.count(b"old")

@@ -27,12 +27,9 @@ output = play(
     if grep -q requeueing holdfast-1/launch.out; then release_requeued; fi
     await job_has_ended; holdfast events | tail -n 1""",
     {"two.sbatch": SCRIPT, "model.py": MODEL},
+    timeout=90,
 )
 print(output)
 if "drained 1 rank" not in output:
     give_up("the node was not drained")
-verdict(
-    "FINISHED forecast" not in output
-    and "with exit code 0" in output
-    and "the second stage never ran, the job was not requeued, and its exit code is given as 0"
-)
+verdict("FINISHED forecast" not in output and "the second stage never ran")

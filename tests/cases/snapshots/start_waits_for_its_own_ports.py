@@ -3,6 +3,8 @@
 # The new ranks listen where the dead ones did, and answer nobody while rank 0 asks the series' last
 # store. Each run has a new HOLDFAST_DIR. The control gives the second run other ports.
 
+import time
+
 from saving import CONTROL, main, until
 
 JOB = """
@@ -24,11 +26,12 @@ def scenario(place):
         rank.kill()
     for rank in first:
         rank.wait()
-    for name in "second", "third":
-        ranks = start(name, "23420-23423" if CONTROL else "23410-23413", timeout=5)
-        if not any([rank.wait(30) for rank in ranks]):
-            return None
-    return "no later run starts: " + ranks[0].output().splitlines()[-1]
+    began = time.monotonic()
+    ranks = start("second", "23420-23423" if CONTROL else "23410-23413")
+    if any([rank.wait(30) for rank in ranks]):
+        return "the next run does not start: " + ranks[0].output().splitlines()[-1]
+    took = time.monotonic() - began
+    return took >= 5 and f"the next run took {took:.1f} s"
 
 
 main(scenario)
