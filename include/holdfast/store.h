@@ -257,7 +257,7 @@ class Store {
       for (const auto& element : range) {
         Call& call = calls.emplace_back(call_on(element));
         bytes += call.raw_.key_size + call.raw_.value_size;
-        if (bytes > kMostCopiedBytes) {
+        if (bytes > kMostCopiedBytes || calls.size() == HOLDFAST_MAX_BATCH) {
           send();  // This element is still there, and needs no copy.
         } else {
           call.point_at_copies(copies);

@@ -96,8 +96,7 @@ std::optional<uint64_t> read_old_mark(const fs::path& file) {
 }  // namespace
 
 EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::string& submitted,
-                         const Invocation& invocation, const std::vector<std::string>& command,
-                         const Places& places)
+                         const Invocation& invocation, const Orders& orders, const Places& places)
     : folder_(folder),
       job_(std::move(job)),
       old_mark_(job_.run > 1 ? read_old_mark(places.old_mark) : std::nullopt),
@@ -117,8 +116,9 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::
   stage.submitted = submitted;
   stage.tries = std::exchange(stage.has_ended, false) ? 1 : stage.tries + 1;
   const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
-  stage.runs.insert(stage.runs.begin(), {places.series, notes, job_.run,
-                                         newest_whole_number(places.series), turn, command});
+  stage.runs.insert(stage.runs.begin(),
+                    {places.series, notes, job_.run, newest_whole_number(places.series), turn,
+                     orders.command, orders.members > 0});
   store(own());
 }
 
@@ -196,15 +196,14 @@ std::optional<core::SeriesEntry> EarlierRuns::interrupted_work() const {
   }
 }
 
-// A store may close as it is told to end, or as its work is done, and then the script may have gone
-// on to that stage's next turn. So the snapshot and the command must agree.
-bool EarlierRuns::goes_on_with(const core::SeriesEntry& work, const fs::path& newer) const {
+// The script may have gone on to the stage's next turn if its command has changed, or if its
+// program had closed the store. But a program may also close as it is told to end, as `serve` does.
+void EarlierRuns::demand_same_work(const core::SeriesEntry& work, const fs::path& newer) const {
   const auto saver = std::ranges::find_if(
       own().runs, [&](const RunPlaces& run) { return began_before(run, work); });
   const bool is_same_command =
       saver != own().runs.end() && saver->command == own().runs.front().command;
-  const bool had_closed = work.origin->sealed_in != 0;
-  if (is_same_command != had_closed) return is_same_command;
+  if (is_same_command && (work.origin->sealed_in == 0 || saver->has_members)) return;
   throw std::runtime_error(fmt::format(
       "the job has been requeued, and this launch may be meant to carry on from its own {:?}, or "
       "to begin new work from {:?}; submit the job again with the right one in HOLDFAST_RESTORE, "
@@ -250,7 +249,8 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
     return entry.path == work->path || (is_its_own(entry) && core::descends_from(entry, *work));
   };
   std::optional<fs::path> with_work = newest_of(own(), {has_work});
-  if (with_work == newest || !goes_on_with(*work, *newest)) return newest;
+  if (with_work == newest) return newest;
+  demand_same_work(*work, *newest);
   log(fmt::format("passing over {:?}, which lacks this stage's interrupted work",
                   newest->native()));
   return with_work;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "snapshot/series_entries.h"
+#include "tools/batch/roster.h"
 #include "tools/batch/stages.h"
 #include "wire/batch_job.h"
 
@@ -26,8 +27,7 @@ class EarlierRuns {
   // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
   // has a snapshot.
   EarlierRuns(const std::filesystem::path& folder, core::BatchJob job, const std::string& submitted,
-              const Invocation& invocation, const std::vector<std::string>& command,
-              const Places& places);
+              const Invocation& invocation, const Orders& orders, const Places& places);
 
   [[nodiscard]] const std::string& notes() const { return own().runs.front().notes; }
   [[nodiscard]] std::filesystem::path stage_file() const { return file_of(own()); }
@@ -45,8 +45,7 @@ class EarlierRuns {
   [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
   [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
   [[nodiscard]] std::optional<core::SeriesEntry> interrupted_work() const;
-  [[nodiscard]] bool goes_on_with(const core::SeriesEntry& work,
-                                  const std::filesystem::path& newer) const;
+  void demand_same_work(const core::SeriesEntry& work, const std::filesystem::path& newer) const;
   [[nodiscard]] std::filesystem::path file_of(const Stage& stage) const;
   void store(const Stage& stage) const;
 

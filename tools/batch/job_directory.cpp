@@ -142,7 +142,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   const std::string restore = variable(core::kRestoreVariable);
   const EarlierRuns runs(
       made.lasting, job, orders.submitted,
-      invocation_of(orders, is_default ? "" : series.directory), orders.command,
+      invocation_of(orders, is_default ? "" : series.directory), orders,
       EarlierRuns::Places{series.directory, restore, made.path, within / "earlier-snapshot"});
   made.series = series.directory;
   made.stage_file = runs.stage_file();

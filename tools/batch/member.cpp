@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "config/launcher.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
@@ -48,8 +49,11 @@ std::vector<std::string> shielded_from_srun(const Orders& orders) {
   script += fmt::format(R"sh(exec -- "$(PATH=$PATH:. type -P -- {0} || printf %s {0})")sh",
                         for_shell(command.front()));
   for (size_t index = 1; index < command.size(); ++index) script += " " + for_shell(command[index]);
-  // Other shells drop exported functions, such as `module`. The options keep start-up files out.
-  return {"/bin/bash", "--norc", "-p", "-c", script};
+  // Other shells drop exported functions, such as `module`. This one must read no start-up file.
+  if (const std::string file = core::process_environment("BASH_ENV"); !file.empty()) {
+    script.insert(0, fmt::format("export BASH_ENV={}; ", for_shell(file)));
+  }
+  return {"/usr/bin/env", "-u", "BASH_ENV", "/bin/bash", "--norc", "-c", script};
 }
 
 // Returns whether it had to wait.

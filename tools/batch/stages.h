@@ -28,7 +28,8 @@ struct RunPlaces {
   uint64_t newest_before = 0;  // The number of the series' newest snapshot when it began.
   uint32_t turn = 0;           // How many launches that run had begun before.
   std::vector<std::string> command;
-  HOLDFAST_FIELDS(series, notes, run, newest_before, turn, command)
+  bool has_members = false;
+  HOLDFAST_FIELDS(series, notes, run, newest_before, turn, command, has_members)
 };
 
 struct Stage {

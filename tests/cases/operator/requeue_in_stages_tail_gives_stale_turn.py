@@ -38,6 +38,8 @@ output = play(
     timeout=90,
 )
 print(output)
-if "FORECAST 1 USED day1" not in output or "FORECAST 2 USED" not in output:
-    give_up("the forecasts did not both run")
-verdict("FORECAST 2 USED day2" not in output and "the second day's forecast lacks that day's load")
+if "FORECAST 1 USED day1" not in output:
+    give_up("the first forecast did not run")
+is_refused = "may be meant to carry on from its own" in output and "FORECAST 2 USED" not in output
+is_sound = "FORECAST 2 USED day2" in output if CONTROL else is_refused
+verdict(not is_sound and "the second day's forecast chose between two snapshots")
