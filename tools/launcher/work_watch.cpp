@@ -58,6 +58,11 @@ bool WorkWatch::goes_on(const core::View& view) {
   }
   have_answered_ = have_heard_stop(ranks);
   asked_ = Clock::now();
+  // A server cannot finish while its `open` loads a snapshot.
+  if (have_answered_ && view.restoring()) {
+    changed_ = asked_;
+    have_answered_ = false;
+  }
   if (have_answered_ || now < changed_ + kTimeToSuspend) return false;
   throw std::runtime_error(
       "the job has yet to save its last snapshot, and ranks that it needs for that do not answer; "
