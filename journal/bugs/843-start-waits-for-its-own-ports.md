@@ -10,4 +10,4 @@ Rank: 3. Status: fixed. Tests: `cases.snapshots.start_waits_for_its_own_ports`, 
 
 **Fix.** In a job that saves itself, rank 0 chooses its snapshot on another thread, and goes on answering. A store gets at most a quarter of the timeout to answer.
 
-**Cost.** With a timeout below 20 s, a paused store counts as ended sooner.
+**Cost.** With a timeout below 20 s, a paused store counts as ended sooner. With one below 12 s, a store that is ending gets a quarter of it, not 3 s, before the next is refused.

@@ -124,7 +124,6 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   const OutsetChooser outset(options, tenancy);
   outset.configure(config);
   const std::function<bool()> interrupted = config.interrupted;
-  tenancy.watch(config.interrupted);
   SavePlan plan;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);

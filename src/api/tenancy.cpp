@@ -42,6 +42,44 @@ std::optional<Tenant> tenant_of_newest(const fs::path& series) {
   return std::nullopt;
 }
 
+// A guest waits for a store that is starting. The directory may have gone to another store since,
+// or the series may be a copy.
+bool still_saves_in(const fs::path& series, const std::string& directory, Duration patience) {
+  const auto deadline = std::chrono::steady_clock::now() + std::min(kTimeToVacate, patience);
+  for (;; std::this_thread::sleep_for(kTenantLookInterval)) {
+    ViewPtr view;
+    try {
+      view = view_in(attach({.dir = directory, .timeout = patience})->run({.op = Op::kView}));
+    } catch (const StartError&) {
+      return false;
+    }
+    if (view && (view->closing() || !view->plan().series.saves_itself() ||
+                 !is_same_place(view->plan().series.directory, series))) {
+      return false;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) return true;
+  }
+}
+
+// A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
+// nodes live on.
+void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own,
+                    Duration patience) {
+  if (is_same_place(other.directory, own.directory) || own.batch_job.supersedes(other.batch_job) ||
+      !still_saves_in(series, other.directory, patience)) {
+    return;
+  }
+  const std::string store = fs::path(other.directory).filename() == other.claim
+                                ? "a store with no HOLDFAST_DIR"
+                                : "the store in " + quoted_path(other.directory);
+  throw SnapshotError(
+      fmt::format("{} still runs and saves in {}; give each store its own HOLDFAST_SNAPSHOT_DIR, "
+                  "or start this one when all ranks of that one have ended",
+                  store, quoted_path(series)));
+}
+
+}  // namespace
+
 // The claims are read first, as a store drops its own only once a snapshot names it.
 std::vector<Tenant> tenants_of(const fs::path& series) {
   std::vector<Tenant> tenants;
@@ -53,69 +91,18 @@ std::vector<Tenant> tenants_of(const fs::path& series) {
   return tenants;
 }
 
-// A guest waits for a store that is starting. The directory may have gone to another store since,
-// or the series may be a copy.
-bool saves_in(const fs::path& series, const std::string& directory, Duration patience) {
-  try {
-    const ViewPtr view =
-        view_in(attach({.dir = directory, .timeout = patience})->run({.op = Op::kView}));
-    return !view || (!view->closing() && view->plan().series.saves_itself() &&
-                     is_same_place(view->plan().series.directory, series));
-  } catch (const StartError&) {
-    return false;
-  }
-}
-
-// A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
-// nodes live on. Another batch job is waited for, as the next of a chain may start while it ends.
-void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own,
-                    const RankConfig& config, const std::atomic<bool>& is_interrupted) {
-  if (is_same_place(other.directory, own.directory) || own.batch_job.supersedes(other.batch_job)) {
-    return;
-  }
-  // A claim and a snapshot may each name a silent store, and the start must still have time left.
-  const Duration patience = std::min(kLongestTenantSilence, config.open_timeout / 4);
-  const auto began = std::chrono::steady_clock::now();
-  const auto ends_within = [&](Duration time) {
-    for (; saves_in(series, other.directory, patience);
-         std::this_thread::sleep_for(kTenantLookInterval)) {
-      if (is_interrupted || std::chrono::steady_clock::now() - began >= time) return false;
-    }
-    return true;
-  };
-  if (ends_within(std::min(kTimeToVacate, patience))) return;
-  const std::string store = fs::path(other.directory).filename() == other.claim
-                                ? "a store with no HOLDFAST_DIR"
-                                : "the store in " + quoted_path(other.directory);
-  if (!other.batch_job.id.empty() && other.batch_job.id != own.batch_job.id && !is_interrupted) {
-    config.log(fmt::format("waiting for batch job {} to end, as {} still saves in {}",
-                           other.batch_job.id, store, quoted_path(series)));
-    if (ends_within(config.open_timeout / 2)) return;
-  }
-  throw SnapshotError(
-      fmt::format("{} still runs and saves in {}; give each store its own HOLDFAST_SNAPSHOT_DIR, "
-                  "or start this one when all ranks of that one have ended",
-                  store, quoted_path(series)));
-}
-
-}  // namespace
-
-void Tenancy::watch(std::function<bool()>& interrupted) const {
-  if (!interrupted) return;
-  interrupted = [seen = is_interrupted_, ask = interrupted] { return *seen = ask(); };
-}
-
 // Each store looks again once it has made its claim. So of two that start at once, at least one
 // sees the other, and withdraws until it knows whether that one runs.
 Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const BatchJob& job) {
   is_directory_ = config.dir.empty();
+  // A claim and a snapshot may each name a silent store, and the start must still have time left.
+  const Duration patience = std::min(kLongestTenantSilence, config.open_timeout / 4);
   for (int tries = 0; tries < kMostClaimsTried; ++tries) {
     withdraw();
     const std::string name = fmt::format("{}{}", kClaimPrefix, unique_suffix());
     Tenant own{name, is_directory_ ? series / name : fs::absolute(config.dir), job};
     const std::vector<Tenant> earlier = tenants_of(series);
-    for (const Tenant& other : earlier)
-      refuse_if_held(series, other, own, config, *is_interrupted_);
+    for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience);
     claim_ = series / name;
     stake(own);
     const auto is_new = [&](const Tenant& other) {

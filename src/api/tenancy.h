@@ -1,13 +1,15 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
-#include <memory>
+#include <vector>
 
 #include "rank/rank.h"
 #include "wire/saving.h"
 
 namespace holdfast::core {
+
+// The stores that the series names, which may have ended.
+std::vector<Tenant> tenants_of(const std::filesystem::path& series);
 
 // A series has one store at a time, or each would resume from what the other has saved. The series
 // names that store's directory: first in a claim, and then in each snapshot. Nothing need be
@@ -19,8 +21,6 @@ class Tenancy {
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() { withdraw(); }
 
-  // Wraps `interrupted`, so that an interruption also ends a wait in take() on another thread.
-  void watch(std::function<bool()>& interrupted) const;
   // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
   // seconds to tell unless that has finished or exited.
   Tenant take(const std::filesystem::path& series, const RankConfig& config, const BatchJob& job);
@@ -31,7 +31,6 @@ class Tenancy {
   void stake(const Tenant& tenant);
   void withdraw();
 
-  std::shared_ptr<std::atomic<bool>> is_interrupted_ = std::make_shared<std::atomic<bool>>(false);
   std::filesystem::path claim_;  // Empty if there is none to withdraw.
   bool is_directory_ = false;    // It stands in for HOLDFAST_DIR.
 };

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "api/tenancy.h"
 #include "base/checksum.h"
 #include "config/launch_variables.h"
 #include "config/options.h"
@@ -15,12 +16,15 @@
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/batch/earlier_runs.h"
+#include "tools/batch/slurm.h"
 #include "tools/system/files.h"
+#include "tools/system/say.h"
 
 namespace holdfast::tools {
 namespace {
 
 constexpr std::string_view kSeriesVariable = "HOLDFAST_SNAPSHOT_DIR";
+constexpr core::Duration kLongestJobEnding = std::chrono::minutes(5);
 
 // NFS may give our files another owner, such as `nobody`. A new file shows which.
 bool is_owned_by_us(const std::filesystem::path& directory) {
@@ -65,6 +69,23 @@ void refuse_if_in_use(const std::filesystem::path& path, const core::JobRecord& 
       "the store of {} still runs in {:?}; unset HOLDFAST_DIR before you submit, or give each job "
       "its own",
       id.empty() ? "another job" : "batch job " + id, path.native()));
+}
+
+// Slurm starts the next job of a chain while the last is completing, and its ranks may yet save. A
+// job that runs is never waited for, or this one would take the series between two of its stages.
+void await_ending_tenants(const std::filesystem::path& series, const core::BatchJob& job) {
+  const auto deadline = std::chrono::steady_clock::now() + kLongestJobEnding;
+  for (const core::Tenant& tenant : core::tenants_of(series)) {
+    const std::string& id = tenant.batch_job.id;
+    if (id.empty() || id == job.id) continue;
+    const auto is_ending = [&] {
+      return std::chrono::steady_clock::now() < deadline && ask_is_completing(id) &&
+             core::job_answers(tenant.directory);
+    };
+    if (!is_ending()) continue;
+    say("Waiting for Slurm to end job {}, whose store still runs.\n", id);
+    while (is_ending()) std::this_thread::sleep_for(std::chrono::seconds(2));
+  }
 }
 
 // A launch requeues or cancels the whole job, so it must be the only one. The directory tells the
@@ -136,6 +157,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
     return name == kSeriesVariable && is_default ? (within / "snapshots").native() : variable(name);
   });
   if (is_default) make_own_directory(within);
+  await_ending_tenants(series.directory, job);
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);

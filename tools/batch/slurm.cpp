@@ -120,6 +120,14 @@ std::string ask_name_to_cancel(const std::string& job) {
   return job;
 }
 
+// The ID of one task of an array selects them all.
+bool ask_is_completing(const std::string& job) {
+  const std::optional<std::string> output =
+      Errand(slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job, "--format=%A|%T"}))
+          .await(std::chrono::seconds(10));
+  return absl::StrContains("\n" + output.value_or(""), "\n" + job + "|COMPLETING\n");
+}
+
 std::optional<uint32_t> ask_last_launch_step(const std::string& job) {
   const std::optional<std::string> output =
       Errand(slurm_command(

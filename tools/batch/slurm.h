@@ -62,6 +62,9 @@ std::optional<uint32_t> ask_last_launch_step(const std::string& job);
 // A task of a job array is ARRAY_TASK to scancel, which may refuse its own ID. Any other is `job`.
 std::string ask_name_to_cancel(const std::string& job);
 
+// Whether Slurm says that it is ending that job, whose processes may still run.
+bool ask_is_completing(const std::string& job);
+
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
 // itself. This sets the variable to what Slurm says, if it is set.
 void correct_restart_count(const JobStatus& status);

@@ -1,16 +1,13 @@
-"""A batch job is refused its series while the one before it is still ending."""
+"""Without `launch`, a batch job is refused its series while the one before it is still ending."""
 
-# As with `--dependency=singleton`, if the first job's ranks catch SIGTERM. A third job is
-# interrupted as it waits. In the control the first has ended before the second starts.
-
-import signal
-import time
+# Expected to fail: bug 844.
+# As with `--dependency=singleton`, if the first job's ranks catch SIGTERM. In the control the first
+# has ended before the second starts.
 
 from saving import CONTROL, main, until
 
 JOB = """
-import holdfast, os, signal, time
-signal.signal(signal.SIGINT, signal.default_int_handler)  # Even if the test runner ignores it.
+import holdfast, os, time
 with holdfast.open() as store:
     print("FOUND", (found := store.get("job")) and found.value)
     while not os.path.exists(os.environ["ROOT"] + "/end"): time.sleep(0.05)
@@ -30,11 +27,7 @@ def scenario(place):
         first.wait(30)
     second = start(2)
     if not CONTROL:
-        third = start(3)
-        until(lambda: "waiting for" in third.output() or third.poll(), "the third job", 30)
-        third.send_signal(signal.SIGINT)
-        time.sleep(2)
-        third.wait(20)
+        until(lambda: "waiting for batch job" in second.output() or second.poll(), "job 2", 30)
         place.touch("end")
     is_right = second.wait(30) == 0 and "FOUND b'1'" in second.output()
     return not is_right and second.output().splitlines()[-1]
