@@ -12,3 +12,4 @@ Rank: 2. Status: fixed. Tests: `cases.core.healthy_node_stays_out_of_two_domains
 
 **Cost.** Where such a link is overloaded, its nodes return sooner and are suspended more often. With 8 nodes and puts of 1 MB for 125 s, four runs had 17 to 22 suspensions, against 11 to 14 before.
 95 of 312 puts succeeded, against 105 of 307. With puts of 300 kB, which the link can carry, neither had a suspension or an error.
+A single slow node can also return too early, which is [bug 910](910-slow-node-of-two-domains-returns-while-slow.md).

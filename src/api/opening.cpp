@@ -75,9 +75,10 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
-void note_joined(const RankOptions& options, const LocalRank& rank, const SavePlan& plan) {
+void note_joined(const RankOptions& options, const LocalRank& rank, const SavePlan& plan,
+                 const std::string& life) {
   const RankConfig& config = options.config;
-  if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank});
+  if (config.restarts.value_or(0) > 0) LauncherMarks(config.dir).mark_opened({config.rank}, life);
   if (config.rank == 0) LauncherMarks(config.dir).forget_unused();
   if (config.rank == 0 && !rank.rejoined() && !options.launch_notes.empty()) {
     note_series(options.launch_notes, plan.lineage.launch, plan.series.directory);
@@ -125,6 +126,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   outset.configure(config);
   const std::function<bool()> interrupted = config.interrupted;
   SavePlan plan;
+  std::string life;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);
     tenancy.keep(*started);
@@ -132,8 +134,10 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();
       is_restoring = peer.view().restoring();
+      life = std::to_string(plan.lineage.launch) + "." +
+             std::to_string(peer.view().member({config.rank}).incarnation.value);
     });
-    note_joined(options, *started, plan);
+    note_joined(options, *started, plan, life);
     if (is_restoring) {
       outset.find(plan.source)
           .run(*started, *started->layout(),
@@ -154,6 +158,11 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   session->set_call_options(
       {.retry_for = retry_for_of(given, process_environment), .knows_lost = knows_lost});
   session->set_place(options.itself);
+  if (config.restarts.value_or(0) > 0) {
+    std::error_code ignored;
+    session->on_leaving([marks = LauncherMarks(std::filesystem::absolute(config.dir, ignored)),
+                         self = Rank{config.rank}, life] { marks.mark_left(self, life); });
+  }
   writer->start(session->endpoint());
   session->start_tidying();
   if (plan.series.saves_itself()) session->start_saving(plan, config.log);

@@ -201,8 +201,15 @@ void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
   closing_ = true;
   if (autosaver_ && !stopped_) autosaver_->expect_end();
-  way_out_.ask_to_leave(std::max(how, leaving_at_exit()));
+  const Leaving way = std::max(how, leaving_at_exit());
+  const bool may_work_on = !stopped_ && way == Leaving::kInGoodOrder;
+  way_out_.ask_to_leave(way);
   while (!stop_when_let_go(1h, interruptible)) continue;
+  try {
+    if (may_work_on && note_left_) note_left_();
+  } catch (const std::bad_alloc&) {
+    return;  // The rank has left all the same, and a destructor may be calling.
+  }
 }
 
 // The only place that stops the rank.

@@ -75,6 +75,8 @@ class Session {
   void set_call_options(const CallOptions& options) { call_options_ = options; }
   [[nodiscard]] const OpenStore& place() const { return place_; }
   void set_place(OpenStore place) { place_ = std::move(place); }  // Likewise.
+  // Likewise. `note` runs when a leave in good order has stopped the rank.
+  void on_leaving(std::function<void()> note) { note_left_ = std::move(note); }
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] ViewPtr fetch_view();
@@ -126,6 +128,7 @@ class Session {
   WayOut way_out_{*endpoint_, local_ == nullptr};
   CallOptions call_options_;
   OpenStore place_;
+  std::function<void()> note_left_;
   SessionClient client_{*this};
 
   std::atomic<bool> closing_ = false;

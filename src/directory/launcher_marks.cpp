@@ -15,6 +15,7 @@ constexpr const char* kUnusedMark = "unused";
 constexpr const char* kOpenStoreSuffix = ".opened";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
+std::string left_mark(Rank rank) { return fmt::format("left.{}", rank.value); }
 std::string found_dead_mark(Rank rank) { return fmt::format("found-dead.{}", rank.value); }
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
   return fmt::format("lived.{:016x}.{}", launch, restarts);
@@ -23,11 +24,17 @@ std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", laun
 
 }  // namespace
 
-void LauncherMarks::mark(const std::string& name) const {
+void LauncherMarks::mark(const std::string& name, const std::string& text) const {
   if (directory_.empty()) return;
   std::error_code ignored;
   create_directory(directory_ / kMarksFolder, ignored);
-  const std::ofstream file(directory_ / kMarksFolder / name, std::ios::app);
+  std::ofstream(directory_ / kMarksFolder / name) << text;
+}
+
+std::string LauncherMarks::text_of(const std::string& name) const {
+  std::string text;
+  if (is_marked(name)) std::ifstream(directory_ / kMarksFolder / name) >> text;
+  return text;
 }
 
 bool LauncherMarks::is_marked(const std::string& name) const {
@@ -46,9 +53,19 @@ void LauncherMarks::mark_unused() const { mark(kUnusedMark); }
 void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
 bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
 
-void LauncherMarks::mark_opened(Rank rank) const { mark(opened_mark(rank)); }
+void LauncherMarks::mark_opened(Rank rank, const std::string& life) const {
+  mark(opened_mark(rank), life);
+}
 bool LauncherMarks::has_opened(Rank rank) const { return is_marked(opened_mark(rank)); }
 void LauncherMarks::forget_opened(Rank rank) const { forget(opened_mark(rank)); }
+
+void LauncherMarks::mark_left(Rank rank, const std::string& life) const {
+  mark(left_mark(rank), life);
+}
+bool LauncherMarks::has_left(Rank rank) const {
+  const std::string life = text_of(left_mark(rank));
+  return !life.empty() && life == text_of(opened_mark(rank));
+}
 
 void LauncherMarks::mark_found_dead(Rank rank) const { mark(found_dead_mark(rank)); }
 bool LauncherMarks::has_found_dead(Rank rank) const { return is_marked(found_dead_mark(rank)); }

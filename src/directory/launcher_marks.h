@@ -21,9 +21,15 @@ class LauncherMarks {
   [[nodiscard]] bool is_unused() const;
 
   // A restart that has not opened the store by the time that the job finishes has come too late.
-  void mark_opened(Rank rank) const;
+  // `life` names this membership of the rank, and no earlier one.
+  void mark_opened(Rank rank, const std::string& life) const;
   void forget_opened(Rank rank) const;
   [[nodiscard]] bool has_opened(Rank rank) const;
+
+  // A restart has left the store, and may work on. It counts only for the life that opened last, as
+  // a process that has been replaced may leave later.
+  void mark_left(Rank rank, const std::string& life) const;
+  [[nodiscard]] bool has_left(Rank rank) const;
 
   // A restart has proved the store dead, and then failed to start a new one with the others.
   void mark_found_dead(Rank rank) const;
@@ -49,7 +55,8 @@ class LauncherMarks {
   [[nodiscard]] Exits exits() const;
 
  private:
-  void mark(const std::string& name) const;
+  void mark(const std::string& name, const std::string& text = {}) const;
+  [[nodiscard]] std::string text_of(const std::string& name) const;
   void forget(const std::string& name) const;
   [[nodiscard]] bool is_marked(const std::string& name) const;
 

@@ -83,7 +83,9 @@ Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
     const bool waits = respawned.contains(rank) && !notes.has_opened(rank);
     if (!waits) census.running.push_back({rank});
     census.has_waiters |= waits;
-    census.have_all_died &= respawned.contains(rank);
+    // A restart that has left the store must run to its end, like a first process.
+    census.have_all_died =
+        census.have_all_died && respawned.contains(rank) && (waits || !notes.has_left(rank));
     census.have_all_just_died &= unsettled.contains(rank);
   }
   return census;

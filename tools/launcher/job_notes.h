@@ -51,6 +51,7 @@ class JobNotes {
   // Whether the rank is a restart that could not start a new store for lack of such a process.
   [[nodiscard]] bool is_held_up(uint32_t rank) const;
   [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
+  [[nodiscard]] bool has_left(uint32_t rank) const { return marks_.has_left({rank}); }
   // Whether the rank's restart has nothing left to join, and would wait for a new job.
   [[nodiscard]] bool came_too_late(uint32_t rank) const;
 

@@ -16,11 +16,11 @@ class RespawnBudget {
     const auto now = std::chrono::steady_clock::now();
     const auto life = now - std::exchange(started_, now);
     const bool has_only_waited = was_held_up && life > kShortestWait;
-    if (life > kLongLife || has_only_waited) spent_ = 0;
+    if (life > kLongLife) spent_ = 0;
     if (has_only_waited) return true;
     // A kill from outside says little about the program.
     spent_ += code == 128 + SIGKILL ? 1 : kKillsPerFailure;
-    return spent_ <= kMostFailures * kKillsPerFailure;
+    return spent_ / kKillsPerFailure <= kMostFailures;
   }
 
  private:
