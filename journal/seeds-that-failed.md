@@ -142,3 +142,13 @@ Of 200,000 fresh seeds from 510600001, 32 failed the checks of overload (bug 116
 
 200,000 fresh seeds from 720000001 had no loss, wrong answer or hang. Twenty-three failed the checks of overload (bug 116).
 In 720091315, which fails at e01a858 too, a rank refused one of the audit's own gets. Seven seconds after an overload it still sent them one at a time, so that this one ran out of time in its queue. It is counted under bug 116.
+
+## At 4d0b498
+
+200,000 fresh seeds from 860000001 lost no write, and had no wrong answer or hang. Thirty failed the checks of overload (bug 116). Four failed otherwise, and their checks were left as they are:
+
+| Seed | What failed | As read from its trace |
+|---|---|---|
+| 860082948 | A rank refused one of the audit's gets | Not traced. The message is that of 720091315, and it fails at f4dbc75 too |
+| 860077675 | A rank ended the job while another worked | That one was drained, and the last view had put it out, but it had missed that view. Its writes already ended `Closed`. The others had all called `close`, and had lost their council. It fails at f4dbc75 too |
+| 860084143, 860175644 | `recover` asked for its flag needlessly | Each follows an earlier `recover` among faults, and passes at f4dbc75. So it is probably the cost of [bug 920](bugs/920-recover-beside-firewall-hides-old-values.md)'s fix |

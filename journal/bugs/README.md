@@ -54,7 +54,9 @@ Numbers are not consecutive. All testers were models.
 | [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
-| [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` can wait 60 s for them, not 30 |
+| [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
+| [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
+| [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 
 ## Fixed
@@ -264,8 +266,10 @@ Numbers are not consecutive. All testers were models.
 | [839](839-next-turn-gets-last-turns-data.md) | 1 | After a requeue, a named stage in a loop began its next turn from its last turn's snapshot |
 | [841](841-mpi-scratch-store-saves-in-jobs-series.md) | 1 | With MPI and no directory, a second store saved in the job's series, and the next run started from it |
 | [842](842-stop-takes-cut-off-servers-for-workers.md) | 1 | `serve --stop` took servers that were cut off from the job for ranks that still work |
+| [845](845-waiting-job-cuts-in-between-stages.md) | 1 | A job that waited for another's series took it between two stages, and the next stage resumed from the wrong data |
 | [880](880-refused-lifes-look-is-miscounted.md) | 1 | Without `resume`, a start after a `Conflict` could mix a model's first step |
 | [881](881-prefix-ends-inside-the-mark.md) | 1 | `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model" |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
@@ -392,6 +396,7 @@ Numbers are not consecutive. All testers were models.
 | [902](902-ensembles-kill-each-others-members.md) | 2 | Of two ensembles side by side, a member that restarted killed the other's of that number |
 | [904](904-slow-link-between-two-domains-keeps-node-out.md) | 2 | With two domains and a slow link between them, a mended node did not return from suspension |
 | [905](905-drain-succeeds-into-outage.md) | 2 | `drain` succeeded though a node had fallen silent meanwhile, and no range served |
+| [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
@@ -496,6 +501,8 @@ Numbers are not consecutive. All testers were models.
 | [836](836-lost-batch-node-drops-later-stages.md) | 3 | If the batch node was lost in a script's first stage, the rest never ran, and the events gave exit code 0 |
 | [840](840-private-store-fails-once-link-is-pruned.md) | 3 | A private store could not open once the job had pruned the snapshot that `HOLDFAST_RESTORE` named by a link |
 | [843](843-start-waits-for-its-own-ports.md) | 3 | After a killed job, the next one on the same ports waited 5 s for itself, or never started |
+| [861](861-stop-takes-restoring-servers-for-workers.md) | 3 | While servers still loaded a large snapshot, `serve --stop` exited with 0 before the last one |
 | [901](901-old-exit-code-ends-resumed-job.md) | 3 | `launch` ended a resumed job under a rank that had ended once before its task was killed |
 | [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
+| [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
