@@ -28,3 +28,16 @@ Since 825f0b2, a plain call also looks for a detour round a bad link, and each r
 | Gets of 1 MiB | 18.9, 22.1, 22.0, 13.6, 18.1 | 22.9, 21.9, 22.6, 18.4, 17.1 | 1.16 |
 
 The host was busy in three runs of e3f1ec6 and two of 271f256, and that decides the medians. So these show no gain, and no cost beyond the one above.
+
+## With all the fixes, at 5dc7961
+
+The same commands, four times each in turn, on a quiet host, with no error or wrong answer:
+
+| Load | e3f1ec6 | 5dc7961 | Ratio of medians |
+|---|---|---|---|
+| Small calls | 920, 972, 975, 957 | 838, 908, 916, 942 | 0.95 |
+| One in flight | 168, 191, 197, 194 | 163, 183, 184, 176 | 0.94 |
+| Puts of 1 MiB | 3.59, 3.71, 3.78, 3.99 | 3.65, 3.66, 3.59, 3.61 | 0.97 |
+| Gets of 1 MiB | 18.7, 20.7, 22.0, 22.3 | 19.3, 21.8, 21.9, 21.9 | 1.02 |
+
+Small calls were slower in all eight pairs, by about 5 to 6%, as at 825f0b2.

@@ -5,7 +5,7 @@ Rank: 3. Status: open. Tests: `cases.core.slow_node_of_two_domains_returns_while
 **Found by** a model that tried to break the fix of [bug 904](904-slow-link-between-two-domains-keeps-node-out.md), which caused it.
 
 **How it shows.** The uplinks have 200 Mbit/s, and one node 10. It returned within 45 s in 5 of 7 runs, and in none of 7 before that fix. A few large puts can then fail until it is found again. No answer was wrong.
-With unlimited uplinks it returned in 1 of 8 runs, and in 1 of 3 before, so there is also an older and rarer way.
+With unlimited uplinks it returned in 1 of 7 runs, and in 1 of 3 before, so there is also an older and rarer way.
 
 **Cause.** Read from the code, and not traced. `control_for` now gives an examiner in the other domain a control behind the uplink. That control is slow too, and the suspect's limit is four times its time.
 Once the suspect is within that, `on_slow_control` runs out of far controls and passes it.
