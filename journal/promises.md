@@ -498,7 +498,7 @@ Eighteen runs with 1.1 million calls and 408 faults showed no loss or wrong answ
 | A barrier opened without a rank that was up | That rank had been suspended for a cut link, which ended just then |
 | A rank was never restarted | The recorder took a paused rank for replaced, but the replacement had died before it joined. The old process woke and served, so restarts were rightly refused |
 
-## Recorded runs at f89809e and f4dbc75
+## Recorded runs from f89809e on
 
 Two more models testing the core each wrote a recorder and a checker.
 
@@ -507,6 +507,7 @@ Two more models testing the core each wrote a recorder and a checker.
 | f89809e | 98 | 10.3 million | About 1,290 | 19 kinds of 19 | No loss or wrong answer |
 | f4dbc75, the same checker | 16 | About 2.8 million | Not counted | | One guest's wait took 4.25 s of 3 ([bug 785](bugs/785-guest-wait-outlasts-timeout.md)) |
 | f4dbc75, the second checker | 182 | 14.7 million | 2,047 | 178 of 178, of 23 kinds | One `leave` hung ([bug 903](bugs/903-leaver-taken-for-dead-counts-as-staying.md)). Twelve other alarms were mistakes of the harness |
+| 5dc7961, after the last fix, the second checker | 48 | 4.1 million | 425 | | None |
 
 The second also has full stores, `recover` with both flags, drains and restores. It excuses a round's answers where `--accept-old-values` follows random cuts, and uses only Python.
 It does not cover flow control, most ensemble promises, start-up, the commands, topology or security. The worst bug that its author found ([bug 920](bugs/920-recover-beside-firewall-hides-old-values.md)) came from reading, and no seed hit it.
