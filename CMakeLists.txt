@@ -3,7 +3,8 @@ project(Holdfast VERSION 0.1.0 LANGUAGES C CXX
   DESCRIPTION "A key/value store that lives in a parallel job and outlives its failing nodes")
 
 option(HOLDFAST_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
-option(HOLDFAST_EXAMPLES "Build the examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(HOLDFAST_EXAMPLES "Build the examples" ${PROJECT_IS_TOP_LEVEL})
+option(HOLDFAST_BENCHMARKS "Build the benchmarks" ${HOLDFAST_EXAMPLES})
 option(HOLDFAST_PYTHON "Build the Python package" ON)
 option(HOLDFAST_FORTRAN "Build the Fortran module, if there is a Fortran compiler" ON)
 set(HOLDFAST_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
@@ -32,7 +33,7 @@ if(HOLDFAST_SANITIZE)
 endif()
 
 include(cmake/Dependencies.cmake)
-include(cmake/Unity.cmake)
+include(cmake/Units.cmake)
 
 # The whole library with its internals visible, for our own tools and tests.
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
@@ -73,9 +74,12 @@ add_executable(holdfast_cli ${cli_sources})
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
 
-holdfast_group_by_folder(holdfast_core)
-holdfast_group_by_folder(holdfast_tools)
-set_target_properties(holdfast_cli PROPERTIES UNITY_BUILD OFF)
+holdfast_units(holdfast_core
+  membership "^src/(membership|kademlia)/"
+  data "^src/(peer|replication|transfer|storage|flow)/"
+  calls "^src/(api|config|recipes|snapshot)/")
+holdfast_units(holdfast_tools sim "^sim/" harness "^harness/")
+holdfast_units(holdfast_cli testers "^cli/(bench|chaos|check|demo|sim)")
 
 if(HOLDFAST_PYTHON)
   add_subdirectory(bindings/python)
@@ -91,6 +95,8 @@ endif()
 add_subdirectory(examples/tidewater)
 if(HOLDFAST_EXAMPLES OR HOLDFAST_TESTS)
   add_subdirectory(examples)
+endif()
+if(HOLDFAST_BENCHMARKS OR HOLDFAST_TESTS)
   add_subdirectory(bench)
   add_subdirectory(bench/languages)
 endif()

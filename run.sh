@@ -14,9 +14,10 @@ case $action in
 esac
 packaging/install-packages "${lists[@]}"
 
-# The demo needs no test programs, and they take longer to compile than all the rest.
+# The demo needs no tests or benchmarks, and they take longer to compile than all the rest.
 options=()
-[[ -f build/CMakeCache.txt ]] || options+=(-G Ninja -DHOLDFAST_TESTS=OFF)
+[[ -f build/CMakeCache.txt ]] || options+=(-G Ninja -DHOLDFAST_TESTS=OFF -DHOLDFAST_BENCHMARKS=OFF)
+[[ $action != build ]] || options+=(-DHOLDFAST_BENCHMARKS=ON)
 [[ $action != test ]] || options+=(-DHOLDFAST_TESTS=ON)
 cmake -B build --log-level=WARNING "${options[@]}"
 cmake --build build --parallel "$(nproc)"

@@ -1,5 +1,6 @@
 # What compare.py runs beside `holdfast bench`.
 add_executable(bench_valkey valkey_main.cpp valkey_target.cpp valkey_connection.cpp)
+holdfast_units(bench_valkey)
 add_executable(bench_tcp tcp_streams.cpp)
 target_link_libraries(bench_valkey PRIVATE holdfast_tools)
 target_link_libraries(bench_tcp PRIVATE holdfast_tools)

@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "harness/bench/store_target.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::bench_command {
 namespace {
 
 struct Arguments {
@@ -43,4 +43,4 @@ const Command kBench("bench", "Run a job under load, check every answer and repo
                      declare, run);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::bench_command

@@ -4,7 +4,7 @@
 #include "harness/chaos/records.h"
 #include "harness/load/resources.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::chaos_command {
 namespace {
 
 namespace fs = std::filesystem;
@@ -108,4 +108,4 @@ void declare(CLI::App& app, Options& options) {
 const Command kChaos("chaos", "Run a load through faults, and check every promise", declare, chaos);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::chaos_command

@@ -4,7 +4,7 @@
 #include "cli/command.h"
 #include "harness/chaos/records.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::check_command {
 namespace {
 
 struct Options {
@@ -55,4 +55,4 @@ void declare(CLI::App& app, Options& options) {
 const Command kCheck("check", "Check recorded histories against the five promises", declare, check);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::check_command

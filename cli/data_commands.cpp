@@ -14,7 +14,7 @@
 #include "tools/system/interrupts.h"
 #include "tools/system/shown.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::data_commands {
 namespace {
 
 using tools::checked;
@@ -189,4 +189,4 @@ const Command kScan("scan", "List the keys that start with a prefix", declare_sc
 const Command kSnapshot("snapshot", "Save a running job's data", declare_snapshot, snapshot);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::data_commands

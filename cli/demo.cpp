@@ -9,7 +9,7 @@
 #include "cli/guest.h"
 #include "harness/load/resources.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::demo_command {
 namespace {
 
 using namespace std::chrono_literals;
@@ -94,4 +94,4 @@ const Command kDemo("demo", "Run a flood ensemble through a lost chassis, a cras
                     declare, demo);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::demo_command

@@ -11,7 +11,7 @@
 #include "tools/launcher/job_notes.h"
 #include "tools/system/shown.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::drain_command {
 namespace {
 
 using namespace std::chrono_literals;
@@ -190,4 +190,4 @@ void declare(CLI::App& app, Arguments& given) {
 const Command kDrain("drain", "Move every copy and role off some nodes", declare, drain);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::drain_command

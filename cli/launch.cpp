@@ -4,7 +4,7 @@
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::launch_command {
 namespace {
 
 struct Arguments {
@@ -66,4 +66,4 @@ const Command kLaunch("launch", "Run a job under Slurm, through lost nodes and r
                       launch);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::launch_command

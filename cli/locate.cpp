@@ -6,7 +6,7 @@
 #include "guest/attach.h"
 #include "tools/system/shown.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::locate_command {
 namespace {
 
 using tools::shown;
@@ -105,4 +105,4 @@ void declare(CLI::App& app, Arguments& arguments) {
 const Command kLocate("locate", "Show a key's holders and its route", declare, locate);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::locate_command

@@ -17,7 +17,7 @@
 #include "kademlia/odds.h"
 #include "membership/context.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::plan_command {
 namespace {
 
 using core::Layout;
@@ -244,4 +244,4 @@ const Command kPlan("plan", "Copies, memory and odds of loss for a job, before i
                     declare, print_plan);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::plan_command

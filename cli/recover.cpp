@@ -18,7 +18,7 @@
 #include "membership/view/announcements.h"
 #include "tools/system/shown.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::recover_command {
 namespace {
 
 using core::Rank;
@@ -231,4 +231,4 @@ const Command kRecover("recover",
                        declare, recover);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::recover_command

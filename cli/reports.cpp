@@ -12,7 +12,7 @@
 #include "tools/system/shown.h"
 #include "wire/usage.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::report_commands {
 namespace {
 
 struct Arguments {
@@ -136,4 +136,4 @@ const Command kEvents("events", "List a job's recent events", declare_events, ev
 const Command kDu("du", "Count keys and bytes by prefix", declare_du, du);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::report_commands

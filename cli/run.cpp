@@ -13,7 +13,7 @@
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::run_command {
 namespace {
 
 using namespace std::chrono_literals;
@@ -185,4 +185,4 @@ void declare(CLI::App& app, Arguments& arguments) {
 const Command kRun("run", "Run a whole job on this machine", declare, run);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::run_command

@@ -18,7 +18,7 @@
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::serve_command {
 namespace {
 
 using namespace std::chrono_literals;
@@ -285,4 +285,4 @@ const Command kServe("serve", "Be a rank that only stores, for programs that att
                      serve);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::serve_command

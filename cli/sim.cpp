@@ -15,7 +15,7 @@
 #include "sim/measures/scale.h"
 #include "sim/search.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::sim_command {
 namespace {
 
 struct Options {
@@ -271,4 +271,4 @@ int simulate(const Options& options) {
 const Command kSim("sim", "Run the protocol in a simulated job, under faults", declare, simulate);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::sim_command

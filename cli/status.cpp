@@ -13,7 +13,7 @@
 #include "tools/status/health_text.h"
 #include "tools/system/files.h"
 
-namespace holdfast::cli {
+namespace holdfast::cli::status_command {
 namespace {
 
 constexpr int kExitKeysUnusable = 2;
@@ -87,4 +87,4 @@ void declare(CLI::App& app, Arguments& arguments) {
 const Command kStatus("status", "Say whether a job's data is safe now", declare, status);
 
 }  // namespace
-}  // namespace holdfast::cli
+}  // namespace holdfast::cli::status_command

@@ -39,7 +39,6 @@ def _build(folder: Path) -> Path:
     settings = {
         "Python3_EXECUTABLE": sys.executable,
         "CMAKE_INSTALL_LIBDIR": "lib",
-        "CMAKE_UNITY_BUILD": "ON",
         "HOLDFAST_TESTS": "OFF",
         "HOLDFAST_EXAMPLES": "OFF",
         "HOLDFAST_FORTRAN": "OFF",

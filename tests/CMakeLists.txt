@@ -21,7 +21,7 @@ foreach(suite IN LISTS suites)
   target_link_libraries(${suite}_test PRIVATE test_support GTest::gmock_main rapidcheck)
   target_compile_definitions(${suite}_test PRIVATE
     HOLDFAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}" HOLDFAST_BINARY_DIR="${PROJECT_BINARY_DIR}")
-  holdfast_group_by_folder(${suite}_test)
+  holdfast_units(${suite}_test)
   add_dependencies(${suite}_test holdfast_cli)
   set(properties ${real_properties})
   if(suite IN_LIST deterministic_suites)

@@ -5,3 +5,5 @@ target_link_libraries(overload_stage PRIVATE holdfast_tools)
 add_executable(overload_caller caller.cpp chores.cpp keys.cpp load.cpp queue_target.cpp
   ../valkey_target.cpp ../valkey_connection.cpp)
 target_link_libraries(overload_caller PRIVATE holdfast holdfast_tools ${CMAKE_DL_LIBS})
+holdfast_units(overload_stage)
+holdfast_units(overload_caller)

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kResultsAtOnce = 1024;
 
-Answer answer_of(uint64_t tag, const holdfast_result& result) {
+Answer queued_answer(uint64_t tag, const holdfast_result& result) {
   const auto slot = static_cast<uint32_t>(tag);
   if (result.status == HOLDFAST_OK) return {slot, Answer::Kind::kDone, value_in(result)};
   if (result.status == HOLDFAST_NOT_FOUND) return {slot, Answer::Kind::kMissing};
@@ -35,7 +35,7 @@ class QueueTarget : public Target {
       if (taken.status == HOLDFAST_TIMEOUT) return;
       if (taken.status != HOLDFAST_OK) throw std::runtime_error(taken.message);
       for (holdfast_result& result : std::span(results_).first(taken.size)) {
-        on_answer(answer_of(result.tag, result));
+        on_answer(queued_answer(result.tag, result));
         holdfast_release(&result);
       }
       if (taken.size < results_.size()) return;
@@ -47,7 +47,7 @@ class QueueTarget : public Target {
     if (calls_.empty()) return;
     const holdfast_result result = holdfast_submit(queue_.get(), calls_.data(), calls_.size());
     if (result.status != HOLDFAST_OK) {
-      for (const holdfast_call& call : calls_) on_answer(answer_of(call.tag, result));
+      for (const holdfast_call& call : calls_) on_answer(queued_answer(call.tag, result));
     }
     calls_.clear();
   }

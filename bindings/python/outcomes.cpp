@@ -75,7 +75,7 @@ py::object exception_of(holdfast_op op, const holdfast_result& result) {
   return error;
 }
 
-[[noreturn]] void raise(const py::object& error) {
+[[noreturn]] void raise_exception(const py::object& error) {
   PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
   throw py::error_already_set();
 }
@@ -111,7 +111,7 @@ void define_outcomes(py::module_& module) {
 
 void raise(const holdfast_result& result) {
   if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-  raise(exception_of(HOLDFAST_GET, result));
+  raise_exception(exception_of(HOLDFAST_GET, result));
 }
 
 holdfast_result checked(const holdfast_result& result) {
@@ -141,7 +141,7 @@ py::object returned(holdfast_op op, const holdfast_result& result) {
     raise(result);
   }
   py::object outcome = outcome_of(op, result);
-  if (PyExceptionInstance_Check(outcome.ptr())) raise(outcome);
+  if (PyExceptionInstance_Check(outcome.ptr())) raise_exception(outcome);
   return outcome;
 }
 

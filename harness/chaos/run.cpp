@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 20ms;
-constexpr Duration kAuditPatience = 15min;  // Each of its calls has a shorter limit.
+constexpr Duration kLongestAudit = 15min;  // Each of its calls has a shorter limit.
 constexpr Duration kExitPatience = 5s;
 
 class ChaosRun {
@@ -130,7 +130,7 @@ class ChaosRun {
 
   void await_end() {
     machine_.progress(fmt::format("{:6.2f} s  auditing", elapsed()));
-    await_all_living("audited", kAuditPatience);
+    await_all_living("audited", kLongestAudit);
     machine_.progress(fmt::format("{:6.2f} s  closing", elapsed()));
     const Time give_up = wall_time() + kClosePatience + kExitPatience;
     while (!director_->living().empty() && wall_time() < give_up) poll();

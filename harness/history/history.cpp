@@ -25,7 +25,7 @@ Fingerprint fingerprint(std::string_view bytes, size_t size) {
 }
 
 // Wall-clock times are shown within their thousand seconds, to stay readable.
-double seconds(Time time) {
+double shown_seconds(Time time) {
   return static_cast<double>(time.time_since_epoch().count() % 1'000'000'000) / 1e6;
 }
 
@@ -107,8 +107,9 @@ std::string describe(const Record& record) {
   if (request.op == Op::kAdd && response.status == Status::kOk) {
     text += fmt::format(", sum {}", response.number);
   }
-  text += fmt::format(" [{:.6f}, ", seconds(request.begin));
-  return text + (record.returned() ? fmt::format("{:.6f}]", seconds(response.end)) : "never]");
+  text += fmt::format(" [{:.6f}, ", shown_seconds(request.begin));
+  return text +
+         (record.returned() ? fmt::format("{:.6f}]", shown_seconds(response.end)) : "never]");
 }
 
 }  // namespace holdfast::harness

@@ -12,7 +12,7 @@ using Json = nlohmann::ordered_json;
 
 // Keys are any bytes, and JSON holds only text, so each byte stands for the code point of its
 // number (Latin-1).
-std::string to_text(std::string_view bytes) {
+std::string escaped_bytes(std::string_view bytes) {
   std::string text;
   for (const unsigned char byte : bytes) {
     if (byte >= 0x80) text += static_cast<char>(0xc0 | (byte >> 6));
@@ -32,7 +32,7 @@ std::string to_bytes(const Json& json) {
   return bytes;
 }
 
-Json to_json(Time time) {
+Json json_of(Time time) {
   return time == core::kNever ? Json() : Json(time.time_since_epoch().count());
 }
 
@@ -44,7 +44,7 @@ Duration to_duration(const Json& json) {
 
 Time to_time(const Json& json) { return json.is_null() ? core::kNever : Time(to_duration(json)); }
 
-Json to_json(Fingerprint value) { return {{"size", value.size}, {"bits", value.bits}}; }
+Json json_of(Fingerprint value) { return {{"size", value.size}, {"bits", value.bits}}; }
 
 Fingerprint fingerprint_at(const Json& line, const char* name) {
   if (!line.contains(name)) return {};
@@ -65,22 +65,22 @@ Json line_for(std::string_view op, core::Member client, Time begin, Time end) {
   return {{"op", op},
           {"rank", client.rank.value},
           {"incarnation", client.incarnation.value},
-          {"begin_us", to_json(begin)},
-          {"end_us", to_json(end)}};
+          {"begin_us", json_of(begin)},
+          {"end_us", json_of(end)}};
 }
 
 Json line_for(const Record& record, std::string_view key) {
   const auto& [index, request, response] = record;
   Json line = line_for(name_of(request.op), request.client, request.begin, response.end);
-  line["key"] = to_text(key);
+  line["key"] = escaped_bytes(key);
   if (request.audit) line["audit"] = true;
   if (request.argument != 0) line["argument"] = request.argument;
-  if (request.value.size != 0) line["wrote"] = to_json(request.value);
+  if (request.value.size != 0) line["wrote"] = json_of(request.value);
   if (request.timeout.count() != 0) line["timeout_us"] = request.timeout.count();
   line["status"] = name_of(response.status);
   if (response.version != 0) line["version"] = response.version;
   if (response.number != 0) line["number"] = response.number;
-  if (response.value.size != 0) line["read"] = to_json(response.value);
+  if (response.value.size != 0) line["read"] = json_of(response.value);
   if (response.ticket != 0) line["ticket"] = response.ticket;
   return line;
 }
@@ -124,16 +124,16 @@ void write_json_lines(const History& history, std::ostream& out) {
   }
   for (const Scan& scan : history.scans) {
     Json line = line_for("scan", scan.client, scan.begin, scan.end);
-    line["prefix"] = to_text(scan.prefix);
+    line["prefix"] = escaped_bytes(scan.prefix);
     line["keys"] = Json::array();
-    for (const std::string& key : scan.keys) line["keys"].push_back(to_text(key));
+    for (const std::string& key : scan.keys) line["keys"].push_back(escaped_bytes(key));
     out << line << '\n';
   }
   for (const Incident& incident : history.incidents) {
     Json line = {{"op", "incident"},
-                 {"label", to_text(incident.label)},
-                 {"begin_us", to_json(incident.begin)},
-                 {"end_us", to_json(incident.end)},
+                 {"label", escaped_bytes(incident.label)},
+                 {"begin_us", json_of(incident.begin)},
+                 {"end_us", json_of(incident.end)},
                  {"stopped", incident.stopped},
                  {"victims", Json::array()}};
     for (const core::Rank rank : incident.victims) line["victims"].push_back(rank.value);

@@ -12,7 +12,6 @@
 namespace holdfast::sim {
 namespace {
 
-constexpr Span kPromisedRecovery = 30s;
 constexpr Span kPatience = 2min;  // For what has no promised time.
 constexpr Span kPollInterval = 50ms;
 

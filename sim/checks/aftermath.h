@@ -5,6 +5,8 @@
 
 namespace holdfast::sim {
 
+inline constexpr Span kPromisedRecovery = 30s;
+
 // The job cannot be brought back in full. Aftermath::audit_what_is_left() still applies.
 struct BeyondRecovery : std::runtime_error {
   using std::runtime_error::runtime_error;

@@ -16,10 +16,9 @@ namespace {
 
 constexpr Span kScalePollInterval = 250ms;
 constexpr Span kLongestRepair = 3min;
-constexpr Span kPromisedRecovery = 30s;
 constexpr int kMemorySamples = 30;
 
-Job job_for(const ScaleOptions& options) {
+Job job_at_scale(const ScaleOptions& options) {
   Model model = servers_on(options.link);
   model.hiccup_chance = options.drop_share;
   model.hiccup = 400ms;
@@ -35,7 +34,7 @@ class ScaleRun {
   explicit ScaleRun(const ScaleOptions& options)
       : options_(options),
         dice_(options.seed),
-        cluster_(job_for(options), dice_.next()),
+        cluster_(job_at_scale(options), dice_.next()),
         size_(cluster_.layout().size()),
         stock_(cluster_, options.block_megabytes * 1'000'000 * size_,
                uint64_t{options.ledger_entries} * size_, dice_.next()),

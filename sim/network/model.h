@@ -2,11 +2,13 @@
 
 #include "base/types.h"
 #include "sim/dice.h"
+#include "wire/call.h"
 
 namespace holdfast::sim {
 
 using namespace core;  // NOLINT(google-build-using-namespace): the simulator speaks its words.
 using namespace std::chrono_literals;
+using core::Call;  // The C++ API has one too.
 
 // How the simulated machines and the network between them behave while no fault is applied.
 struct Model {

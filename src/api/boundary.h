@@ -89,7 +89,7 @@ void destroy(Handle* handle) {
   if (handle != nullptr && !handle->session->forked()) delete handle;
 }
 
-inline holdfast_result counted(size_t size) {
+inline holdfast_result result_with_size(size_t size) {
   holdfast_result result = result_of(HOLDFAST_OK);
   result.size = size;
   return result;
@@ -106,7 +106,7 @@ inline holdfast_result listed(std::span<const Rank> ranks, std::span<int> room) 
   for (size_t index = 0; index < std::min(room.size(), ranks.size()); ++index) {
     room[index] = static_cast<int>(ranks[index].value);
   }
-  return counted(ranks.size());
+  return result_with_size(ranks.size());
 }
 
 }  // namespace holdfast::core

@@ -110,7 +110,7 @@ holdfast_result holdfast_task_results(holdfast_task* task, holdfast_result* resu
                                       size_t capacity) {
   return guarded([&] {
     if (!usable(task).task->ended({})) return result_of(HOLDFAST_TIMEOUT);
-    return counted(task->task->take(required(results, capacity, "the array of results")));
+    return result_with_size(task->task->take(required(results, capacity, "the array of results")));
   });
 }
 
@@ -145,7 +145,7 @@ holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results
           count = queue->queue.take(room);
           return count > 0 || queue->queue.uncollected() == 0;
         });
-    return in_time ? counted(count) : result_of(HOLDFAST_TIMEOUT);
+    return in_time ? result_with_size(count) : result_of(HOLDFAST_TIMEOUT);
   });
 }
 
@@ -184,7 +184,7 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
       cursor->entries.push_back({item.key.c_str(), item.key.size(), item.version});
     }
     *entries = cursor->entries.data();
-    return counted(cursor->entries.size());
+    return result_with_size(cursor->entries.size());
   });
 }
 

@@ -23,7 +23,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kWindowCalls = 4096;
-constexpr size_t kWindowPages = 32;
+constexpr size_t kErasedPagesAtOnce = 32;
 
 // Keys of one range that are erased by one write, whose value stays small.
 using List = std::span<const ItemView>;
@@ -73,7 +73,7 @@ class Eraser {
           return is_of_shorter_name(item.key, prefix) || remains.take(item.key);
         });
         if (!page.items.empty()) start(std::move(page));
-        finish_until(reserve::is_drawn_on() ? 0 : kWindowPages);
+        finish_until(reserve::is_drawn_on() ? 0 : kErasedPagesAtOnce);
       }
     }
     finish_until(0);

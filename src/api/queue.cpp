@@ -36,12 +36,12 @@ constexpr const char* kUnreadable =
 
 // The time that a binding spent converting these calls, which counts against their deadline. It is
 // capped, so that one slow conversion leaves its call time to run.
-Duration time_of(holdfast_conversion conversion) {
+Duration time_spent_in(holdfast_conversion conversion) {
   return checked_timeout(std::min(conversion.seconds, HOLDFAST_LONGEST_CONVERSION));
 }
 
 // Any other call is due within the promised bound.
-bool is_long_wait(const holdfast_call& call) {
+bool waits_past_bound(const holdfast_call& call) {
   return call.op == HOLDFAST_WAIT &&
          call.timeout > std::chrono::duration<double>(kPromisedBound).count();
 }
@@ -49,7 +49,7 @@ bool is_long_wait(const holdfast_call& call) {
 // From a wait's start to the moment at which its result is as urgent as that of a new call.
 Duration respite_of(const holdfast_call& wait) {
   const Duration timeout = std::min<Duration>(checked_timeout(wait.timeout), kFarOff);
-  if (is_long_wait(wait)) return timeout;
+  if (waits_past_bound(wait)) return timeout;
   return std::clamp(timeout, kCallDeadline, kLongestShortWait) - kCallDeadline;
 }
 
@@ -193,7 +193,7 @@ Queue::~Queue() {
 
 void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion conversion,
                    CallSource::Pace pace) {
-  const auto began = Clock::now() - time_of(conversion);
+  const auto began = Clock::now() - time_spent_in(conversion);
   const auto group = std::make_shared<Group>();
   is_interrupted_ = false;
   group->work.emplace(*session_);
@@ -214,8 +214,8 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   Times timeouts;
   for (uint32_t index = 0; index < calls.size(); ++index) {
     const holdfast_call& call = calls[index];
-    Member& member =
-        group->members.emplace_back(Member{Shape(call), group.get(), index, is_long_wait(call)});
+    Member& member = group->members.emplace_back(
+        Member{Shape(call), group.get(), index, waits_past_bound(call)});
     group->uncollected_plain += member.is_long_wait ? 0 : 1;
     if (index < converted) member.fault = fault_for(call, session_->call_options());
     if (index >= converted || member.fault != nullptr) continue;

@@ -13,7 +13,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxPlaceNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kHostNewsInterval = 50ms;
 constexpr uint32_t kMaxGuessedRuns = 32;
@@ -28,9 +28,9 @@ void check(const RankConfig& config) {
   if (config.dir.empty() && !config.all_gather) {
     throw StartError("HOLDFAST_DIR is not set; set it to a directory that every rank can read");
   }
-  if (std::max(config.site.node.size(), config.site.domain.size()) > kMaxNameBytes) {
-    throw StartError(
-        fmt::format("HOLDFAST_NODE and HOLDFAST_DOMAIN take at most {} bytes each", kMaxNameBytes));
+  if (std::max(config.site.node.size(), config.site.domain.size()) > kMaxPlaceNameBytes) {
+    throw StartError(fmt::format("HOLDFAST_NODE and HOLDFAST_DOMAIN take at most {} bytes each",
+                                 kMaxPlaceNameBytes));
   }
   if (config.ports.first > config.ports.last) {
     throw StartError("HOLDFAST_PORTS runs backwards; give the lower port first, as in 9000-9999");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/plural.h"
 #include "kademlia/placement.h"
 
 namespace holdfast::core {
@@ -26,10 +27,6 @@ uint32_t largest_domain(const Layout& layout) {
     nodes = std::max(nodes, layout.nodes_in(domain));
   }
   return nodes;
-}
-
-std::string counted(uint32_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr uint64_t kFanOut = 32;
+constexpr uint64_t kDoneFanOut = 32;
 
 }  // namespace
 
@@ -16,7 +16,7 @@ DoneTree::DoneTree(Client& client, std::string prefix, uint64_t pages,
       widths_{pages},
       on_created_(std::move(on_created)) {
   do {
-    widths_.push_back((widths_.back() + kFanOut - 1) / kFanOut);
+    widths_.push_back((widths_.back() + kDoneFanOut - 1) / kDoneFanOut);
   } while (widths_.back() > 1);
 }
 
@@ -25,29 +25,29 @@ SharedRecord<DoneTree::Node> DoneTree::node(size_t level, uint64_t index) const 
 }
 
 uint32_t DoneTree::children_of(size_t level, uint64_t index) const {
-  return (uint64_t{1} << std::min(kFanOut, widths_[level - 1] - index * kFanOut)) - 1;
+  return (uint64_t{1} << std::min(kDoneFanOut, widths_[level - 1] - index * kDoneFanOut)) - 1;
 }
 
 bool DoneTree::mark(size_t level, uint64_t index) {
   if (level + 1 == widths_.size()) return true;
-  SharedRecord<Node> parent = node(level + 1, index / kFanOut);
-  const uint32_t bit = 1U << index % kFanOut;
+  SharedRecord<Node> parent = node(level + 1, index / kDoneFanOut);
+  const uint32_t bit = 1U << index % kDoneFanOut;
   parent.read();
   const bool has_written = parent.update(
       [&](Node& state) { return (std::exchange(state.marks, state.marks | bit) & bit) == 0; });
   if (has_written && parent->marks == bit) on_created_(parent.key());
-  return parent->marks == children_of(level + 1, index / kFanOut) &&
-         mark(level + 1, index / kFanOut);
+  return parent->marks == children_of(level + 1, index / kDoneFanOut) &&
+         mark(level + 1, index / kDoneFanOut);
 }
 
 // It climbs only as far as it must, so the root is seldom read.
 std::optional<uint64_t> DoneTree::first_unmarked(size_t level, uint64_t index, uint64_t end) {
-  const uint64_t parents_end = (end + kFanOut - 1) / kFanOut;
+  const uint64_t parents_end = (end + kDoneFanOut - 1) / kDoneFanOut;
   for (bool was_sent_here = false; index < end;) {
-    const uint64_t parent = index / kFanOut;
+    const uint64_t parent = index / kDoneFanOut;
     const uint32_t unmarked =
         ~node(level + 1, parent).read().marks & children_of(level + 1, parent);
-    if (const uint32_t ahead = unmarked >> index % kFanOut; ahead != 0) {
+    if (const uint32_t ahead = unmarked >> index % kDoneFanOut; ahead != 0) {
       index += std::countr_zero(ahead);
       return index < end ? std::optional(index) : std::nullopt;
     }
@@ -56,7 +56,7 @@ std::optional<uint64_t> DoneTree::first_unmarked(size_t level, uint64_t index, u
     const std::optional<uint64_t> next_parent =
         was_sent_here ? first_unmarked(level + 1, parent + 1, parents_end) : parent + 1;
     if (!next_parent) break;
-    index = *next_parent * kFanOut;
+    index = *next_parent * kDoneFanOut;
   }
   return std::nullopt;
 }
@@ -74,7 +74,7 @@ std::vector<uint64_t> DoneTree::all_unmarked() {
           const uint64_t parent = parents[index];
           uint32_t rest = ~node(level, parent).adopt(outcome).marks & children_of(level, parent);
           for (; rest != 0; rest &= rest - 1) {
-            unmarked.push_back(parent * kFanOut + std::countr_zero(rest));
+            unmarked.push_back(parent * kDoneFanOut + std::countr_zero(rest));
           }
         });
   }

@@ -17,8 +17,8 @@ constexpr uint32_t kPagesPerSearch = 8;
 constexpr uint64_t kSharesInReach = 8;
 // Those who follow one lead spread out over so many pages.
 constexpr uint64_t kPagesPerLead = 32;
-constexpr Duration kFirstPause = milliseconds(5);
-constexpr Duration kLongestPause = milliseconds(500);
+constexpr Duration kFirstClaimPause = milliseconds(5);
+constexpr Duration kLongestClaimPause = milliseconds(500);
 
 }  // namespace
 
@@ -131,7 +131,7 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
     if (!is_over_ && finished_part == PageSpan{0, pages_.count()}) announce_end();
     if (is_over_) return std::nullopt;
     lock.unlock();
-    const Duration pause = doubled(kFirstPause, pauses, kLongestPause);
+    const Duration pause = doubled(kFirstClaimPause, pauses, kLongestClaimPause);
     watch.wait(part == finished_part ? kNever : client_.now() + pause);
   }
 }

@@ -22,7 +22,7 @@ Rank own_slot(Client& client) {
 }
 
 // An empty slot has no key.
-void remove_notes(NoteSlot& slot, absl::FunctionRef<bool(const UploadNote&)> goes) {
+void remove_upload_notes(NoteSlot& slot, absl::FunctionRef<bool(const UploadNote&)> goes) {
   for (; std::ranges::any_of(*slot, goes); slot.read()) {
     std::vector<UploadNote> rest = *slot;
     std::erase_if(rest, goes);
@@ -52,7 +52,7 @@ void NoteKeeper::keep(uint64_t upload, uint64_t chunks) {
 }
 
 void NoteKeeper::remove() {
-  remove_notes(slot_, [&](const UploadNote& note) { return note.upload == note_.upload; });
+  remove_upload_notes(slot_, [&](const UploadNote& note) { return note.upload == note_.upload; });
 }
 
 bool UploadCollector::look() {
@@ -105,7 +105,7 @@ size_t UploadCollector::look_at(Rank slot) {
       continue;
     }
     Uploads(client_, note.array).abandon(note.upload, note.chunks);
-    remove_notes(record, [&](const UploadNote& other) {
+    remove_upload_notes(record, [&](const UploadNote& other) {
       return other.upload == note.upload && other.renewals == note.renewals;
     });
     ++abandoned;

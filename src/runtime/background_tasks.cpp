@@ -8,7 +8,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMaxTasks = 1024;
+constexpr size_t kMaxBackgroundTasks = 1024;
 
 }  // namespace
 
@@ -50,7 +50,7 @@ bool BackgroundTasks::finish(std::chrono::microseconds patience) {
 
 void BackgroundTasks::post(std::function<void()> task) {
   const std::lock_guard lock(queue_->mutex);
-  if (queue_->tasks.size() >= kMaxTasks) return;
+  if (queue_->tasks.size() >= kMaxBackgroundTasks) return;
   queue_->tasks.push_back(std::move(task));
   try {
     keep_running(Need::kOptional);

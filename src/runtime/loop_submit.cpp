@@ -24,7 +24,7 @@ bool lacks_memory_for(const Call& call, uint64_t small_bytes, SpareMemory spare)
          small_bytes - std::min(small_bytes, kFromReserve) > spare.bytes;
 }
 
-void pass_on(Machine& machine, CallId id, Call&& call, Duration waited) {
+void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
   if (lacks_memory_for(call, machine.calls.charged(PendingCalls::kSmall), machine.memory.spare())) {
     machine.calls.complete(id, {Status::kFull});
   } else if (auto known =
@@ -122,7 +122,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
                                              overdue_at(source, call, began));
         ++next;
         if (call.op == Op::kWait) call.timeout = extended_wait(call.timeout, source.spent);
-        pass_on(machine_, id, std::move(call), reactor_.now() - began);
+        hand_to(machine_, id, std::move(call), reactor_.now() - began);
       }
       settle();
     });

@@ -15,7 +15,7 @@ namespace {
 
 // After a failed attempt, writes run freely for so many times as long as it may have held them.
 constexpr int kRestPerHold = 4;
-constexpr Duration kLongestRest = std::chrono::seconds(2);
+constexpr Duration kLongestRestOfCut = std::chrono::seconds(2);
 // A failover slows one attempt. If so many in a row outlast the hold, the job's calls do too.
 constexpr size_t kSlowAttempts = 4;
 
@@ -94,7 +94,7 @@ void StoreCut::take(Duration patience) {
     if (attempt(hold_after(failed))) return;
     const auto took = std::chrono::duration_cast<Duration>(Retrier::Clock::now() - began);
     failed.push_back(took);
-    std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRest));
+    std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRestOfCut));
   }
   throw SnapshotError(
       fmt::format("the ranges did not all answer at one instant in {} attempts, as the job is "

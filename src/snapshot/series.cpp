@@ -21,7 +21,7 @@ Ancestor identity_of(const SeriesEntry& entry) {
   return {entry.origin->lineage.launch, entry.origin->number};
 }
 
-bool includes(const std::vector<Ancestor>& ancestors, Ancestor snapshot) {
+bool has_ancestor(const std::vector<Ancestor>& ancestors, Ancestor snapshot) {
   return std::ranges::any_of(ancestors, [&](const Ancestor& each) {
     return each.launch == snapshot.launch && snapshot.last <= each.last;
   });
@@ -39,7 +39,7 @@ bool is_abandoned(const SeriesEntry& partial, const Lineage& lineage, bool is_jo
     if (partial.origin->number == 0 && theirs.batch_job == lineage.batch_job) return false;
     // A job has one saver at a time.
     if (is_own(partial, lineage) && is_jobs_saver && partial.origin->by_jobs_saver) return true;
-    if (includes(lineage.ancestors, {theirs.launch, 0})) return true;
+    if (has_ancestor(lineage.ancestors, {theirs.launch, 0})) return true;
     if (lineage.batch_job.supersedes(theirs.batch_job)) return true;
   }
   std::error_code error;
@@ -70,7 +70,7 @@ bool is_linked_from(const fs::path& snapshot, const std::vector<fs::path>& other
 
 // A snapshot that cannot be read neither counts nor goes, nor does the target of a link that is
 // kept. A broken one does not count.
-void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
+void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
   const std::vector<SeriesEntry> entries = list_series(series.directory);
   const auto is_later = [&](const SeriesEntry& entry) { return supersedes(entry, lineage); };
   if (std::ranges::any_of(entries, is_later)) {
@@ -88,7 +88,7 @@ void prune(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_sav
       }
       continue;
     }
-    if (!is_own(entry, lineage) && !includes(lineage.ancestors, identity_of(entry))) continue;
+    if (!is_own(entry, lineage) && !has_ancestor(lineage.ancestors, identity_of(entry))) continue;
     const std::optional<bool> is_whole = wholeness_of(entry);
     if (!is_whole || is_linked_from(entry.path, kept)) continue;
     if (kept.size() >= series.keep) {
@@ -126,7 +126,7 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
   if (error) throw SnapshotError("create", series.directory, error);
   const ViewImage view = view_to_save(endpoint);
   const Lineage& lineage = view.plan.lineage;
-  prune(series, lineage, hooks.is_jobs_saver);
+  prune_series(series, lineage, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
     const uint64_t number = std::max(newest_number(series.directory), lineage.newest_at_launch) + 1;
     const fs::path target = fs::path(series.directory) / series_name(number);
@@ -150,7 +150,7 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
     }
     drop_tenants_claim(series.directory, view);
     try {
-      prune(series, lineage, hooks.is_jobs_saver);
+      prune_series(series, lineage, hooks.is_jobs_saver);
     } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.
     }
     return summary;
@@ -169,7 +169,7 @@ bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& las
 }
 
 bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor) {
-  return entry.origin && includes(entry.origin->lineage.ancestors, identity_of(ancestor));
+  return entry.origin && has_ancestor(entry.origin->lineage.ancestors, identity_of(ancestor));
 }
 
 void trace_lineage(Lineage& lineage, const fs::path& directory, const RestoreSource& source) {

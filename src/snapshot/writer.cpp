@@ -13,7 +13,7 @@ namespace {
 
 using Clock = Retrier::Clock;
 
-constexpr size_t kMaxTasks = 1024;
+constexpr size_t kMaxWriterTasks = 1024;
 constexpr Duration kExportPatience = std::chrono::seconds(60);
 
 // The asker deletes the directory when it gives up, and renames it when it is done.
@@ -36,10 +36,10 @@ Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string
   });
   if (task == tasks_.end()) {
     // Forgetting a result is safe: asked again, this rank writes another file.
-    if (tasks_.size() == kMaxTasks && tasks_.front().report.state != PartState::kWriting) {
+    if (tasks_.size() == kMaxWriterTasks && tasks_.front().report.state != PartState::kWriting) {
       tasks_.pop_front();
     }
-    if (tasks_.size() == kMaxTasks) return {.value = encode_value(PartReport())};
+    if (tasks_.size() == kMaxWriterTasks) return {.value = encode_value(PartReport())};
     task = tasks_.insert(tasks_.end(), {range, std::string(directory)});
     wake();
   }

@@ -12,13 +12,13 @@ constexpr int kMostUnfinishedAnswers = 2;
 constexpr uint64_t kMostUnfinishedBytes = uint64_t{16} << 20;
 constexpr Duration kUnfinishedLife = kExpectedBack;
 
-bool is_granted(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
+bool is_given_room(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
 
 }  // namespace
 
 // One source gets half of the memory at most, as it may be slow.
 bool BlockReceiver::has_room(const Block& block) const {
-  if (std::ranges::any_of(block.claims, is_granted)) return true;
+  if (std::ranges::any_of(block.claims, is_given_room)) return true;
   if (std::ranges::all_of(block.claims, [](const Claim& claim) { return bool(claim.has_room); })) {
     return false;
   }
@@ -38,7 +38,7 @@ bool BlockReceiver::begin(Block& block) {
   block.progress = resume(block.handle);
   block.asked = block.progress.received;
   block.began = host_.now();
-  if (std::ranges::none_of(block.claims, is_granted)) {
+  if (std::ranges::none_of(block.claims, is_given_room)) {
     filling_[block.handle.block] = {block.handle.source, block.handle.size};
   }
   promote(block);

@@ -6,7 +6,7 @@
 namespace holdfast::sim {
 namespace {
 
-std::string block_of(size_t bytes) {
+std::string patterned_block(size_t bytes) {
   std::string block(bytes, 0);
   for (size_t index = 0; index < bytes; ++index) block[index] = static_cast<char>(index * 7 / 1021);
   return block;
@@ -20,7 +20,7 @@ Job slow_job(double gigabits) {
 
 // An origin that is itself a holder must not have to send it twice.
 TEST(Transfer, ABlockTakesAboutOneTransferFromAnyOrigin) {
-  const std::string block = block_of(size_t{16} << 20);
+  const std::string block = patterned_block(size_t{16} << 20);
   for (size_t origin = 0; origin <= 4; ++origin) {
     Script job(slow_job(1));
     const Instant began = job.cluster.now();
@@ -34,7 +34,7 @@ TEST(Transfer, ABlockTakesAboutOneTransferFromAnyOrigin) {
 TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
   Script job(slow_job(0.05));
   ASSERT_EQ(job.put("old").status, Status::kOk);
-  EXPECT_EQ(job.put(block_of(size_t{16} << 20)).status, Status::kUnavailable);
+  EXPECT_EQ(job.put(patterned_block(size_t{16} << 20)).status, Status::kUnavailable);
   job.pass(500ms);
   const Instant quiet_since = job.cluster.network().last_bulk_arrival();
   EXPECT_EQ(job.get(job.client()), "old");
@@ -43,7 +43,7 @@ TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
 }
 
 TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {
-  const std::string block = block_of(size_t{16} << 20);
+  const std::string block = patterned_block(size_t{16} << 20);
   for (size_t link = 0; link < 4; ++link) {
     Script job(slow_job(1));
     const Instant began = job.cluster.now();
@@ -61,7 +61,7 @@ TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {
 
 TEST(Transfer, DroppedSmallMessagesCostNoPieces) {
   Script job(slow_job(1));
-  const Script::Pending put = job.start(job.client(), Op::kPut, block_of(size_t{16} << 20));
+  const Script::Pending put = job.start(job.client(), Op::kPut, patterned_block(size_t{16} << 20));
   auto& primary = const_cast<Peer&>(job.cluster.process(job.primary()).peer());
   for (int reports = 0; reports < 10; ++reports) {
     job.pass(10ms);
@@ -77,14 +77,14 @@ TEST(Transfer, DroppedSmallMessagesCostNoPieces) {
 TEST(Transfer, ASlowFollowerDoesNotBeginItsBlockASecondTime) {
   Script job(slow_job(1));
   job.cluster.network().set_slowdown(job.cluster.layout().node_of(job.holder(3)), 7);
-  ASSERT_EQ(job.put(block_of(size_t{16} << 20)).status, Status::kOk);
+  ASSERT_EQ(job.put(patterned_block(size_t{16} << 20)).status, Status::kOk);
   job.pass(1s);
   EXPECT_EQ(job.count("block_offered_again"), 1);
   EXPECT_EQ(job.count("block_too_late"), 0);
 }
 
 TEST(Transfer, APutOutlivesTheLossOfAnyHolderInMidChain) {
-  const std::string block = block_of(size_t{16} << 20);
+  const std::string block = patterned_block(size_t{16} << 20);
   for (size_t lost = 0; lost < 4; ++lost) {
     Script job(slow_job(1));
     const Script::Pending put = job.start(job.client(), Op::kPut, block);
@@ -96,7 +96,7 @@ TEST(Transfer, APutOutlivesTheLossOfAnyHolderInMidChain) {
 }
 
 TEST(Transfer, APutDoesNotFailForALearnerThatHasJustBeenAdded) {
-  const std::string block = block_of(size_t{1} << 20);
+  const std::string block = patterned_block(size_t{1} << 20);
   for (int delay = 0; delay < 40; ++delay) {
     Script job(slow_job(1));
     job.faults.apply(FaultKind::kKill, {job.holder(3)}, kForGood);
@@ -129,7 +129,7 @@ Stampede get_from_all(Script& job, size_t bytes) {
 
 TEST(Transfer, EightReadersOfOneBlockTakeLessThanTwoTransfers) {
   Script job(slow_job(0.2));
-  const std::string block = block_of(size_t{16} << 20);
+  const std::string block = patterned_block(size_t{16} << 20);
   ASSERT_EQ(job.put(block).status, Status::kOk);
   const Stampede stampede = get_from_all(job, block.size());
   EXPECT_EQ(stampede.failed, 0);
@@ -143,7 +143,7 @@ TEST(Transfer, ABlockThatAllWantEntersEachNodeOnce) {
     shape.sites = uniform_sites(kNodes, 4, 6);
     shape.settings.link_budget = link_budget;  // With 1, reads are merged at hops.
     Script job(shape);
-    const std::string block = block_of(size_t{8} << 20);
+    const std::string block = patterned_block(size_t{8} << 20);
     ASSERT_EQ(job.put(block).status, Status::kOk);
     const Stampede stampede = get_from_all(job, block.size());
     EXPECT_EQ(stampede.failed, 0);
@@ -154,7 +154,7 @@ TEST(Transfer, ABlockThatAllWantEntersEachNodeOnce) {
 }
 
 TEST(Transfer, ReadersOutliveAnyOfThoseThatTheyPullFrom) {
-  const std::string block = block_of(size_t{4} << 20);
+  const std::string block = patterned_block(size_t{4} << 20);
   for (const FaultKind fault : {FaultKind::kKill, FaultKind::kPowerLoss, FaultKind::kPause}) {
     for (size_t lost = 0; lost < 4; ++lost) {
       Script job(slow_job(0.2));
@@ -177,7 +177,7 @@ TEST(Transfer, ReadersOutliveAnyOfThoseThatTheyPullFrom) {
 
 TEST(Transfer, ReadersPassOneOnASlowLink) {
   Script job(slow_job(10));
-  const std::string block = block_of(size_t{8} << 20);
+  const std::string block = patterned_block(size_t{8} << 20);
   ASSERT_EQ(job.put(block).status, Status::kOk);
   job.cluster.network().set_slowdown(job.cluster.layout().node_of(job.outsider(0)), 500);
   Script::Pending slow;
@@ -195,7 +195,7 @@ TEST(Transfer, ReadersPassOneOnASlowLink) {
 
 TEST(Transfer, ARepeatedGetGoesOnFromThePiecesThatHaveArrived) {
   Script job(slow_job(1));
-  const std::string block = block_of(size_t{16} << 20);
+  const std::string block = patterned_block(size_t{16} << 20);
   ASSERT_EQ(job.put(block).status, Status::kOk);
   job.faults.slow_links(job.faults.all_but({}), 20, 1min);  // One transfer now takes 2.8 s.
   EXPECT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kUnavailable);
@@ -227,7 +227,7 @@ TEST(Transfer, TwoGetsOnOneRankGetPastAReaderThatHasFinished) {
   Job shape = slow_job(1);
   shape.sites = uniform_sites(12, 2, 3);
   Script job(shape);
-  const std::string block = block_of(size_t{4} << 20);
+  const std::string block = patterned_block(size_t{4} << 20);
   ASSERT_EQ(job.put(block).status, Status::kOk);
   std::vector<Script::Pending> gets;
   for (uint32_t rank = 0; rank < 24; rank += 2) gets.push_back(job.start(Rank{rank}, Op::kGet));
@@ -240,7 +240,7 @@ TEST(Transfer, TwoGetsOnOneRankGetPastAReaderThatHasFinished) {
 }
 
 TEST(Transfer, ARepeatedPutGoesOnFromThePiecesThatHaveArrived) {
-  const std::string block = block_of(size_t{8} << 20);
+  const std::string block = patterned_block(size_t{8} << 20);
   std::string other = block;
   other.front() ^= 1;
   Script job(slow_job(0.025));  // One transfer takes 2.8 s.
@@ -259,7 +259,7 @@ TEST(Transfer, ALargeValueIsReadAcrossACutLink) {
       shape.sites = uniform_sites(32, 1, 4);
       shape.settings.link_budget = link_budget;
       Script job(shape);
-      const std::string block = block_of(bytes);
+      const std::string block = patterned_block(bytes);
       ASSERT_EQ(job.put(block).status, Status::kOk);
       job.faults.obstruct({job.client()}, {job.primary()}, {}, kForGood);
       job.faults.obstruct({job.primary()}, {job.client()}, {}, kForGood);
@@ -295,7 +295,7 @@ TEST(Transfer, LargeValuesGoRoundACallersLinkThatDropsLargePackets) {
         shape.settings.link_budget = link_budget;
         shape.model.stall_limit = 2s;  // As real sockets are set.
         Script job(shape);
-        const std::string block = block_of(bytes);
+        const std::string block = patterned_block(bytes);
         ASSERT_EQ(job.put(block).status, Status::kOk);
         job.faults.drop_large_packets({job.client()}, {job.primary()}, kForGood);
         job.faults.drop_large_packets({job.primary()}, {job.client()}, kForGood);

@@ -26,7 +26,7 @@ using core::Presence;
 constexpr core::Duration kTaskTick = 100ms;
 constexpr const char* kWaiting = "/waiting";
 constexpr const char* kEvicted = "/evicted";
-constexpr const char* kStranded = "/stranded";
+constexpr const char* kStrandedFolder = "/stranded";
 constexpr int kCannotRun = 127;
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
@@ -201,7 +201,7 @@ class Task {
       give_slot_up();
     }
     if (!roster_->has_stranded_ranks) stranded_.reset();
-    if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStranded);
+    if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStrandedFolder);
     watch_other_tasks();
     probe_store();
     if (!roster_->members.empty() && roster_->launch != 0) follow_members();
@@ -349,7 +349,7 @@ class Task {
   void end_latecomers() {
     if (Clock::now() < next_look_for_latecomers_) return;
     next_look_for_latecomers_ = Clock::now() + orders_.period;
-    if (is_held(name_of(0) + kStranded)) end_stranded();
+    if (is_held(name_of(0) + kStrandedFolder)) end_stranded();
     std::erase_if(children_, [&](Child& child) {
       const uint32_t rank = child.ending.number;
       if (child.restarted_for && notes_.has_opened(rank)) child.restarted_for.reset();

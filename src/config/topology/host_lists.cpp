@@ -13,7 +13,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kMaxHostNameBytes = 255;
 
 // Text, then a number from one of the spans.
 struct Part {
@@ -83,8 +83,8 @@ void check_size(std::string_view pattern, const std::vector<Part>& parts, size_t
     names *= std::max(numbers, 1.0);
     longest += part.text.size() + width;
   }
-  if (longest > kMaxNameBytes) {
-    refuse_hosts(pattern, fmt::format("is longer than a host name's {} bytes", kMaxNameBytes));
+  if (longest > kMaxHostNameBytes) {
+    refuse_hosts(pattern, fmt::format("is longer than a host name's {} bytes", kMaxHostNameBytes));
   }
   if (names > static_cast<double>(room)) {
     refuse_hosts(pattern, fmt::format("goes past the limit of {} hosts", kMaxHosts));

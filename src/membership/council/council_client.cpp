@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLazyRetry = milliseconds(800);
 constexpr Duration kLazyRelayWait = milliseconds(10);
 constexpr uint32_t kOtherHopsTried = 4;
-constexpr uint8_t kMaxHops = 24;
+constexpr uint8_t kMaxHopsToCouncil = 24;
 constexpr size_t kMaxSeatsRelayedTo = 32;
 
 // How likely `rank` is to have failed with one of the accused. Seats and hops are chosen by this,
@@ -160,7 +160,7 @@ Rank CouncilClient::seat_for(uint32_t attempt) const {
 void CouncilClient::forward(Petition&& petition, uint32_t choice) {
   const View& view = *context_.view;
   Rank hop = petition.seat;
-  if (petition.hops++ < kMaxHops) {
+  if (petition.hops++ < kMaxHopsToCouncil) {
     for (uint32_t tried = 0; tried < kOtherHopsTried; ++tried) {
       const Rank candidate = router_.next_hop(petition.seat, choice + tried);
       if (candidate == petition.seat ||

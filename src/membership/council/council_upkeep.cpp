@@ -6,7 +6,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr Duration kReviewPeriod = seconds(1);
+constexpr Duration kSeatReviewPeriod = seconds(1);
 constexpr Duration kProbeRetry = milliseconds(20);
 constexpr uint32_t kProbesBeforeWitnesses = 3;
 // Seats are filled once all of a failure is known, not with ranks that are about to be suspended.
@@ -45,7 +45,7 @@ void CouncilUpkeep::on_view(bool standings_changed) {
     if (!recent_.empty() && recent_.back().second >= context_.awake()) {
       recent_.back().first = view.epoch();
     } else {
-      recent_.emplace_back(view.epoch(), context_.awake() + kReviewPeriod);
+      recent_.emplace_back(view.epoch(), context_.awake() + kSeatReviewPeriod);
     }
   }
   const bool on_duty = is_first_seat_up(view, context_.self);
@@ -73,7 +73,7 @@ void CouncilUpkeep::review() {
     review_at_ = calm_at_;
     return;
   }
-  if (seats_in_question_ || (seats_ready() && now >= probed_ + kReviewPeriod)) {
+  if (seats_in_question_ || (seats_ready() && now >= probed_ + kSeatReviewPeriod)) {
     seats_in_question_ = false;
     seats_ = better_council();
     // A seat is vacated only for ranks that have just answered. That includes those that stay,
@@ -87,7 +87,7 @@ void CouncilUpkeep::review() {
   for (const Member who : unconfirmed_) call(who);
   // A restarted rank is in the view a moment before it listens.
   const Duration pause =
-      unconfirmed_.empty() ? kReviewPeriod : doubled(kProbeRetry, probes_++, kReviewPeriod);
+      unconfirmed_.empty() ? kSeatReviewPeriod : doubled(kProbeRetry, probes_++, kSeatReviewPeriod);
   review_at_ = std::min(last_call_.due(), recent_.empty() && seats_.empty() ? kNever : now + pause);
 }
 

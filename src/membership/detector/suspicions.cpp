@@ -9,7 +9,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxSuspicions = 64;
-constexpr uint32_t kMaxDepth = 8;
+constexpr uint32_t kMaxSuspicionDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
 constexpr int kAnswersAllowed = 3;
 // A rank that runs, on a node that answers, has only bad connections. By then TCP has resent what
@@ -230,7 +230,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
 
   // If the suspect has failed, nobody is watching the ranks that it watched.
   const uint32_t depth = suspicion.depth + 1;
-  if (depth > kMaxDepth || suspicion.needs_answer) return;
+  if (depth > kMaxSuspicionDepth || suspicion.needs_answer) return;
   for (const Member orphan : watched_by(*context_.view, suspect.rank)) {
     if (!heartbeats_.may_be_starting(orphan)) start(orphan, depth);
   }

@@ -9,8 +9,8 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMaxPending = 1024;
-constexpr Duration kLongestTimeout = std::chrono::years(100);
+constexpr size_t kMaxPendingCloses = 1024;
+constexpr Duration kLongestCloseTimeout = std::chrono::years(100);
 // A failing rank tries a whole hand-over for this long, as that leaves no range short of a copy.
 constexpr Duration kHandOverAfterError = seconds(5);
 constexpr Duration kReleaseRetry = seconds(1);
@@ -21,7 +21,8 @@ constexpr Duration kOpenWritesPoll = milliseconds(10);
 }  // namespace
 
 void Closer::on_call(CallId id, const Call& call) {
-  if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  if (pending_.size() == kMaxPendingCloses)
+    return context_.host.complete(id, {Status::kUnavailable});
   const bool leaves = call.op == Op::kLeave;
   // A parting rank's program has been told Closed, so its end does not mean that its work is done.
   finished_ = finished_ || !context_.is_parting;
@@ -29,8 +30,8 @@ void Closer::on_call(CallId id, const Call& call) {
   if (leaves && call.argument == kAfterError) {
     release_at_ = std::min(release_at_, context_.now + kHandOverAfterError);
   }
-  pending_.push_back(
-      {id, context_.now + (leaves ? kLongestTimeout : std::min(call.timeout, kLongestTimeout))});
+  pending_.push_back({id, context_.now + (leaves ? kLongestCloseTimeout
+                                                 : std::min(call.timeout, kLongestCloseTimeout))});
   if (context_.job_ended() || !finished_) return;
   council_client_.request({.finished = {context_.self}});
   roll_call_.on_finished();

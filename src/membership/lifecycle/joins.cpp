@@ -9,7 +9,7 @@
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMaxPending = 1024;
+constexpr size_t kMaxPendingJoins = 1024;
 
 }  // namespace
 
@@ -18,7 +18,8 @@ void Joins::on_call(CallId id, const Call& call) {
   if (!join || join->nonce == 0 || join->replaces.rank.value >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (pending_.size() == kMaxPending) return context_.host.complete(id, {Status::kUnavailable});
+  if (pending_.size() == kMaxPendingJoins)
+    return context_.host.complete(id, {Status::kUnavailable});
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
   council_client_.request({.joins = {*join}});
   on_view();

@@ -18,7 +18,7 @@ constexpr size_t kProbesInRound = 64;
 // More dials to the silent would use up this rank's budget. The command has dialed them all.
 constexpr size_t kMostNodesDialed = 8;
 
-bool includes(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
+bool has_recoveries(const View& view, const std::vector<Recovery>& recoveries, Epoch since) {
   const auto changes = view.last_changes(view.epoch().value - since.value);
   return std::ranges::any_of(changes,
                              [&](const Change& change) { return change.recoveries == recoveries; });
@@ -155,7 +155,7 @@ void Recoveries::on_view() {
   if (!attempt_) return;
   const View& view = *context_.view;
   const Change& wanted = attempt_->change;
-  if (wanted.joins.empty() ? includes(view, wanted.recoveries, attempt_->first_epoch)
+  if (wanted.joins.empty() ? has_recoveries(view, wanted.recoveries, attempt_->first_epoch)
                            : !view.is_current(wanted.joins.front().replaces)) {
     return end(Status::kOk);
   }

@@ -6,16 +6,14 @@
 #include <map>
 #include <set>
 
+#include "base/plural.h"
+
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMostNamed = 8;
 
-std::string counted(size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-std::string listed(std::string_view noun, std::span<const std::string> names) {
+std::string named_list(std::string_view noun, std::span<const std::string> names) {
   const size_t shown = std::min(names.size(), kMostNamed);
   return fmt::format("{}{} {}{}", noun, names.size() > 1 ? "s" : "",
                      fmt::join(names.first(shown), ","),
@@ -152,9 +150,9 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
       }
       std::vector<std::string> numbers;
       for (const Rank rank : node.second) numbers.push_back(std::to_string(rank.value));
-      names.push_back(fmt::format("{} on {}{}", listed("rank", numbers), name, place));
+      names.push_back(fmt::format("{} on {}{}", named_list("rank", numbers), name, place));
     }
-    if (!whole_nodes.empty()) names.push_back(listed("node", whole_nodes) + place);
+    if (!whole_nodes.empty()) names.push_back(named_list("node", whole_nodes) + place);
   }
   if (names.size() > kMostNamed) {
     names.resize(kMostNamed);

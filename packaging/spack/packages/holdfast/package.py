@@ -40,7 +40,6 @@ class Holdfast(CMakePackage):
 
     def cmake_args(self) -> "list[str]":
         arguments = [
-            self.define("CMAKE_UNITY_BUILD", True),
             self.define("HOLDFAST_TESTS", False),
             self.define("HOLDFAST_EXAMPLES", False),
             self.define_from_variant("HOLDFAST_FORTRAN", "fortran"),
