@@ -39,7 +39,7 @@ void prune_list(std::vector<Item>& items, Key key, Stale stale) {
   items.erase(std::unique(items.begin(), items.end(), same), items.end());
 }
 
-bool is_outdated(const Accusation& accusation, const View& view) {
+bool is_moot(const Accusation& accusation, const View& view) {
   const auto up_since_before = [&](Member who) {
     return view.is_up(who) && view.state(who.rank).since <= accusation.epoch;
   };
@@ -52,7 +52,7 @@ bool is_outdated(const Accusation& accusation, const View& view) {
 
 // A drain that was refused must not be granted after all, when a late copy of it finds that ranks
 // have come back. So it lapses with each change of standing, and is asked for anew if still wanted.
-bool is_outdated(const Drain& drain, const View& view) {
+bool is_moot(const Drain& drain, const View& view) {
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     if (view.state(rank).since > drain.epoch) return true;
   }
@@ -132,13 +132,13 @@ void prune(Requests& requests, const View& view) {
   prune_list(
       requests.accusations,
       [](const Accusation& each) { return std::tuple(each.suspect, each.dead, each.accuser); },
-      [&](const Accusation& each) { return is_outdated(each, view); });
+      [&](const Accusation& each) { return is_moot(each, view); });
   prune_list(
       requests.complaints,
       [](const Complaint& each) { return std::tuple(each.suspect, each.fault, each.accuser); },
       [&](const Complaint& each) {
-        return is_outdated({.suspect = each.suspect, .accuser = each.accuser, .epoch = each.epoch},
-                           view);
+        return is_moot({.suspect = each.suspect, .accuser = each.accuser, .epoch = each.epoch},
+                       view);
       });
   prune_list(requests.resumes, &ResumeRequest::member, [&](const ResumeRequest& each) {
     const Rank rank = each.member.rank;
@@ -160,7 +160,7 @@ void prune(Requests& requests, const View& view) {
     return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
   });
   prune_list(requests.drains, &Drain::members,
-             [&](const Drain& each) { return is_outdated(each, view); });
+             [&](const Drain& each) { return is_moot(each, view); });
   prune_list(requests.sightings, &Sighting::member, [&](const Sighting& each) {
     const RankState& state = view.state(each.member.rank);
     const bool awaits_restart = view.is_current(each.member) && state.is_drained_out();
