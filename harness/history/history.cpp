@@ -77,8 +77,8 @@ size_t History::begin(std::string_view key, const Request& request) {
 }
 
 std::string_view name_of(Op op) {
-  static constexpr std::array kNames = {"get",      "wait", "put",     "put_if", "erase",
-                                        "erase_if", "add",  "restore", "settle"};
+  static constexpr std::array kNames = {"get",   "wait",     "put", "put_if",  "put_guarded",
+                                        "erase", "erase_if", "add", "restore", "settle"};
   return op <= Op::kSettle ? kNames.at(static_cast<size_t>(op)) : "other";
 }
 

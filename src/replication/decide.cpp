@@ -29,13 +29,15 @@ void decide(const Request& request, const KeyState& current, Version version, En
     entry.result = result;
   };
   const bool conditional = request.op == Op::kPutIf || request.op == Op::kEraseIf;
-  if (conditional && request.argument != current.version) {
+  if ((conditional && request.argument != current.version) ||
+      (request.op == Op::kPutGuarded && request.argument != current.guard)) {
     entry.result = {Status::kConflict, current.version};
     return;
   }
   switch (request.op) {
     case Op::kPut:
     case Op::kPutIf:
+    case Op::kPutGuarded:
       store(request.value, {Status::kOk, version});
       break;
     case Op::kRestore:

@@ -10,6 +10,7 @@ struct KeyState {
   Version version = 0;
   size_t size = 0;
   int64_t count = 0;  // If it has a counter's size.
+  Version guard = 0;  // The version of its guard. Only kPutGuarded needs it.
 };
 
 inline constexpr size_t kCounterBytes = sizeof(int64_t);

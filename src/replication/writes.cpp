@@ -1,5 +1,7 @@
 #include "replication/writes.h"
 
+#include "base/guard.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -150,7 +152,10 @@ bool Writes::is_backed_up() const { return inline_bytes_ > kMaxInlineBytes; }
 
 bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
-  const KeyState current = state_of(request);
+  KeyState current = state_of(request);
+  if (request.op == Op::kPutGuarded) {
+    current.guard = state_of(guard_of(request.key), request.op).version;
+  }
   Entry entry{generation_, request.write_id(), request.released};
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.

@@ -18,6 +18,8 @@ enum class Op : uint8_t {
   // Writes of `key`. Outcome::version is the new version, or the current one with kConflict.
   kPut,
   kPutIf,  // `argument` is the expected version.
+  // `argument` is the expected version of the key's guard; see base/guard.h.
+  kPutGuarded,
   kErase,  // kNotFound if there was nothing to erase.
   // `argument` is the expected version. With a `value`, that lists the keys to erase instead, as
   // Fingerprints of `key`'s range. Outcome::number counts them, and kConflict means none.

@@ -99,7 +99,9 @@ History right_history(Random& random, bool with_unresolved) {
   const bool with_adds = random.below(3) == 0;
   const uint64_t count = 2 + random.below(7);
   for (uint64_t i = 1; i <= count; ++i) {
-    Request request{.op = static_cast<Op>(random.below(with_adds ? 7 : 6))};
+    constexpr std::array kOps{Op::kGet,   Op::kWait,    Op::kPut, Op::kPutIf,
+                              Op::kErase, Op::kEraseIf, Op::kAdd};
+    Request request{.op = kOps.at(random.below(with_adds ? 7 : 6))};
     if (with_adds && random.below(2) == 0) request.op = Op::kAdd;
     if (request.op == Op::kPut || request.op == Op::kPutIf) request.value = {i, 16};
     request.argument = random.below(2) == 0 ? state.last : random.below(i) * kVersionStep;

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/guard.h"
 #include "jobs.h"
 
 namespace holdfast::core {
@@ -167,6 +168,13 @@ TEST(Layout, SpreadsSimilarKeysEvenly) {
   for (int i = 0; i < 200'000; ++i) ++keys[layout.range_of(fmt::format("task/{}", i)).value];
   EXPECT_GT(std::ranges::min(keys), 1800);
   EXPECT_LT(std::ranges::max(keys), 2200);
+}
+
+TEST(Ranges, AKeyAndItsGuardShareOne) {
+  const Layout layout(uniform_sites(97, 1, 1), 3);
+  for (const std::string& key : {std::string(), std::string("a"), guard_of("a")}) {
+    EXPECT_EQ(layout.range_of(guard_of(key)), layout.range_of(key));
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "tests/recipes/fake_job.h"
 
+#include "base/guard.h"
 #include "membership/view/reset.h"
 #include "replication/decide.h"
 
@@ -47,9 +48,11 @@ Outcome FakeJob::apply(const Call& call) {
     return stored.version > call.argument ? stored : Outcome{Status::kTimeout};
   }
   const size_t size = stored.value.size();
+  const auto guard = call.op == Op::kPutGuarded ? table.find(guard_of(call.key)) : table.end();
   Entry entry;
   decide({.op = call.op, .value = call.value, .argument = call.argument},
-         {stored.version, size, size == kCounterBytes ? read_counter(stored.value) : 0},
+         {stored.version, size, size == kCounterBytes ? read_counter(stored.value) : 0,
+          guard != table.end() ? guard->second.version : 0},
          ++last_number, entry);
   if (entry.effect == Effect::kErase) table.erase(call.key);
   if (entry.effect == Effect::kStore || entry.effect == Effect::kStoreStaged) {

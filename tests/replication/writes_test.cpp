@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/guard.h"
 #include "replication/follower.h"
 #include "tests/replication/one_rank.h"
 #include "wire/codec.h"
@@ -101,6 +102,28 @@ TEST_F(OneRank, AListErasesOnlyTheVersionsThatItNames) {
   while (!replica.tail().empty()) writes.commit_next();
   EXPECT_EQ(replica.table.size(), 3);
   EXPECT_EQ(result_of(Op::kPutIf, "same").status, Status::kOk);
+}
+
+TEST_F(OneRank, AGuardedPutDependsOnlyOnItsGuardAsTheTailLeavesIt) {
+  replica.table.store("a", 6, {});
+  replica.table.store(guard_of("a"), 7, {});
+  Pipeline pipeline(services, replica, kTerm);
+  report_room(pipeline);
+  Writes writes(services, replica, pipeline, kTerm.generation);
+  uint64_t number = 0;
+  const auto result_of = [&](Op op, const std::string& key, Version expected = 0) {
+    Request request{.path = {kOther, ++number}, .op = op, .key = key, .argument = expected};
+    EXPECT_TRUE(writes.order(request, /*room_is_fresh=*/true));
+    return replica.tail().back().result;
+  };
+
+  EXPECT_EQ(result_of(Op::kPutGuarded, "a", 6).status, Status::kConflict);
+  EXPECT_EQ(result_of(Op::kPutGuarded, "a", 7).status, Status::kOk);
+  const Version newer = result_of(Op::kPut, guard_of("a")).version;
+  EXPECT_EQ(result_of(Op::kPutGuarded, "a", 7).status, Status::kConflict);
+  EXPECT_EQ(result_of(Op::kPutGuarded, "a", newer).status, Status::kOk);
+  result_of(Op::kErase, guard_of("a"));
+  EXPECT_EQ(result_of(Op::kPutGuarded, "a", newer).status, Status::kConflict);
 }
 
 TEST_F(OneRank, AnInheritedListOfErasesCountsUntilItsKeyIsWrittenAgain) {
