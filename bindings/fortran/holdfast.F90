@@ -3,12 +3,15 @@
 ! Each call is both a function, holdfast_put(store, ...), and a method, store%put(...). A key is a
 ! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
 ! is stored as it lies in memory. Times are in seconds, as reals or integers of any kind.
+#include "holdfast_checkpointing.inc"
+
 module holdfast
   use holdfast_raw
   use holdfast_raw_ensemble
   use holdfast_numbers
   use holdfast_handles
   use holdfast_ensemble
+  use holdfast_checkpointing
   implicit none
   private
   public :: holdfast_result, holdfast_task, holdfast_cursor, holdfast_check, holdfast_task_done, &

@@ -8,14 +8,6 @@ module holdfast_ensemble
   private
   public :: find_section
 
-  type, public :: holdfast_checkpoints
-    type(c_ptr) :: raw = c_null_ptr
-  contains
-    procedure :: put => holdfast_checkpoints_put, latest => holdfast_checkpoints_latest, &
-      resume => holdfast_checkpoints_resume, get => holdfast_checkpoints_get, &
-      free => holdfast_checkpoints_free
-  end type
-
   type, public :: holdfast_ledger
     type(c_ptr) :: raw = c_null_ptr
   contains
@@ -32,9 +24,7 @@ module holdfast_ensemble
     procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish
   end type
 
-  public :: holdfast_checkpoints_resume, &
-            holdfast_checkpoints_put, holdfast_checkpoints_latest, holdfast_checkpoints_get, &
-            holdfast_checkpoints_free, holdfast_ledger_claim, holdfast_ledger_result, &
+  public :: holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim_renew, holdfast_claim_finish
 
@@ -63,65 +53,6 @@ contains
       if (first >= 1) slices(axis) = raw_slice(start=first - 1, stop=first - 1 + array%shape(axis))
     end do
     call drop_bytes(start, packed)
-  end subroutine
-
-  ! A step may be negative, so the library would not refuse no_number.
-  subroutine check_step(step, outcome)
-    class(*), intent(in) :: step
-    type(holdfast_result), intent(out) :: outcome
-    if (whole(step) /= no_number) return
-    outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., "a step must be an integer")
-  end subroutine
-
-  type(holdfast_result) function holdfast_checkpoints_put(saved, step, part, values) result(outcome)
-    class(holdfast_checkpoints), intent(in) :: saved
-    class(*), intent(in) :: step, part
-    type(*), intent(in), target :: values(..)
-    type(raw_array) :: array
-    type(raw_bytes) :: packed
-    call check_step(step, outcome)
-    if (.not. outcome%ok) return
-    packed = pack_bytes(values, filled)
-    call describe(values, packed, array)
-    call adopt(raw_checkpoints_put(saved%raw, whole(step), whole(part), array), outcome)
-    call drop_bytes(values, packed)
-  end function
-
-  ! For these two the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
-  type(holdfast_result) function holdfast_checkpoints_resume(saved, life) result(outcome)
-    class(holdfast_checkpoints), intent(in) :: saved
-    class(*), intent(in) :: life
-    call adopt(raw_checkpoints_resume(saved%raw, whole(life)), outcome)
-  end function
-
-  type(holdfast_result) function holdfast_checkpoints_latest(saved) result(outcome)
-    class(holdfast_checkpoints), intent(in) :: saved
-    call adopt(raw_checkpoints_latest(saved%raw), outcome)
-  end function
-
-  type(holdfast_result) function holdfast_checkpoints_get(saved, step, part, values, start) &
-      result(outcome)
-    class(holdfast_checkpoints), intent(in) :: saved
-    class(*), intent(in) :: step, part
-    type(*), intent(inout), target :: values(..)
-    type(*), intent(in), target, optional :: start(..)
-    type(raw_array) :: array
-    type(raw_slice), allocatable :: slices(:)
-    type(raw_bytes) :: packed
-    call check_step(step, outcome)
-    if (.not. outcome%ok) return
-    packed = pack_bytes(values, unfilled)
-    call describe(values, packed, array)
-    call find_section(array, start, slices)
-    call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
-                                   size(slices, kind=c_size_t), array), outcome)
-    call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
-  end function
-
-  subroutine holdfast_checkpoints_free(saved)
-    class(holdfast_checkpoints), intent(inout) :: saved
-    call raw_checkpoints_free(saved%raw)
-    saved%raw = c_null_ptr
   end subroutine
 
   ! Waits for a task; HOLDFAST_NOT_FOUND once all are finished.

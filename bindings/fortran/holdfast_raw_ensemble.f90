@@ -70,55 +70,6 @@ module holdfast_raw_ensemble
       integer(c_size_t), value :: length
     end function
 
-    type(raw_result) function raw_checkpoints_open(store, name, length, parts, keep, saved) &
-        bind(c, name="holdfast_checkpoints_open")
-      import
-      type(c_ptr), value :: store
-      character(kind=c_char), intent(in) :: name(*)
-      integer(c_size_t), value :: length
-      integer(c_int64_t), value :: parts
-      integer(c_int64_t), value :: keep
-      type(c_ptr), intent(out) :: saved
-    end function
-
-    type(raw_result) function raw_checkpoints_put(saved, step, part, array) &
-        bind(c, name="holdfast_checkpoints_put")
-      import
-      type(c_ptr), value :: saved
-      integer(c_int64_t), value :: step
-      integer(c_int64_t), value :: part
-      type(raw_array), intent(in) :: array
-    end function
-
-    type(raw_result) function raw_checkpoints_resume(saved, life) &
-        bind(c, name="holdfast_checkpoints_resume")
-      import
-      type(c_ptr), value :: saved
-      integer(c_int64_t), value :: life
-    end function
-
-    type(raw_result) function raw_checkpoints_latest(saved) &
-        bind(c, name="holdfast_checkpoints_latest")
-      import
-      type(c_ptr), value :: saved
-    end function
-
-    type(raw_result) function raw_checkpoints_get(saved, step, part, slices, count, array) &
-        bind(c, name="holdfast_checkpoints_get")
-      import
-      type(c_ptr), value :: saved
-      integer(c_int64_t), value :: step
-      integer(c_int64_t), value :: part
-      type(raw_slice), intent(in) :: slices(*)
-      integer(c_size_t), value :: count
-      type(raw_array), intent(inout) :: array
-    end function
-
-    subroutine raw_checkpoints_free(saved) bind(c, name="holdfast_checkpoints_free")
-      import
-      type(c_ptr), value :: saved
-    end subroutine
-
     type(raw_result) function raw_barrier(store, name, length, timeout, ranks, capacity) &
         bind(c, name="holdfast_barrier")
       import

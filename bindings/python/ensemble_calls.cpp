@@ -3,75 +3,15 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "arguments.h"
+#include "ensemble_arguments.h"
 #include "handle.h"
 #include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 
 namespace holdfast::python {
 namespace {
-
-// The address, type, order and shape of an array that the caller keeps alive.
-using Description = std::tuple<uintptr_t, std::string, int, std::vector<int64_t>>;
-using Slices = std::vector<std::tuple<int, int64_t, int64_t, int64_t>>;
-
-holdfast_array array_of(const Description& description) {
-  const auto& [address, type, order, shape] = description;
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): NumPy gives no other kind of pointer.
-  holdfast_array array{.data = reinterpret_cast<void*>(address),
-                       .order = static_cast<holdfast_order>(order),
-                       .dimensions = static_cast<int>(shape.size())};
-  type.copy(array.type, sizeof array.type - 1);
-  std::copy_n(shape.begin(), std::min(shape.size(), std::size(array.shape)), array.shape);
-  return array;
-}
-
-// The description of what was read, and the owner of its elements if the library made room; or
-// None.
-template <class Get>
-py::object read(const Slices& given, const Description& into, const Get& get) {
-  std::vector<holdfast_slice> slices;
-  for (const auto& [kind, start, stop, step] : given) {
-    slices.push_back({static_cast<holdfast_slice_kind>(kind), start, stop, step});
-  }
-  holdfast_array array = array_of(into);
-  const bool is_callers = array.data != nullptr;
-  const auto result = without_gil([&] { return get(slices.data(), slices.size(), &array); });
-  if (result.status == HOLDFAST_NOT_FOUND) return py::none();
-  py::object owner = py::none();
-  if (!is_callers && array.data != nullptr) {
-    owner = py::capsule(array.data, [](void* data) {
-      holdfast_array owned{.data = data};
-      holdfast_free_array(&owned);
-    });
-  }
-  checked(result);
-  return py::make_tuple(Description{reinterpret_cast<uintptr_t>(array.data),
-                                    array.type,
-                                    array.order,
-                                    {array.shape, array.shape + array.dimensions}},
-                        owner);
-}
-
-// Runs `call` with a store and a name, without the GIL.
-template <class Call, class... Rest>
-holdfast_result on_name(Call call, const py::capsule& store, py::handle name, Rest... rest) {
-  const Key key(name);
-  auto* raw = store.get_pointer<holdfast_store>();
-  return without_gil([&] { return call(raw, key.bytes().data(), key.bytes().size(), rest...); });
-}
-
-template <class Raw, class Open, class... Rest>
-Handle<Raw> open_handle(void (*free)(Raw*), Open open, const py::capsule& store, py::handle name,
-                        Rest... rest) {
-  Raw* raw = nullptr;
-  const holdfast_result result = on_name(open, store, name, rest..., &raw);
-  Handle<Raw> handle(raw, free);
-  checked(result);
-  return handle;
-}
 
 uint64_t put_array(const py::capsule& store, py::handle key, const Description& description) {
   const holdfast_array array = array_of(description);
@@ -102,43 +42,6 @@ std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle t
   ranks.resize(std::min(checked(result).size, ranks.size()));
   return ranks;
 }
-
-struct Checkpoints {
-  static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
-    return {open_handle(free, holdfast_checkpoints_open, store, name, parts, keep)};
-  }
-
-  static void free(holdfast_checkpoints* raw) {
-    without_gil([&] { return holdfast_checkpoints_free(raw), 0; });
-  }
-
-  static std::optional<int64_t> step_in(const holdfast_result& result) {
-    if (result.status == HOLDFAST_NOT_FOUND) return std::nullopt;
-    return checked(result).number;
-  }
-
-  [[nodiscard]] std::optional<int64_t> resume(int64_t life) const {
-    return step_in(without_gil([&] { return holdfast_checkpoints_resume(raw.get(), life); }));
-  }
-
-  void put(int64_t step, int64_t part, const Description& description) const {
-    const holdfast_array array = array_of(description);
-    checked(without_gil([&] { return holdfast_checkpoints_put(raw.get(), step, part, &array); }));
-  }
-
-  [[nodiscard]] std::optional<int64_t> latest() const {
-    return step_in(without_gil([&] { return holdfast_checkpoints_latest(raw.get()); }));
-  }
-
-  [[nodiscard]] py::object get(int64_t step, int64_t part, const Slices& slices,
-                               const Description& into) const {
-    return read(slices, into, [&](auto... rest) {
-      return holdfast_checkpoints_get(raw.get(), step, part, rest...);
-    });
-  }
-
-  Handle<holdfast_checkpoints> raw;
-};
 
 struct Ledger {
   static Ledger open(const py::capsule& store, py::handle name, int64_t count, py::handle lease) {
@@ -197,12 +100,6 @@ void define_ensemble(py::module_& module) {
       .def("erase_array", erase_array)
       .def("get_as_one_value", get_as_one_value)
       .def("barrier", barrier);
-  py::class_<Checkpoints>(module, "Checkpoints")
-      .def(py::init(&Checkpoints::open))
-      .def("put", &Checkpoints::put)
-      .def("resume", &Checkpoints::resume)
-      .def("latest", &Checkpoints::latest)
-      .def("get", &Checkpoints::get);
   py::class_<holdfast_claim>(module, "Claim").def_readonly("index", &holdfast_claim::index);
   py::class_<Ledger>(module, "Ledger")
       .def(py::init(&Ledger::open))

@@ -4,7 +4,8 @@
 
 namespace holdfast::python {
 
-// Adds arrays, checkpoints, the barrier and the ledger. Each takes the capsule of a store.
+// Adds arrays, the barrier and the ledger. Each takes the capsule of a store.
 void define_ensemble(pybind11::module_& module);
+void define_checkpoints(pybind11::module_& module);
 
 }  // namespace holdfast::python

@@ -331,6 +331,7 @@ PYBIND11_MODULE(_native, module) {
       .def("capsule", [](const Store& self) { return py::capsule(self.store.get()); });
   module.def("open_snapshot", &Store::open_snapshot);
   define_ensemble(module);
+  define_checkpoints(module);
 }
 
 }  // namespace holdfast::python

@@ -1,4 +1,6 @@
-// The C API: arrays and checkpoints.
+// The C API: arrays.
+#include "api/c_arrays.h"
+
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -9,23 +11,14 @@
 #include "api/translate.h"
 #include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
-#include "recipes/checkpoints.h"
+#include "recipes/array_head.h"
 #include "recipes/hidden_keys.h"
 
 using namespace holdfast::core;
 
-struct holdfast_checkpoints {
-  std::shared_ptr<Session> session;
-  Checkpoints checkpoints;
-};
-
 namespace {
 
 static_assert(HOLDFAST_MAX_DIMENSIONS == kMaxDimensions);
-
-holdfast_result found_step(std::optional<int64_t> step) {
-  return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
-}
 
 std::string array_key(const char* key, size_t size) {
   std::string text = text_of(key, size);
@@ -35,22 +28,6 @@ std::string array_key(const char* key, size_t size) {
 
 std::string type_of(const holdfast_array& array) {
   return {array.type, strnlen(array.type, sizeof array.type - 1)};
-}
-
-ArrayShape shape_of(const holdfast_array& array) {
-  if (array.dimensions < 0 || array.dimensions > HOLDFAST_MAX_DIMENSIONS) {
-    throw std::invalid_argument(
-        "an array has 0 to 32 dimensions, and as many elements, with no gaps, as its shape "
-        "says" HOLDFAST_OR_UNCLEAR_IN_FORTRAN);
-  }
-  return {type_of(array),
-          array.order == HOLDFAST_FORTRAN_ORDER,
-          {array.shape, array.shape + array.dimensions}};
-}
-
-const char* elements_of(const holdfast_array* array) {
-  const uint64_t bytes = shape_of(required(array, "the array")).bytes();
-  return required(static_cast<const char*>(array->data), bytes, "the array's data").data();
 }
 
 void describe(const ArrayShape& shape, holdfast_array& array) {
@@ -79,9 +56,27 @@ char* allocate_elements(uint64_t bytes) {
   return static_cast<char*>(room);
 }
 
-// Has `get` read into the caller's array, or into new memory that the caller then owns.
-holdfast_result read_array(const holdfast_slice* slices, size_t slice_count, holdfast_array* given,
-                           absl::FunctionRef<Version(const ArrayRead&)> get) {
+}  // namespace
+
+ArrayShape holdfast::core::shape_of(const holdfast_array& array) {
+  if (array.dimensions < 0 || array.dimensions > HOLDFAST_MAX_DIMENSIONS) {
+    throw std::invalid_argument(
+        "an array has 0 to 32 dimensions, and as many elements, with no gaps, as its shape "
+        "says" HOLDFAST_OR_UNCLEAR_IN_FORTRAN);
+  }
+  return {type_of(array),
+          array.order == HOLDFAST_FORTRAN_ORDER,
+          {array.shape, array.shape + array.dimensions}};
+}
+
+const char* holdfast::core::elements_of(const holdfast_array* array) {
+  const uint64_t bytes = shape_of(required(array, "the array")).bytes();
+  return required(static_cast<const char*>(array->data), bytes, "the array's data").data();
+}
+
+holdfast_result holdfast::core::read_array(const holdfast_slice* slices, size_t slice_count,
+                                           holdfast_array* given,
+                                           absl::FunctionRef<Version(const ArrayRead&)> get) {
   holdfast_array& array = required(given, "the array");
   std::vector<AxisSlice> axes;
   for (const holdfast_slice& slice : required(slices, slice_count, "the array of slices")) {
@@ -110,8 +105,6 @@ holdfast_result read_array(const holdfast_slice* slices, size_t slice_count, hol
   if (version != 0 && made) array.data = made.release();
   return found_at(version);
 }
-
-}  // namespace
 
 holdfast_result holdfast_put_array(holdfast_store* store, const char* key, size_t key_size,
                                    const holdfast_array* array) {
@@ -172,48 +165,4 @@ holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key
     return translate(Shape(holdfast_call{.op = HOLDFAST_GET}),
                      get_as_one_value(client_of(store), {key, key_size}));
   });
-}
-
-holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name, size_t name_size,
-                                          int64_t parts, int64_t keep,
-                                          holdfast_checkpoints** checkpoints) {
-  return create(checkpoints, [&] {
-    return new holdfast_checkpoints{session_of(store),
-                                    {client_of(store), text_of(name, name_size), parts, keep}};
-  });
-}
-
-holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints, int64_t step,
-                                         int64_t part, const holdfast_array* array) {
-  return guarded([&] {
-    const char* elements = elements_of(array);
-    usable(checkpoints).checkpoints.put(step, part, shape_of(*array), elements);
-  });
-}
-
-holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints, int64_t life) {
-  return guarded([&] { return found_step(usable(checkpoints).checkpoints.resume(life)); });
-}
-
-holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
-  return guarded([&] { return found_step(usable(checkpoints).checkpoints.latest()); });
-}
-
-holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int64_t step,
-                                         int64_t part, const holdfast_slice* slices,
-                                         size_t slice_count, holdfast_array* array) {
-  return guarded([&] {
-    return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
-      return usable(checkpoints).checkpoints.get(step, part, read);
-    });
-  });
-}
-
-void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) {
-  if (checkpoints != nullptr && !checkpoints->session->forked()) {
-    const CallerState caller;
-    SessionClient once(*checkpoints->session, SessionClient::Caller::kLibrary);
-    checkpoints->checkpoints.note_freed(once);
-  }
-  destroy(checkpoints);
 }

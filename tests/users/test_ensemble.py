@@ -136,3 +136,6 @@ class Examples(JobTest):
 class Page(PageTest):
     def test_ensembles(self):
         run_job(sys.executable, "-c", "\n".join(blocks("ensembles.md", "python")))
+
+    def test_checkpoints(self):
+        run_job(sys.executable, "-c", "\n".join(blocks("checkpoints.md", "python")))

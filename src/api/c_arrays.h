@@ -1,0 +1,15 @@
+// Translates the C API's arrays, for the calls on arrays and on checkpoints.
+#pragma once
+
+#include "holdfast/ensemble.h"
+#include "recipes/arrays.h"
+
+namespace holdfast::core {
+
+ArrayShape shape_of(const holdfast_array& array);
+const char* elements_of(const holdfast_array* array);
+// Has `get` read into the caller's array, or into new memory that the caller then owns.
+holdfast_result read_array(const holdfast_slice* slices, size_t slice_count, holdfast_array* given,
+                           absl::FunctionRef<Version(const ArrayRead&)> get);
+
+}  // namespace holdfast::core
