@@ -9,7 +9,7 @@
 #include "recipes/checkpoints.h"
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger.h"
-#include "recipes/upload_notes.h"
+#include "recipes/upload_sweep.h"
 #include "sim/ensemble/model_lives.h"
 #include "sim/ensemble/program_checks.h"
 #include "sim/faults/injector.h"
@@ -167,16 +167,19 @@ class Ensemble : Observer {
     }
   }
 
-  // With no patience it also gives up the uploads of writers that are alive.
-  void collect_uploads(Program& self, Duration patience) {
-    UploadCollector collector(self, patience);
-    for (Rank slot; slot.value < cluster_.layout().size(); slot = slot.next()) {
-      counts_["upload_collected"] += surely([&] { return collector.look_at(slot); });
+  // With no patience it also closes the uploads of writers that are alive.
+  static void sweep_uploads(Program& self, Duration patience) {
+    std::vector<UploadKey> found;
+    for (const char* prefix : {"a", "dying/"}) {
+      for (std::string& key : surely([&] { return self.keys_with(prefix); })) {
+        found.push_back({std::move(key)});
+      }
     }
+    surely([&] { UploadSweep(self, patience).run(found, *self.crew()); });
   }
 
   void use_array(Program& self) {
-    if (self.dice().chance(0.2)) collect_uploads(self, patience_);
+    if (self.dice().chance(0.2)) sweep_uploads(self, patience_);
     if (self.dice().chance(0.6)) {
       const bool is_large = self.dice().chance(0.6);
       const std::vector<uint64_t> elements(is_large ? ArrayHead::kMostInlineBytes / 8 + 1 : 10,
@@ -274,22 +277,19 @@ class Ensemble : Observer {
 
   void audit(Program& self) {
     check_checkpoint(*open_checkpoints(self));
-    collect_uploads(self, 0s);
+    sweep_uploads(self, 0s);
     const Stamped last =
         read_stamped([&](const ArrayRead& how) { return get_array(self, "a", how); });
     require(last.version >= array_version_, "array", "it was collected");
     const auto count_keys = [&](const std::string& prefix) {
       return surely([&] { return self.keys_with(prefix); }).size();
     };
-    // With no patience, a note may be collected while its writer still puts chunks.
     for (const std::string& key : orphaned_) {
-      require(count_keys(key) == 0 || patience_ == 0s, "array", "a dead writer's chunks are left");
+      require(count_keys(key) == 0, "array", "a dead writer's chunks are left");
     }
     surely([&] { return put(self, {1}); });
-    // A writer whose note was collected while it lived may have put more chunks, and then died.
     const size_t left = count_keys(hidden_key("a", ""));
-    require(left == 0 || deaths_ > 0, "array", fmt::format("{} of its keys were not freed", left));
-    counts_["array_keys_left"] += left;
+    require(left == 0, "array", fmt::format("{} of its keys were not freed", left));
   }
 
   Dice dice_;

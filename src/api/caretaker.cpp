@@ -3,21 +3,40 @@
 #include <system_error>
 
 #include "api/session.h"
-#include "recipes/upload_notes.h"
-#include "recipes/uploads.h"
+#include "base/guard.h"
+#include "peer/peer.h"
+#include "recipes/upload_sweep.h"
+#include "storage/table.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr std::chrono::seconds kCaretakerRest{6};
-// A writer that shows no progress for so long is taken for dead, and must start its array again. So
-// this is far longer than a chunk takes on the slowest link.
-constexpr std::chrono::seconds kPatienceWithWriters{60};
+std::vector<UploadKey> upload_keys_led_by(const Peer& peer, Member self) {
+  std::vector<UploadKey> found;
+  const View& view = peer.view();
+  // A restore may bring an array's chunks before its key, which would then seem to be erased.
+  if (view.restoring()) return found;
+  for (const RangeId range : view.ranges_of(self)) {
+    const Table* table = peer.table(range);
+    if (table == nullptr || view.primary(range) != self) continue;
+    const auto version_of = [&](std::string_view key) {
+      const std::optional<Row> row = table->find(key);
+      return row ? row->version() : 0;
+    };
+    table->walk_upload_keys([&](const std::string& key) {
+      found.push_back(
+          {key, version_of(key), key.ends_with(kGuardSuffix) ? version_of(guarded_by(key)) : 0});
+    });
+  }
+  return found;
+}
 
 }  // namespace
 
 Caretaker::Caretaker(Session& session)
-    : client_(session, SessionClient::Caller::kLibrary), finder_(*session.local()) {
+    : client_(session, SessionClient::Caller::kTask), rank_(*session.local()) {
+  // As a task's, its calls go on during close. But they wait out no failover: the next run does.
+  client_.hurry_from({});
   try {
     thread_ = Thread("holdfast-tidy", [this] { work(); });
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
@@ -32,23 +51,19 @@ Caretaker::~Caretaker() {
 }
 
 void Caretaker::work() {
-  UploadCollector collector(client_, kPatienceWithWriters);
-  for (bool is_soon = false;
-       rest(is_soon ? UploadCollector::kPatienceWithSilent : kCaretakerRest);) {
+  UploadSweep sweep(client_);
+  CrewPtr crew;
+  while (rest(UploadSweep::kPeriod)) {
     try {
-      is_soon = collector.look();
-      free_replaced_arrays();
-    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
-    }
-  }
-}
-
-void Caretaker::free_replaced_arrays() {
-  for (std::string& array : finder_.find_more()) {
-    try {
-      Uploads(client_, std::move(array)).free_replaced();
-    } catch (const CallFailed& failed) {
-      if (!failed.outcome.is_lost) throw;  // Each further call might take its whole time.
+      const Member self = rank_.self();
+      std::vector<UploadKey> found;
+      rank_.inspect([&](const Peer& peer) {
+        found = upload_keys_led_by(peer, self);
+        if (!crew || crew->epoch() != peer.view().epoch())
+          crew = std::make_shared<Crew>(peer.view());
+      });
+      if (crew) sweep.run(found, *crew);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next run repeats it.
     }
   }
 }

@@ -3,14 +3,13 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "api/array_finder.h"
 #include "api/session_client.h"
+#include "rank/rank.h"
 #include "runtime/thread.h"
 
 namespace holdfast::core {
 
-// Frees the chunks that dead writers of arrays and plain writes of their keys have left, every few
-// seconds. Each rank has one.
+// The thread that runs a rank's UploadSweep, until the rank stops.
 class Caretaker {
  public:
   explicit Caretaker(Session& session);
@@ -18,11 +17,10 @@ class Caretaker {
 
  private:
   void work();
-  void free_replaced_arrays();
   bool rest(Duration span);  // False once stopped.
 
   SessionClient client_;
-  ArrayFinder finder_;
+  LocalRank& rank_;
   std::mutex mutex_;
   std::condition_variable stopping_;
   bool is_stopped_ = false;

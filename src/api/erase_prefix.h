@@ -3,7 +3,7 @@
 #include <string>
 
 #include "api/session.h"
-#include "recipes/uploads.h"
+#include "recipes/upload_sweep.h"
 
 namespace holdfast::core {
 

@@ -12,4 +12,8 @@ inline constexpr std::string_view kGuardSuffix{"\0holdfast1/uploads", 18};
 
 inline std::string guard_of(std::string_view key) { return std::string(key).append(kGuardSuffix); }
 
+inline std::string_view guarded_by(std::string_view guard) {
+  return guard.substr(0, guard.size() - kGuardSuffix.size());
+}
+
 }  // namespace holdfast::core

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <stdexcept>
 
-#include "recipes/hidden_keys.h"
+#include "base/upload_keys.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -48,24 +48,26 @@ std::optional<ArrayHead> head_in(std::string_view rest) {
 
 std::optional<ArrayHead> ArrayHead::of(const Value& value) { return head_in(value.bytes()); }
 
-bool ArrayHead::names_chunks(std::string_view value) {
+uint64_t ArrayHead::upload_in(std::string_view value) {
   try {
-    return head_in(value).value_or(ArrayHead{}).upload != 0;
+    return head_in(value).value_or(ArrayHead{}).upload;
   } catch (const std::exception&) {
-    return false;  // Its shape makes no sense, so no array has it.
+    return 0;  // Its shape makes no sense, so no array has it.
   }
 }
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index) {
-  return hidden_key(array, fmt::format("chunk/{:x}/{}", upload, index));
+  return fmt::format("{}{}{:x}/{}", array, kChunkMark, upload, index);
 }
 
-std::optional<ChunkName> ChunkName::of(std::string_view text) {
+std::optional<ChunkName> ChunkName::of(std::string_view key) {
+  if (key.find(kChunkMark) == std::string_view::npos) return std::nullopt;
+  const std::string_view text = key.substr(key.rfind(kChunkMark) + kChunkMark.size());
   const std::vector<absl::string_view> words =
       absl::StrSplit(absl::string_view(text.data(), text.size()), '/');
   ChunkName name;
-  if (words.size() != 3 || words[0] != "chunk" || !absl::SimpleHexAtoi(words[1], &name.upload) ||
-      !absl::SimpleAtoi(words[2], &name.index)) {
+  if (words.size() != 2 || !absl::SimpleHexAtoi(words[0], &name.upload) ||
+      !absl::SimpleAtoi(words[1], &name.index)) {
     return std::nullopt;
   }
   return name;

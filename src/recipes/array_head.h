@@ -22,18 +22,18 @@ struct ArrayHead {
   // Nothing if the value is not an array.
   static std::optional<ArrayHead> of(const Value& value);
   // Whether a value only names chunks, and so means nothing under another key or at a later time.
-  static bool names_chunks(std::string_view value);
+  static bool names_chunks(std::string_view value) { return upload_in(value) != 0; }
+  static uint64_t upload_in(std::string_view value);  // 0 for any other value.
   HOLDFAST_FIELDS(shape, upload, chunk_bytes)
 };
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index);
 
-// What follows the last hidden mark in such a key.
 struct ChunkName {
   uint64_t upload = 0;
   uint64_t index = 0;
 
-  static std::optional<ChunkName> of(std::string_view text);
+  static std::optional<ChunkName> of(std::string_view key);  // Nothing for any other key.
 };
 
 }  // namespace holdfast::core

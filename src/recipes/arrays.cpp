@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "recipes/upload_notes.h"
+#include "base/guard.h"
 #include "recipes/uploads.h"
 
 namespace holdfast::core {
@@ -10,9 +10,9 @@ namespace {
 
 constexpr size_t kChunkWindow = 4;
 constexpr uint32_t kMostReadTries = 32;
+constexpr Duration kUploadRenewal = std::chrono::seconds(1);
 
-// For work after the outcome is decided, while the writer's note stands. What it leaves is freed by
-// an UploadCollector.
+// For work that does not decide the outcome. What it leaves is freed by an UploadSweep.
 void tidy(absl::FunctionRef<void()> work) {
   try {
     work();
@@ -31,7 +31,7 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
         2 * keys.size(), kSmallCallWindow,
         [&](size_t index) {
           if (index % 2 == 1) return make(index / 2);
-          return Call{.op = Op::kGet, .key = Uploads(client, keys[index / 2]).key()};
+          return Call{.op = Op::kGet, .key = guard_of(keys[index / 2])};
         },
         [&](size_t index, Outcome&& outcome) {
           if (index % 2 == 0 && outcome.status == Status::kOk) with_chunks.push_back(index / 2);
@@ -41,12 +41,21 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
         });
     for (const size_t index : with_chunks) {
       Uploads uploads(client, keys[index]);
-      gives_up_writers ? uploads.abandon_all() : uploads.sweep();
+      uploads.sweep(
+          [&](const Upload& open) { return gives_up_writers || uploads.seems_stopped(open); });
     }
   } catch (const CallFailed& failed) {
     if (has_written) throw_after_write(failed);
     throw;
   }
+}
+
+Version overwrite_one(Client& client, const Call& write) {
+  Version version = 0;
+  overwrite(
+      client, {&write.key, 1}, [&](size_t) { return write; },
+      [&](size_t, Outcome&& outcome) { version = outcome.version; });
+  return version;
 }
 
 size_t erase_with_chunks(Client& client, std::span<const std::string> keys, bool gives_up_writers) {
@@ -70,117 +79,59 @@ class ChunkedPut {
         key_(key),
         elements_(elements),
         head_{shape, 0, ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()},
-        uploads_(client, key),
-        note_(client, key) {}
+        uploads_(client, key) {}
 
   Version run() {
     tidy([&] { uploads_.sweep(); });  // What a dead writer left may be the room that this needs.
-    first_version_ = client_.get(key_).version;
-    for (bool is_repeat = false;; is_repeat = true) {
-      head_.upload = client_.random();
-      commit_ = {};
-      try {
-        store_chunks(is_repeat);
-        if (const std::optional<Version> version = commit()) return *version;
-        // What is left of a void upload may be the room that the next needs.
-        void_ && void_->upload == head_.upload ? uploads_.sweep() : give_up();
-      } catch (CallFailed& failed) {
-        if (commit_.status == Status::kOk || commit_.status == Status::kUnknown) {
-          tidy([&] { uploads_.leave(head_.upload); });
-          throw_after_write(failed);
-        }
-        bool may_fit = false;
-        tidy([&] {
-          give_up();
-          may_fit = failed.outcome.status == Status::kFull && uploads_.claim_room();
-        });
-        if (may_fit && !is_repeat) continue;
-        if (void_) throw_after_write(failed);
-        // Whatever became of that write, the array has not changed.
-        if (failed.outcome.status == Status::kUnknown) failed.outcome = {Status::kUnavailable};
-        throw;
-      }
+    for (bool is_first_try = true;; is_first_try = false) {
+      if (const std::optional<Version> version = upload(is_first_try)) return *version;
     }
   }
 
  private:
-  // A commit of this call that landed after its chunks had been freed. Others may have seen it, so
-  // the put has taken effect, and the head stays until one with new chunks takes its place.
-  struct VoidCommit {
-    uint64_t upload = 0;
-    Version version = 0;
-  };
+  struct ClosedByAnother : std::exception {};
 
-  void store_chunks(bool is_repeat) {
-    uploads_.begin(head_.upload, head_.chunks(), is_repeat);
-    client_.run_all(
-        head_.chunks(), kChunkWindow,
-        [&](size_t index) {
-          note_.keep(head_.upload, head_.chunks());
-          return Call{
-              Op::kPut, chunk_key(key_, head_.upload, index),
-              Value::copy_of(elements_.substr(index * head_.chunk_bytes, head_.chunk_bytes))};
-        },
-        [](size_t, Outcome&&) {});
-  }
-
-  // Returns nothing if another process has given the upload up.
-  std::optional<Version> commit() {
-    for (Version replaces = void_ ? void_->version : first_version_;;) {
-      if (uploads_.seal(head_.upload, replaces)) {
-        const Outcome outcome = client_.run({Op::kPutIf, key_, head_.with({}), replaces}, &commit_);
-        if (outcome.status == Status::kOk) return conclude(replaces, outcome.version);
+  // Returns nothing if another process has closed the upload.
+  std::optional<Version> upload(bool is_first_try) {
+    head_.upload = client_.random();
+    std::optional<Version> version;
+    WriteFate commit;
+    try {
+      uploads_.begin(head_.upload, head_.chunks(), is_first_try);
+      if (store_chunks()) version = uploads_.commit(head_, commit);
+    } catch (CallFailed& failed) {
+      end_upload();
+      // Only the commit changes the array, whatever became of another write.
+      if (failed.outcome.status == Status::kUnknown && commit.status != Status::kUnknown) {
+        failed.outcome = {Status::kUnavailable};
       }
-      const Outcome current = client_.get(key_);
-      if (void_ && current.version != void_->version) {
-        tidy([&] {
-          forget_void();
-          give_up();
-        });
-        return void_->version;
-      }
-      if (is_later_array(current)) {
-        tidy([&] { give_up(); });
-        return current.version;
-      }
-      if (!uploads_.is_open(head_.upload)) return std::nullopt;
-      replaces = current.version;
+      throw;
     }
-  }
-
-  std::optional<Version> conclude(Version replaces, Version version) {
-    const std::optional<Uploads::Stage> stage =
-        replaces == 0 ? uploads_.confirm(head_.upload) : Uploads::Stage::kCommitted;
-    // A head that is gone was replaced by a later write, which a second commit would undo.
-    if (stage != Uploads::Stage::kCommitted && client_.get(key_).version == version) {
-      void_ = {head_.upload, version};
-      return std::nullopt;
-    }
-    tidy([&] {
-      forget_void();
-      if (stage == Uploads::Stage::kVoid) uploads_.give_up(head_.upload, head_.chunks());
-      uploads_.sweep();
-      note_.remove();
-    });
+    end_upload();
     return version;
   }
 
-  // Another large array was put during this call, so this one may count as having come just before
-  // it. Any other value may be from a conditional write, which must not have seen this one.
-  bool is_later_array(const Outcome& current) {
-    const uint64_t upload = ArrayHead::of(current.value).value_or(ArrayHead{}).upload;
-    return current.version != first_version_ && upload != 0 &&
-           uploads_.confirm(upload) == Uploads::Stage::kCommitted;
+  // Returns false as soon as it finds the upload closed.
+  bool store_chunks() {
+    Time renewed = client_.now();
+    const auto put_chunk = [&](size_t index) {
+      if (client_.now() - renewed >= kUploadRenewal) {
+        if (!uploads_.renew(head_.upload)) throw ClosedByAnother();
+        renewed = client_.now();
+      }
+      return Call{Op::kPut, chunk_key(key_, head_.upload, index),
+                  Value::copy_of(elements_.substr(index * head_.chunk_bytes, head_.chunk_bytes))};
+    };
+    try {
+      client_.run_all(head_.chunks(), kChunkWindow, put_chunk, [](size_t, Outcome&&) {});
+      return true;
+    } catch (const ClosedByAnother&) {
+      return false;
+    }
   }
 
-  void give_up() {
-    uploads_.give_up(head_.upload, head_.chunks());
-    note_.remove();
-  }
-
-  // Call it once the key has left that head.
-  void forget_void() {
-    if (void_) uploads_.give_up(void_->upload, head_.chunks());
+  void end_upload() {
+    tidy([&] { uploads_.end(head_.upload, head_.chunks()); });
   }
 
   Client& client_;
@@ -188,31 +139,7 @@ class ChunkedPut {
   std::string_view elements_;
   ArrayHead head_;
   Uploads uploads_;
-  NoteKeeper note_;
-  Version first_version_ = 0;
-  WriteFate commit_;
-  std::optional<VoidCommit> void_;
 };
-
-// For a head whose upload has been given up. While its writer may store it again, this waits for as
-// long as a plain call may take.
-bool is_head_replaced(Client& client, const std::string& key, Version version,
-                      const Uploads& uploads, uint64_t upload) {
-  const Time deadline = client.now() + client.patience();
-  for (uint32_t pauses = 0; client.get(key).version == version; ++pauses) {
-    if (!uploads.may_be_stored_again(upload)) return false;
-    if (client.now() >= deadline) {
-      throw CallFailed(
-          {Status::kUnavailable},
-          fmt::format("the writer of the array {:?} was taken for dead, and has yet to "
-                      "store it again; repeat the call, or if that writer has ended, "
-                      "put or erase the array",
-                      key));
-    }
-    client.sleep(doubled(milliseconds(1), pauses, kHeartbeatPeriod));
-  }
-  return true;
-}
 
 // Returns false if a chunk is gone. A read that `is_hurried` keeps the chunks until it has all, so
 // that a slow transposition gives no writer the time to replace them.
@@ -247,14 +174,11 @@ Version put_array(Client& client, const std::string& key, const ArrayShape& shap
   const std::string_view bytes(elements, shape.bytes());
   if (bytes.size() > ArrayHead::kMostInlineBytes)
     return ChunkedPut(client, key, shape, bytes).run();
-  Version version = 0;
-  overwrite(
-      client, {&key, 1},
-      [&](size_t) {
-        return Call{Op::kPut, key, ArrayHead{shape}.with(bytes)};
-      },
-      [&](size_t, Outcome&& outcome) { version = outcome.version; });
-  return version;
+  return overwrite_one(client, {Op::kPut, key, ArrayHead{shape}.with(bytes)});
+}
+
+Version erase_array(Client& client, const std::string& key) {
+  return overwrite_one(client, {Op::kErase, key});
 }
 
 size_t erase_arrays(Client& client, std::span<const std::string> keys) {
@@ -320,11 +244,7 @@ Version get_array(Client& client, const std::string& key, const ArrayRead& read)
       throw std::invalid_argument(
           fmt::format("{:?} holds plain bytes, which have no shape; read them with get", key));
     }
-    if (Uploads uploads(client, key);
-        head->upload != 0 && uploads.confirm(head->upload) >= Uploads::Stage::kGivenUp) {
-      if (!is_head_replaced(client, key, got.version, uploads, head->upload)) return 0;
-      continue;
-    }
+    if (head->upload != 0 && Uploads(client, key).is_void(head->upload)) return 0;
     const Selection selection(head->shape, read.slices,
                               read.as_column_major.value_or(head->shape.is_column_major));
     char* out = read.place(selection.shape());

@@ -6,11 +6,14 @@
 // Arrays of any size, each of which appears whole under its key or not at all.
 namespace holdfast::core {
 
-// Returns the key's new version, or that of a racing write which replaced this one at once.
+// Returns the key's new version.
 Version put_array(Client& client, const std::string& key, const ArrayShape& shape,
                   const char* elements);
 
-// Erases any values, and with an array its chunks. Returns how many of the keys there were.
+// Erases any value, and with an array its chunks. Returns the erase's version, or 0 if the key was
+// absent.
+Version erase_array(Client& client, const std::string& key);
+// Returns how many of the keys there were.
 size_t erase_arrays(Client& client, std::span<const std::string> keys);
 // For keys that nobody will read again. It also gives up the puts of them that are under way.
 size_t erase_arrays_for_good(Client& client, std::span<const std::string> keys);

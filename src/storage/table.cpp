@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 
+#include <set>
 #include <string>
 
+#include "base/upload_keys.h"
 #include "storage/leaf.h"
 
 namespace holdfast::core {
@@ -19,6 +21,7 @@ constexpr size_t kMergePercent = 60;
 constexpr int64_t kSweepFactor = 8;
 constexpr int64_t kLongestSweepBytes = int64_t{4} << 20;
 constexpr size_t kRowsFreedAtOnce = 2048;
+constexpr size_t kIndexEntryBytes = 96;  // Beside its key.
 
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
@@ -37,6 +40,7 @@ struct Table::State {
   using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>, CursorOrder>;
 
   Leaves leaves;
+  std::set<std::string, std::less<>> upload_keys;
   size_t size = 0;
   size_t data_bytes = 0;
   size_t memory_bytes = sizeof(State);
@@ -58,6 +62,20 @@ struct Table::State {
     size -= leaf.size();
     data_bytes -= leaf.data_bytes();
     memory_bytes -= leaf.memory_bytes();
+  }
+
+  void index(std::string_view key) {
+    if (is_upload_key(key) && upload_keys.emplace(key).second) {
+      memory_bytes += kIndexEntryBytes + key.size();
+    }
+  }
+
+  void unindex(std::string_view key) {
+    if (upload_keys.empty() || !is_upload_key(key)) return;
+    if (const auto found = upload_keys.find(key); found != upload_keys.end()) {
+      memory_bytes -= kIndexEntryBytes + key.size();
+      upload_keys.erase(found);
+    }
   }
 
   template <class Change>
@@ -176,6 +194,7 @@ std::optional<Row> Table::find(std::string_view key) const {
 
 void Table::store(std::string_view key, Version version, const Value& value) {
   if (!state_) state_ = std::make_unique<State>();
+  state_->index(key);
   value.note_stored();
   const uint64_t position = position_of(key);
   std::string key_copy;
@@ -191,6 +210,7 @@ void Table::store(std::string_view key, Version version, const Value& value) {
 
 bool Table::erase(std::string_view key) {
   if (!state_) return false;
+  state_->unindex(key);
   const uint64_t position = position_of(key);
   const auto found = state_->leaf_of({position, key});
   Leaf& leaf = *found->second;
@@ -210,6 +230,7 @@ void Table::erase_all(std::span<const std::string_view> keys) {
     const size_t bytes_before = state_->data_bytes;
     state_->change(leaf, [&] {
       do {
+        state_->unindex(at.key);
         leaf.remove(at.position, at.key);
         if (++key == keys.rend()) break;
         at = Cursor::at(*key);
@@ -227,6 +248,11 @@ void Table::walk(Cursor from, Visitor visit) const {
   for (auto next = state_->leaf_of(from); next != state_->leaves.end(); ++next) {
     if (!next->second->walk(std::max(from, next->first), visit)) return;
   }
+}
+
+void Table::walk_upload_keys(absl::FunctionRef<void(const std::string&)> visit) const {
+  if (!state_) return;
+  for (const std::string& key : state_->upload_keys) visit(key);
 }
 
 bool Table::free_some() {

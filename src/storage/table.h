@@ -32,6 +32,8 @@ class Table {
   using Visitor = absl::FunctionRef<bool(uint64_t position, const Row&)>;
   void walk(Cursor from, Visitor visit) const;
   void walk(uint64_t position, Visitor visit) const { walk(Cursor{position}, visit); }
+  // Visits the keys for which is_upload_key holds, without a look at any other.
+  void walk_upload_keys(absl::FunctionRef<void(const std::string&)> visit) const;
 
   // Frees a few thousand rows, and returns whether any are left. The table is then good for nothing
   // else. Freeing gigabytes at once would silence the rank.

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "recipes/upload_notes.h"
-#include "recipes/uploads.h"
+#include "base/guard.h"
+#include "recipes/upload_sweep.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {
@@ -15,6 +15,7 @@ using Fault = FakeProcess::Fault;
 class LargeArray : public testing::Test {
  protected:
   static constexpr uint64_t kBytes = ArrayHead::kMostInlineBytes + 1;
+  static constexpr size_t kChunks = 3;
 
   static Status put(Client& client, char element) {
     const std::string elements(kBytes, element);
@@ -29,11 +30,24 @@ class LargeArray : public testing::Test {
     get_array(other_, "a", {{&slice, 1}, {}, [&](const ArrayShape&) { return &last; }});
     return last;
   }
-  static bool is_commit(const Call& call) { return call.op == Op::kPutIf && call.key == "a"; }
+  static bool is_commit(const Call& call) { return call.op == Op::kPutGuarded; }
   static bool is_chunk(const Call& call) { return call.key.find("chunk/") != std::string::npos; }
-  void collect(Duration patience) {
-    UploadCollector collector(other_, patience);
-    for (Rank slot; slot.value < FakeJob::kRanks; slot = slot.next()) collector.look_at(slot);
+  void run(UploadSweep& sweep) {
+    std::vector<UploadKey> found;
+    for (const auto& [key, stored] : job_.table) {
+      found.push_back({key, stored.version, key == guard_of("a") ? head().version : 0});
+    }
+    sweep.run(found, *job_.crew);
+  }
+  void collect(Duration patience = UploadSweep::kPatience) {
+    UploadSweep sweep(other_, patience);
+    run(sweep);
+  }
+  Outcome head() { return job_.apply({Op::kGet, "a"}); }
+  // How many chunks are stored of those that the head names, or all if it names none.
+  size_t chunks_of_head() {
+    const uint64_t named = ArrayHead::upload_in(head().value.bytes());
+    return named == 0 ? kChunks : job_.keys_with(fmt::format("chunk/{:x}/", named)).size();
   }
   void erase_prefix() {
     ArrayRemains remains;
@@ -51,8 +65,8 @@ class LargeArray : public testing::Test {
     };
     EXPECT_EQ(put(guest, 'a'), Status::kUnknown);
   }
-  // The writer's commit lands after its chunks were freed. `then` runs before each later call.
-  Status put_with_void_commit(const std::function<Fault(int calls)>& then) {
+  // The writer's commit arrives after its chunks were freed. `then` runs before each later call.
+  Status put_with_late_commit(const std::function<Fault(int calls)>& then) {
     writer_.before_call = [&, calls = -1](const Call& call) mutable {
       if (calls >= 0) return then(calls++);
       if (!is_commit(call)) return Fault::kNone;
@@ -71,6 +85,109 @@ class LargeArray : public testing::Test {
   FakeProcess writer_{job_, Member{{1}}};
   FakeProcess other_{job_, Member{{0}}};
 };
+
+// The writer is paused before one call while others act, and killed before a later one.
+TEST_F(LargeArray, AHeadAlwaysHasItsChunksAndNoOthersStay) {
+  const std::vector<std::function<void()>> meanwhile{
+      [&] {},
+      [&] { collect({}), erase_prefix(); },
+      [&] {
+        collect({}), put_array(other_, "a", {"u1", false, {1}}, "s"), erase(other_);
+      },
+      [&] { collect({}), put(other_, 'b'); },
+  };
+  constexpr int kCallsOfAPut = 13;
+  for (int way = 0; way < 8 * kCallsOfAPut; ++way) {
+    const int pause = way / 8;
+    for (const int kill : {pause, pause + 1, pause + 2, pause + 4, 99}) {
+      SCOPED_TRACE(fmt::format("way {}, killed at {}", way, kill));
+      job_.table.clear();
+      if (way % 8 >= 4) put(other_, 'o');
+      UploadSweep sweep(other_);
+      FakeProcess guest(job_);
+      guest.before_call = [&, calls = 0](const Call&) mutable {
+        run(sweep);
+        if (calls == pause) meanwhile[way % 4]();
+        EXPECT_EQ(chunks_of_head(), kChunks);
+        return calls++ >= kill ? Fault::kUnavailable : Fault::kNone;
+      };
+      put(guest, 'a');
+      run(sweep);
+      job_.time += UploadSweep::kPatience;
+      run(sweep);
+      job_.time = {};
+      EXPECT_EQ(chunks_of_head(), kChunks);
+      EXPECT_EQ(job_.keys_with("chunk/").size(), head().version != 0 ? kChunks : 0);
+    }
+  }
+}
+
+TEST_F(LargeArray, ASweepMakesNoCallWhileNothingChanges) {
+  put(writer_, 'a');
+  UploadSweep sweep(other_);
+  run(sweep);
+  int calls = 0;
+  other_.before_call = [&](const Call&) { return ++calls, Fault::kNone; };
+  run(sweep);
+  EXPECT_EQ(calls, 0);
+  job_.apply({Op::kErase, "a"});
+  run(sweep);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, ASweepRepeatsWhatFailed) {
+  put(writer_, 'a');
+  job_.apply({Op::kErase, "a"});
+  UploadSweep sweep(other_);
+  other_.before_call = [](const Call& call) {
+    return is_chunk(call) ? Fault::kUnavailable : Fault::kNone;
+  };
+  run(sweep);
+  other_.before_call = nullptr;
+  run(sweep);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, TheChunksOfAHeadThatAResetTookAreFreed) {
+  put(writer_, 'a');
+  UploadSweep sweep(other_);
+  run(sweep);
+  job_.reset([](const std::string& key) { return !ChunkName::of(key); });
+  run(sweep);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+// Earlier versions could save a head at each of these stages.
+TEST_F(LargeArray, OfAnOldSnapshotItIsWholeUnlessItsHeadWasVoid) {
+  for (const uint8_t stage : {1, 2, 3, 4}) {
+    put(writer_, 'a');
+    std::string list(job_.table.at(guard_of("a")).value.bytes());
+    list.back() = static_cast<char>(stage);
+    job_.apply({Op::kPut, guard_of("a"), Value::copy_of(list)});
+    job_.restore();
+    EXPECT_EQ(get(), stage < 3 ? 'a' : '-');
+    collect();
+    EXPECT_EQ(job_.table.size(), stage < 3 ? kChunks + 2 : 0);
+  }
+}
+
+TEST_F(LargeArray, AWriterStopsAnUploadThatWasClosed) {
+  size_t chunks_put = 0;
+  writer_.before_call = [&](const Call& call) {
+    if (call.op == Op::kPut && ++chunks_put == 1) job_.time += UploadSweep::kPatience, collect({});
+    return Fault::kNone;
+  };
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+  EXPECT_EQ(chunks_put, 1 + kChunks);
+  EXPECT_EQ(job_.keys_with("chunk/").size(), kChunks);
+}
+
+TEST_F(LargeArray, AnEraseGivesItsVersion) {
+  put(writer_, 'a');
+  const Version before = head().version;
+  EXPECT_GT(erase_array(writer_, "a"), before);
+  EXPECT_EQ(erase_array(writer_, "a"), 0);
+}
 
 TEST_F(LargeArray, AnEraseStoresNoValue) {
   put(writer_, 'a');
@@ -135,16 +252,16 @@ TEST_F(LargeArray, FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing) {
   size_t chunks_put = 0;
   writer_.before_call = [&](const Call& call) {
     chunks_put += call.op == Op::kPut && is_chunk(call) ? 1 : 0;
-    Uploads(other_, "a").free_replaced();
+    collect();
     return chunks_put > 6 ? Fault::kUnavailable : Fault::kNone;
   };
   for (const char element : {'x', 'y'}) {
     EXPECT_EQ(put(writer_, element), Status::kOk);
-    Uploads(other_, "a").free_replaced();
+    collect();
     EXPECT_EQ(get(), element);
   }
   job_.apply({Op::kPut, "a", Value::copy_of("plain")});
-  Uploads(other_, "a").free_replaced();
+  collect();
   EXPECT_THAT(job_.keys_with(""), testing::ElementsAre("a"));
 }
 
@@ -158,7 +275,7 @@ TEST_F(LargeArray, ACommitThatWasGivenUpIsNeverRead) {
       put(other_, 'b');
       erase(other_);
     } else if (turn == 1 && !std::exchange(has_committed, true)) {
-      EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
+      EXPECT_EQ(head().version, 0);
       EXPECT_EQ(put(third, 'c'), Status::kOk);
       EXPECT_EQ(get(), 'c');
     }
@@ -181,7 +298,7 @@ TEST_F(LargeArray, ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray) {
   erase(other_);
   ASSERT_THAT(job_.keys_with("chunk/"), IsEmpty());
   other_.at(is_commit, [&] {
-    EXPECT_EQ(job_.apply(late).status, Status::kOk);
+    EXPECT_EQ(job_.apply(late).status, Status::kConflict);
     return Fault::kNone;
   });
   EXPECT_EQ(put(other_, 'c'), Status::kOk);
@@ -221,7 +338,7 @@ TEST_F(LargeArray, ItDoesNotComeBackOverALaterWrite) {
 }
 
 // A head wakes those who wait for the key, so it must come with its chunks.
-TEST_F(LargeArray, ACommitThatIsOnlyLateCanBeRead) {
+TEST_F(LargeArray, ALateCommitLandsOnlyWithItsChunks) {
   const std::vector<std::function<void()>> meanwhile{
       [&] { put(other_, 'b'), erase(other_), erase_prefix(); },
       [&] { collect({}); },
@@ -232,37 +349,34 @@ TEST_F(LargeArray, ACommitThatIsOnlyLateCanBeRead) {
       if (turn == 0 && is_commit(call)) {
         ++turn;
         meanwhile[way]();
-        Uploads(other_, "a").free_replaced();
+        collect();
       } else if (turn == 1) {
-        ++turn;
-        EXPECT_EQ(get(), 'a') << way;
+        EXPECT_EQ(get(), head().version != 0 ? 'a' : '-') << way;
       }
       return Fault::kNone;
     };
     EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+    EXPECT_EQ(get(), 'a') << way;
     erase(other_);
     EXPECT_THAT(job_.keys_with(""), IsEmpty()) << way;
   }
 }
 
-TEST_F(LargeArray, AVoidCommitIsNeverReadAsAbsent) {
+TEST_F(LargeArray, ALateCommitLeavesTheKeyAbsentUntilTheSecondUploadIsWhole) {
   std::string seen;
-  const Status status = put_with_void_commit([&](int) {
-    char element = 'u';
-    EXPECT_THAT(status_of([&] { element = get(); }),
-                testing::AnyOf(Status::kOk, Status::kUnavailable));
-    seen += element;
-    collect(std::chrono::hours(1));
-    Uploads(other_, "a").free_replaced();
+  const Status status = put_with_late_commit([&](int) {
+    seen += get();
+    EXPECT_EQ(seen.back() == '-', head().version == 0);
+    collect();
     return Fault::kNone;
   });
   EXPECT_EQ(status, Status::kOk);
-  EXPECT_THAT(seen, testing::MatchesRegex("u+a+"));
+  EXPECT_THAT(seen, testing::MatchesRegex("-+a+"));
   erase(other_);
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
 }
 
-TEST_F(LargeArray, AVoidCommitDoesNotComeBackOverALaterWrite) {
+TEST_F(LargeArray, ASecondUploadDoesNotComeBackOverAWriteThatSawIt) {
   const std::vector<std::pair<char, std::function<void()>>> later_writes{
       {'l', [&] { put(other_, 'l'); }},
       {'-', [&] { erase(other_); }},
@@ -272,35 +386,27 @@ TEST_F(LargeArray, AVoidCommitDoesNotComeBackOverALaterWrite) {
   for (const auto& later : later_writes) {
     for (int at = 0;; ++at) {
       job_.table.clear();
-      bool has_written = false;
-      const Status status = put_with_void_commit([&](int calls) {
-        if (calls == at) later.second(), has_written = true;
+      std::optional<Version> seen;
+      const Status status = put_with_late_commit([&](int calls) {
+        if (calls == at) seen = head().version, later.second();
         return Fault::kNone;
       });
       EXPECT_EQ(status, Status::kOk) << at;
-      if (!has_written) break;
-      EXPECT_EQ(get(), later.first) << at;
+      if (!seen) break;
+      EXPECT_EQ(get(), *seen != 0 ? later.first : 'a') << at;
       erase(other_);
       EXPECT_THAT(job_.keys_with(""), IsEmpty()) << at;
     }
   }
 }
 
-TEST_F(LargeArray, AVoidCommitWhoseSecondUploadFailsIsAnErrorUntilTheRepeatOrARestore) {
-  for (const bool is_restored : {false, true}) {
-    job_.table.clear();
-    const Status status = put_with_void_commit([&](int) {
-      job_.room = 0;
-      return Fault::kNone;
-    });
-    EXPECT_EQ(status, Status::kUnknown);
-    EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
-    job_.room = SIZE_MAX;
-    is_restored ? job_.restore() : void(put(writer_, 'a'));
-    EXPECT_EQ(get(), is_restored ? '-' : 'a');
-    erase(other_);
-    EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
-  }
+TEST_F(LargeArray, ALateCommitWhoseSecondUploadFailsLeavesNothing) {
+  const Status status = put_with_late_commit([&](int) {
+    job_.room = 0;
+    return Fault::kNone;
+  });
+  EXPECT_EQ(status, Status::kFull);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
 }
 
 TEST_F(LargeArray, TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd) {
@@ -308,9 +414,9 @@ TEST_F(LargeArray, TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd) {
       [&] { put(writer_, 'b'), erase(writer_); },
       [&] { erase_prefix(); },
       [&] {
-        job_.apply({Op::kPut, "a"}), Uploads(other_, "a").free_replaced();
+        job_.apply({Op::kPut, "a"}), collect();
       },
-      [&] { job_.restart({1}), Uploads(other_, "a").free_replaced(); },
+      [&] { job_.restart({1}), collect(); },
   };
   for (size_t way = 0; way < 2 * endings.size(); ++way) {
     job_.table.clear();
@@ -328,7 +434,7 @@ TEST_F(LargeArray, TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd) {
   }
 }
 
-// Nobody knows that a guest has died until its note has stood still, which may be after the cure.
+// Nobody knows that a guest has died until its upload has stood still, which may be after the cure.
 TEST_F(LargeArray, TheChunksOfAGuestThatDiedAtItsFirstCommitAreFreedInEitherOrder) {
   const std::vector<std::function<void()>> cures{
       [&] { put(other_, 'b'), erase(other_); },
@@ -367,16 +473,15 @@ TEST_F(LargeArray, APutGetsTheRoomOfAGuestThatDiedAtItsFirstCommit) {
   }
 }
 
-// It lands after its chunks were freed. The writer must not take the tidying for a later write.
 TEST_F(LargeArray, ALateCommitIsRepeatedThoughOthersTidyUp) {
   writer_.before_call = [&, turn = 0](const Call& call) mutable {
     if (turn == 0 && is_commit(call)) {
       ++turn;
-      Uploads(other_, "a").abandon_all();
+      collect({});
     } else if (turn == 1) {
       ++turn;
-      Uploads(other_, "a").free_replaced();
-      Uploads(other_, "a").abandon_all();
+      collect();
+      collect({});
     }
     return Fault::kNone;
   };
@@ -384,16 +489,14 @@ TEST_F(LargeArray, ALateCommitIsRepeatedThoughOthersTidyUp) {
   EXPECT_EQ(get(), 'a');
 }
 
-TEST_F(LargeArray, ALateCommitOfAWriterThatIsGoneIsErased) {
+TEST_F(LargeArray, ALateCommitOfAWriterThatIsGoneIsRefused) {
   Call late;
   writer_.at([&](const Call& call) { return is_commit(late = call); },
              [] { return Fault::kUnknownAndNotDone; });
   put(writer_, 'a');
   collect({});
   erase_prefix();
-  EXPECT_EQ(job_.apply(late).status, Status::kOk);
-  job_.restart({1});
-  Uploads(other_, "a").free_replaced();
+  EXPECT_EQ(job_.apply(late).status, Status::kConflict);
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
 }
 
@@ -455,8 +558,8 @@ TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
         EXPECT_THAT(job_.keys_with("chunk/"), IsEmpty());
         job_.change_view({.resumed = {Member{{1}}}});
         if (is_unlisted) job_.table.clear();
-      } else if (turn == 1 && !std::exchange(has_committed, true) && !is_unlisted) {
-        EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
+      } else if (turn == 1 && !std::exchange(has_committed, true)) {
+        EXPECT_EQ(head().version, 0);
       }
       return Fault::kNone;
     };
@@ -469,12 +572,12 @@ TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
 
 TEST_F(LargeArray, ASuspendedWriterThatGetsOnKeepsItsChunks) {
   job_.change_view({.silent = {Member{{1}}}});
-  UploadCollector collector(other_, std::chrono::seconds(60));
+  UploadSweep sweep(other_);
   int chunks = 0;
   writer_.before_call = [&](const Call& call) {
     if (call.op == Op::kPut && ++chunks < 10) {
       job_.time += std::chrono::seconds(3);
-      collector.look();
+      run(sweep);
     }
     return Fault::kNone;
   };
@@ -494,7 +597,7 @@ TEST_F(LargeArray, ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks) {
   job_.table = saved;
   job_.restore();
   ASSERT_EQ(job_.keys_with("chunk/").size(), 2);
-  UploadCollector(other_, std::chrono::seconds(60)).look();
+  collect();
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
 }
 
@@ -511,7 +614,7 @@ TEST_F(LargeArray, AsOneValueItGivesWayToAPlainPut) {
     other_.at([&](const Call&) { return calls++ == at; },
               [&] {
                 writer_.run({Op::kPut, "a", Value::copy_of("plain")});
-                Uploads(writer_, "a").free_replaced();
+                Uploads(writer_, "a").sweep();
                 return Fault::kNone;
               });
     EXPECT_EQ(get_as_one_value(other_, "a").value.bytes(), "plain") << at;

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/block_pool.h"
+#include "base/upload_keys.h"
 #include "tests/storage/colliding_keys.h"
 
 namespace holdfast::core {
@@ -287,6 +288,23 @@ TEST(Table, KeepsAWrongChecksumSoThatReadersSeeTheDamage) {
   Table table;
   table.store("key", 1, damaged);
   EXPECT_FALSE(table.find("key")->value().intact());
+}
+
+TEST(Table, ItIndexesChunksAndListsOfUploads) {
+  const std::string chunk = std::string("a").append(kChunkMark).append("1f/0");
+  const std::string list = guard_of("a");
+  Table table;
+  const auto indexed = [&] {
+    std::vector<std::string> keys;
+    table.walk_upload_keys([&](const std::string& key) { keys.push_back(key); });
+    return keys;
+  };
+  for (const std::string& key : {std::string("a"), chunk, list, chunk}) table.store(key, 1, {});
+  EXPECT_EQ(indexed(), (std::vector{chunk, list}));
+  table.erase(chunk);
+  EXPECT_EQ(indexed(), std::vector{list});
+  table.erase_all(std::vector<std::string_view>{list});
+  EXPECT_TRUE(indexed().empty());
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 With --control they have not called `close`.
 """
 
-# Expected to fail in some runs: bug 96.
-
 import time
 
 from procs import CONTROL, run

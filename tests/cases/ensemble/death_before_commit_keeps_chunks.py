@@ -2,26 +2,25 @@
 write as an array. With --control it dies a moment earlier.
 """
 
-# Expected to fail in some runs: bug 96.
-
 import time
 
+from late_commit import CHUNKS
 from procs import CONTROL, run
 
 BYTES = 9 << 20
-STAGE = 0 if CONTROL else 1  # Writing or sealed: the last byte of the key's list of uploads.
-STATE = "store.get(key).version, store[key + '\\0holdfast1/uploads'][-1]"
+# The key's version, its newest upload, and whether that has all its chunks.
+STATE = "store.get(key).version, chunk_of(key, 0), all(chunk_of(key, n) in store for n in range(3))"
 
 
 def is_caught(writer, watcher):
     """Stops the writer again and again during one put, and leaves it so at that stage."""
-    version, _ = watcher(STATE)
+    version, old, _ = watcher(STATE)
     writer.start("store.put_array(key, field); None")
     for _ in range(200):
         writer.pause()
         time.sleep(0.005)
         state = watcher(STATE)
-        if state == (version, STAGE):
+        if state[0] == version and state[1] != old and state[2] != CONTROL:
             return True
         writer.resume()
         if state[0] != version:
@@ -34,6 +33,7 @@ def is_caught(writer, watcher):
 def scenario(job):
     writer, watcher, *_ = job.ranks(8, copies=3)
     writer.must(f"field = numpy.ones({BYTES}, 'u1')")
+    watcher.must(CHUNKS)
     for attempt in range(20):
         for rank in writer, watcher:
             rank.must(f"key = 'field{attempt}'")
@@ -42,7 +42,7 @@ def scenario(job):
             break
         writer.must("del store[key]")
     else:
-        return print("the writer was never caught")
+        raise AssertionError("the writer was never caught")
     writer.kill()
     for _ in range(12):
         time.sleep(1)

@@ -5,8 +5,6 @@ killed just after that commit and restarted.
 With --control nobody writes the key meanwhile.
 """
 
-# Expected to fail in some runs: bug 804.
-
 from late_commit import absent_after_wait
 from procs import CONTROL, run
 

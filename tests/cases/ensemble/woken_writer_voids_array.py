@@ -3,6 +3,7 @@
 import os
 import time
 
+from late_commit import CHUNKS
 from procs import CONTROL, run
 
 BIG = "numpy.full(1_200_000, {}.)"  # 9.6 MB
@@ -27,8 +28,8 @@ def attempt(job, b, key):
     a, c = job.guest(), job.guest()
     uploads = key + "\0holdfast1/uploads"
 
-    def is_sealed():
-        return b(f"item = store.get({uploads!r}); item and item.value[-1] == 1")
+    def has_all_chunks():
+        return b(f"all(chunk_of({key!r}, index) in store for index in range(3))")
 
     def listed():
         return b(f"item = store.get({uploads!r}); item and len(item.value)")
@@ -43,7 +44,7 @@ def attempt(job, b, key):
         process.start(f"store.put_array({key!r}, array)")
     os.sched_setaffinity(0, {min(cores)})
     try:
-        step_until(a, lambda: is_sealed() or b(version(key)))
+        step_until(a, lambda: has_all_chunks() or b(version(key)))
         time.sleep(0.1)
         if b(version(key)):
             return "missed"
@@ -69,6 +70,7 @@ def attempt(job, b, key):
 
 def scenario(job):
     b = job.ranks(5)[0]
+    b.must(CHUNKS)
     staged = 0
     for number in range(12):
         left = attempt(job, b, f"analysis-{number}")
@@ -77,7 +79,7 @@ def scenario(job):
         staged += left != "missed"
         if staged == 3:
             return None
-    assert staged, "the pause never fell between the seal and the commit"
+    assert staged, "the pause never fell between the last chunk and the commit"
 
 
 run(scenario)

@@ -1,14 +1,26 @@
 """Writers that are paused just before they commit a large array on an absent key, and consumers
-that wait for it. The library's list of uploads is watched only to time the pause.
+that wait for it. The library's own keys are watched only to time the pause.
 """
 
 import os
 import time
 
+# Defines a function in a rank, which gives the key of a chunk of an array's newest upload.
+CHUNKS = """
+def chunk_of(key, index):
+    item = store.get(key + "\\0holdfast1/uploads")
+    numbers, number, shift = [], 0, 0
+    for byte in item.value if item else b"":
+        number, shift = number | (byte & 127) << shift, shift + 7
+        if byte < 128:
+            numbers, number, shift = [*numbers, number], 0, 0
+    upload = numbers[-((len(numbers) - 1) // numbers[0])] if item else 0
+    return f"{key}\\0holdfast1/chunk/{upload:x}/{index}"
+"""
 STOP = """
 import os, signal
-uploads = key + "\\0holdfast1/uploads"
-store.wait(uploads, store.wait(uploads, timeout=20).version, timeout=20)
+store.wait(key + "\\0holdfast1/uploads", timeout=20)
+for chunk in [chunk_of(key, index) for index in range(3)]: store.wait(chunk, timeout=20)
 os.kill({pid}, signal.SIGSTOP)
 time.sleep(0.02)
 key in store
@@ -23,7 +35,7 @@ item.version, None if array is None else array.shape
 
 def is_caught(writer, consumer, key):
     """Leaves the writer paused if it has yet to commit."""
-    consumer.start(f"key = {key!r}" + STOP.format(pid=writer.process.pid))
+    consumer.start(f"key = {key!r}" + CHUNKS + STOP.format(pid=writer.process.pid))
     time.sleep(0.1)
     writer.start(f"store.put_array({key!r}, numpy.ones(1_100_000))")
     if not consumer.answer():
