@@ -15,6 +15,8 @@ such ledger was wrong twice. None of them needs a new protocol, so they are buil
 
 ## Arrays
 
+[freeing-chunks.md](freeing-chunks.md) has since replaced this way to commit and to free.
+
 A large array is chunks under a random name, and a head that is written last. The hard part is freeing chunks without
 freeing those of a writer that is only slow.
 

@@ -1,6 +1,6 @@
 # The chunks of large arrays were left for good in five ways
 
-Rank: 3. Status: partly fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `cases.ensemble.death_before_commit_keeps_chunks`, `cases.ensemble.closing_ranks_free_no_replaced_arrays`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
+Rank: 3. Status: fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `cases.ensemble.death_before_commit_keeps_chunks`, `cases.ensemble.closing_ranks_free_no_replaced_arrays`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
 
 **Found by** a model testing the ensemble calls.
 
@@ -10,7 +10,7 @@ more ways.
 **Cause.** The commit was outside the code that gives an upload up, an erase hid a failure to free, and a sealed upload was never given up while the
 key kept its version.
 
-**Fix.** A commit that fails for certain frees its chunks, with no need for room. An erase that cannot free them ends `Unknown`. A dead writer's
+**First fix.** A commit that fails for certain frees its chunks, with no need for room. An erase that cannot free them ends `Unknown`. A dead writer's
 sealed upload on an absent key is made void. After a restore, one rank looks at the notes of ranks that the job lacks. The unit tests fail on the old
 code.
 
@@ -20,6 +20,6 @@ It goes by the tables alone, so no failover or restore makes it forget. Having t
 **Cost.** Every 6 s a rank walks up to 131,072 of its keys, 1,024 at a time, and makes two gets for each large array among them. Plain calls make no further round trip. An idle rank of four that held a million keys used 62 ms of
 processor time in 18 s, against 47 ms (one run). Under pauses and a restart, 924 mixed plain and array writes lost nothing, and left exactly the live arrays' bytes.
 
-**Still open:** if a writer dies in the one round trip before a commit that replaces a value, its chunks stay until the key's next write as an array. Freeing them sooner needs a fence for a commit that may
-still be on its way. Raising the key's version would do it, but would fail users' conditional writes.
-A rank that waits in `close` frees nothing in the ranges that it leads, as its caretaker's calls are refused. No fix of that was tried.
+**What that left.** If a writer died in the round trip before a commit that replaces a value, its chunks stayed, as nothing could fence the commit. A rank that waited in `close` freed nothing.
+
+**Fix.** A guarded put fences the commit, and one sweep frees all garbage, also during `close` ([freeing-chunks.md](../freeing-chunks.md)).

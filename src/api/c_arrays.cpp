@@ -147,11 +147,7 @@ holdfast_result holdfast_erase_array(holdfast_store* store, const char* key, siz
   if (key == nullptr || key_size == 0 || key_size > kMaxNameBytes) {
     return holdfast_erase(store, key, key_size);
   }
-  return guarded([&] {
-    const std::string text(key, key_size);
-    const bool existed = erase_arrays(client_of(store), {&text, 1}) > 0;
-    return result_of(existed ? HOLDFAST_OK : HOLDFAST_NOT_FOUND);
-  });
+  return guarded([&] { return found_at(erase_array(client_of(store), {key, key_size})); });
 }
 
 holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key, size_t key_size) {

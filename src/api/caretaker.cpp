@@ -35,8 +35,6 @@ std::vector<UploadKey> upload_keys_led_by(const Peer& peer, Member self) {
 
 Caretaker::Caretaker(Session& session)
     : client_(session, SessionClient::Caller::kTask), rank_(*session.local()) {
-  // As a task's, its calls go on during close. But they wait out no failover: the next run does.
-  client_.hurry_from({});
   try {
     thread_ = Thread("holdfast-tidy", [this] { work(); });
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
@@ -62,6 +60,8 @@ void Caretaker::work() {
         if (!crew || crew->epoch() != peer.view().epoch())
           crew = std::make_shared<Crew>(peer.view());
       });
+      // Like a task's, its calls go on during close and wait out failovers, but only for one run.
+      client_.hurry_from(Clock::now() + UploadSweep::kPeriod);
       if (crew) sweep.run(found, *crew);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next run repeats it.
     }
