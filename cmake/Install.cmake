@@ -32,7 +32,7 @@ install(FILES examples/slurm/job.sbatch examples/slurm/ensemble.sbatch examples/
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Holdfast)
 install(EXPORT Holdfast FILE HoldfastConfig.cmake NAMESPACE Holdfast::
   DESTINATION ${package_folder})
-write_basic_package_version_file(HoldfastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(HoldfastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/HoldfastConfigVersion.cmake DESTINATION ${package_folder})
 
 # The .pc files find the rest from their own place, so the tree can be moved.
