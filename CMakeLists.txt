@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.24)
-project(Holdfast VERSION 0.1.0 LANGUAGES C CXX
+project(Holdfast VERSION 0.6.0 LANGUAGES C CXX
   DESCRIPTION "A key/value store that lives in a parallel job and outlives its failing nodes")
 
 option(HOLDFAST_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
@@ -74,7 +74,9 @@ add_executable(holdfast_cli ${cli_sources})
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
 
+# The C functions are apart, so that a program can use our internals and take those from a shared library.
 holdfast_units(holdfast_core
+  c_functions "^src/api/c_"
   membership "^src/(membership|kademlia)/"
   data "^src/(peer|replication|transfer|storage|flow)/"
   calls "^src/(api|config|recipes|snapshot)/")

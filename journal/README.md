@@ -107,6 +107,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [series](series.md) | Who may save and remove in a directory of snapshots | |
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
+| [quick-build](quick-build.md) | Compiling in large units | |
 
 ## Evidence
 
