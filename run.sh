@@ -24,5 +24,7 @@ cmake --build build --parallel "$(nproc)"
 
 case $action in
   demo) exec build/bin/holdfast demo "$@" ;;
-  test) exec ctest --preset release --parallel "$(nproc)" "$@" ;;
+  test) # Tests reserve half cores.
+    exec ctest --test-dir build --output-on-failure --no-tests=error --timeout 600 \
+      --parallel $((2 * $(nproc))) "$@" ;;
 esac

@@ -19,7 +19,6 @@ CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
 BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
 CORES = 4
-CORES_WITH_SLURM = 2  # Those cases mostly sleep. CMakeLists.txt reserves as many.
 SECONDS = 900
 PASSED, FAILED, SKIPPED = 0, 1, 77
 NO_FAULT, FAULT = 0, 1
@@ -113,7 +112,8 @@ def main(name, *arguments):
         print(f"Not run: it needs {need[1]}, and network namespaces.")
         return SKIPPED
     mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
-    take_cores(CORES_WITH_SLURM if need and need[1] == "slurm" else CORES)
+    if "SHARES_CORES" not in os.environ:  # See tests/schedule.
+        take_cores(CORES)
     code = play(script, arguments)
     verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)
     print(reason)

@@ -1,8 +1,8 @@
 # Holdfast as its users meet it: whole jobs, started by `holdfast run` or by a real launcher.
 foreach(language c cpp)
-  add_test(NAME users.ring_${language}
+  add_test(NAME ${HOLDFAST_TEST_PREFIX}users.ring_${language}
     COMMAND holdfast_cli run --nodes 6 -- $<TARGET_FILE:ring_${language}>)
-  set_tests_properties(users.ring_${language} PROPERTIES ${real_properties})
+  set_tests_properties(${HOLDFAST_TEST_PREFIX}users.ring_${language} PROPERTIES ${real_properties})
 endforeach()
 
 if(NOT HOLDFAST_PYTHON OR NOT TARGET holdfast_fortran)
@@ -38,10 +38,6 @@ foreach(script IN LISTS scripts)
     ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)
 endforeach()
 
-# The longest start first, also in a new build, where ctest knows no times yet.
-set_tests_properties(users.install users.measuring users.memory_limits users.slurm
-  PROPERTIES COST 200)
-
 add_test(NAME promises.quick COMMAND ${Python3_EXECUTABLE} -B
   ${PROJECT_SOURCE_DIR}/tests/promises/run.py --quick --build ${PROJECT_BINARY_DIR})
 set_tests_properties(promises.quick PROPERTIES ${real_properties})
@@ -57,6 +53,5 @@ if(TARGET overload_stage)
   add_test(NAME users.calm_jobs COMMAND ${Python3_EXECUTABLE} -B ${PROJECT_SOURCE_DIR}/bench/calm.py
     --build ${PROJECT_BINARY_DIR} --round-trips 0 2 --cores idle
     --loads 64K 256K all-sizes threads-64K threads-1M)
-  set_tests_properties(users.calm_jobs PROPERTIES ${real_properties} SKIP_RETURN_CODE 77
-    RUN_SERIAL ON COST 300)
+  set_tests_properties(users.calm_jobs PROPERTIES ${real_properties} SKIP_RETURN_CODE 77)
 endif()

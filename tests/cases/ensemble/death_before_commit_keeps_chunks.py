@@ -2,6 +2,7 @@
 write as an array. With --control it dies a moment earlier.
 """
 
+# Needs: cores.
 import time
 
 from late_commit import CHUNKS

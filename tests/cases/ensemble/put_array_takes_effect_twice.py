@@ -6,6 +6,7 @@ guest, which has 60 s before it counts as dead. With --control it is paused for 
 which the consumer does the same.
 """
 
+# Needs: cores.
 import os
 import time
 

@@ -5,6 +5,7 @@ There is no fault, but the writers have a low priority on a busy core. With --co
 gives the writer time to return.
 """
 
+# Needs: cores.
 import os
 
 from procs import CONTROL, run

@@ -1,5 +1,6 @@
 """An acknowledged large array is lost when a paused writer of an earlier, erased one wakes."""
 
+# Needs: cores.
 import os
 import time
 

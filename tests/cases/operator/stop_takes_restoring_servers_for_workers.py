@@ -1,5 +1,6 @@
 """While servers still load a large snapshot, `serve --stop` takes them for working ranks, and exits with 0 before the last snapshot."""
 
+# Needs: cores.
 # All ranks are servers, on one core so that the restore takes long. The control waits for its end.
 
 import os

@@ -1,5 +1,6 @@
 """All puts of a step succeed and it never becomes whole, after a writer was suspended."""
 
+# Needs: cores.
 # Needs: root.
 from promised import play
 

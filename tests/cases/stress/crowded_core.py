@@ -1,5 +1,6 @@
 """Calls take over 2 s on a crowded core."""
 
+# Needs: cores.
 # Expected to fail in some runs: bug 115.
 
 import ctypes
