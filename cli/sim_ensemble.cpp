@@ -21,6 +21,9 @@ void SimEnsemble::declare(CLI::App& sim) {
   app.add_option("--slow-task", slow_task_seconds_, "Seconds that one task takes")
       ->needs(nodes)
       ->check(CLI::Range(0, 50));
+  app.add_option("--lose-domain", lose_domain_, "Instead, time the takeover of its tasks, which are all slow")
+      ->needs("--slow-task")
+      ->check(CLI::IsMember({"kill", "power"}));
   command_ = &app;
 }
 
@@ -47,6 +50,13 @@ int SimEnsemble::search() const {
 }
 
 void SimEnsemble::measure() const {
+  if (!lose_domain_.empty()) {
+    const sim::TakeoverCosts costs = sim::measure_takeover(
+        nodes_, std::chrono::seconds(slow_task_seconds_), lose_domain_ == "power");
+    fmt::print("Simulated, on {} ranks\nTaking over from {} of them delayed the end by {:.2f} s\n",
+               nodes_ * 8, costs.victims, sim::seconds_of(costs.delay));
+    return;
+  }
   const sim::EnsembleCosts costs = sim::measure_ensemble(nodes_, tasks_, tasks_per_rank_,
                                                          std::chrono::seconds(slow_task_seconds_));
   fmt::print("Simulated, on {} ranks\nBarrier  {:.1f} ms\n", nodes_ * 8,

@@ -23,6 +23,7 @@ class SimEnsemble {
   int64_t tasks_ = 40'000'000;
   uint64_t tasks_per_rank_ = 40;
   int slow_task_seconds_ = 0;
+  std::string lose_domain_;
 };
 
 }  // namespace holdfast::cli

@@ -19,7 +19,8 @@ module holdfast
             holdfast_cursor_free
   public :: HOLDFAST_OK, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
             HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN, HOLDFAST_CANCELLED, HOLDFAST_FULL, &
-            HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED, HOLDFAST_LOST
+            HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED, HOLDFAST_LOST, &
+            HOLDFAST_TASK_FAILED, HOLDFAST_RETIRED
   public :: holdfast_open, holdfast_attach, holdfast_close, holdfast_leave, holdfast_down_ranks, &
             holdfast_get, holdfast_get_into, holdfast_put, holdfast_put_if, holdfast_erase, &
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
@@ -31,6 +32,7 @@ module holdfast
             holdfast_checkpoints_resume, holdfast_checkpoints_get, holdfast_checkpoints_free, &
             holdfast_ledger, holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
+            holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed, &
             holdfast_claim, holdfast_claim_renew, holdfast_claim_finish
 
   ! A field left as it is comes from the environment.

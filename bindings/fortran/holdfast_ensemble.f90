@@ -13,7 +13,8 @@ module holdfast_ensemble
   contains
     procedure :: claim => holdfast_ledger_claim, result => holdfast_ledger_result, &
       progress => holdfast_ledger_progress, retire => holdfast_ledger_retire, &
-      free => holdfast_ledger_free
+      set_max_crashes => holdfast_ledger_set_max_crashes, failed => holdfast_ledger_failed, &
+      retry_failed => holdfast_ledger_retry_failed, free => holdfast_ledger_free
   end type
 
   type, public :: holdfast_claim
@@ -27,6 +28,7 @@ module holdfast_ensemble
   public :: holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim_renew, holdfast_claim_finish
+  public :: holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed
 
 contains
 
@@ -55,7 +57,7 @@ contains
     call drop_bytes(start, packed)
   end subroutine
 
-  ! Waits for a task; HOLDFAST_NOT_FOUND once all are finished.
+  ! Waits for a task; HOLDFAST_NOT_FOUND once all are finished, or else HOLDFAST_TASK_FAILED.
   type(holdfast_result) function holdfast_ledger_claim(ledger, task) result(outcome)
     class(holdfast_ledger), intent(in) :: ledger
     type(holdfast_claim), intent(out) :: task
@@ -90,6 +92,33 @@ contains
   type(holdfast_result) function holdfast_ledger_progress(ledger) result(outcome)
     class(holdfast_ledger), intent(in) :: ledger
     call adopt(raw_ledger_progress(ledger%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_set_max_crashes(ledger, count) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    class(*), intent(in) :: count
+    call adopt(raw_ledger_set_max_crashes(ledger%raw, whole(count)), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_failed(ledger, indices) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    integer(c_int64_t), allocatable, intent(out) :: indices(:)
+    type(raw_result) :: raw
+    allocate (indices(0))
+    do
+      raw = raw_ledger_failed(ledger%raw, indices, size(indices, kind=c_size_t))
+      if (raw%value%size <= size(indices, kind=c_size_t)) exit
+      deallocate (indices)
+      allocate (indices(raw%value%size))
+    end do
+    indices = indices(:raw%value%size)
+    call adopt(raw, outcome)
+  end function
+
+  ! outcome%number counts the tasks that were put back.
+  type(holdfast_result) function holdfast_ledger_retry_failed(ledger) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    call adopt(raw_ledger_retry_failed(ledger%raw), outcome)
   end function
 
   type(holdfast_result) function holdfast_ledger_retire(ledger) result(outcome)

@@ -125,6 +125,27 @@ module holdfast_raw_ensemble
       type(c_ptr), value :: ledger
     end function
 
+    type(raw_result) function raw_ledger_set_max_crashes(ledger, count) &
+        bind(c, name="holdfast_ledger_set_max_crashes")
+      import
+      type(c_ptr), value :: ledger
+      integer(c_int64_t), value :: count
+    end function
+
+    type(raw_result) function raw_ledger_failed(ledger, indices, capacity) &
+        bind(c, name="holdfast_ledger_failed")
+      import
+      type(c_ptr), value :: ledger
+      integer(c_int64_t), intent(out) :: indices(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    type(raw_result) function raw_ledger_retry_failed(ledger) &
+        bind(c, name="holdfast_ledger_retry_failed")
+      import
+      type(c_ptr), value :: ledger
+    end function
+
     type(raw_result) function raw_ledger_retire(ledger) bind(c, name="holdfast_ledger_retire")
       import
       type(c_ptr), value :: ledger

@@ -49,6 +49,10 @@ struct Ledger {
                         seconds_of(lease))};
   }
 
+  void set_max_crashes(int64_t count) const {
+    checked(without_gil([&] { return holdfast_ledger_set_max_crashes(raw.get(), count); }));
+  }
+
   // The claim is appended to `won`, as a pending signal's exception would drop a returned one.
   void claim(py::list won) const {
     holdfast_claim claim{};
@@ -85,6 +89,20 @@ struct Ledger {
     return checked(without_gil([&] { return holdfast_ledger_progress(raw.get()); })).number;
   }
 
+  [[nodiscard]] std::vector<int64_t> failed() const {
+    for (std::vector<int64_t> indices;;) {
+      const holdfast_result result = without_gil(
+          [&] { return holdfast_ledger_failed(raw.get(), indices.data(), indices.size()); });
+      const bool has_all = checked(result).size <= indices.size();
+      indices.resize(result.size);
+      if (has_all) return indices;
+    }
+  }
+
+  [[nodiscard]] int64_t retry_failed() const {
+    return checked(without_gil([&] { return holdfast_ledger_retry_failed(raw.get()); })).number;
+  }
+
   void retire() const {
     checked(without_gil([&] { return holdfast_ledger_retire(raw.get()); }));
   }
@@ -109,6 +127,9 @@ void define_ensemble(py::module_& module) {
       .def("finish", &Ledger::finish)
       .def("result", &Ledger::result)
       .def("progress", &Ledger::progress)
+      .def("set_max_crashes", &Ledger::set_max_crashes)
+      .def("failed", &Ledger::failed)
+      .def("retry_failed", &Ledger::retry_failed)
       .def("retire", &Ledger::retire);
 }
 

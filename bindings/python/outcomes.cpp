@@ -39,6 +39,10 @@ const char* exception_name(holdfast_status status) {
       return "Unavailable";
     case HOLDFAST_LOST:
       return "Lost";
+    case HOLDFAST_TASK_FAILED:
+      return "TaskFailed";
+    case HOLDFAST_RETIRED:
+      return "Retired";
     case HOLDFAST_UNKNOWN:
       return "Unknown";
     case HOLDFAST_FULL:

@@ -24,8 +24,11 @@ def work(store: holdfast.Store) -> int:
 def main() -> None:
     try:
         with holdfast.open(retry_for=60) as store:
-            total = work(store)
-            print(f"rank {store.rank}: the results add up to {total}\n", end="", flush=True)
+            try:
+                outcome = f"the results add up to {work(store)}"
+            except holdfast.Retired:  # This rank was paused, and the others have moved on.
+                outcome = "the ledger is retired"
+            print(f"rank {store.rank}: {outcome}\n", end="", flush=True)
     except holdfast.Closed as closed:
         sys.exit(f"the other ranks carry on without this process: {closed}")
 

@@ -97,7 +97,11 @@ typedef struct holdfast_claim {
 HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
                                                   size_t name_size, int64_t count, double lease,
                                                   holdfast_ledger** ledger);
-/* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. */
+/* This handle sets a task aside as failed once `count` of its owners have crashed, or exited without
+ * close. The default is 2. */
+HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger, int64_t count);
+/* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. If any task
+ * has failed, it ends with TASK_FAILED instead. */
 HOLDFAST_API holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim);
 /* Begins the lease afresh. `number` is 0 if the task has been taken over or finished, else 1. */
 HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
@@ -107,10 +111,15 @@ HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
  * `*claim`, through any handle of the ledger. */
 HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                                     const void* result, size_t result_size);
-/* Like holdfast_get, for the result of a finished task. */
+/* Like holdfast_get, for the result of a finished task. Else NOT_FOUND, TASK_FAILED or RETIRED. */
 HOLDFAST_API holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index);
 /* `number` counts the finished tasks. It reads one key for every 32 that are not. */
 HOLDFAST_API holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger);
+/* Fills in up to `capacity` indices of failed tasks, in rising order. `size` counts them all. */
+HOLDFAST_API holdfast_result holdfast_ledger_failed(holdfast_ledger* ledger, int64_t* indices,
+                                                    size_t capacity);
+/* Lets the failed tasks be claimed again, with their crashes forgotten. `number` counts them. */
+HOLDFAST_API holdfast_result holdfast_ledger_retry_failed(holdfast_ledger* ledger);
 /* Erases the tasks and their results. Once it is OK, none is ever claimed or finished again. */
 HOLDFAST_API holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger);
 HOLDFAST_API void holdfast_ledger_free(holdfast_ledger* ledger);

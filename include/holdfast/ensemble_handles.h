@@ -3,6 +3,7 @@
 
 #include <iterator>
 #include <optional>
+#include <vector>
 
 #include "holdfast/array.h"
 #include "holdfast/checkpoints_handle.h"
@@ -34,6 +35,9 @@ class Ledger {
  public:
   explicit Ledger(holdfast_ledger* raw) : raw_(raw, holdfast_ledger_free) {}
 
+  Result set_max_crashes(std::int64_t count) {
+    return Result(holdfast_ledger_set_max_crashes(raw_.get(), count));
+  }
   Expected<Claim> claim() {
     holdfast_claim claim{};
     Result result(holdfast_ledger_claim(raw_.get(), &claim));
@@ -42,6 +46,16 @@ class Ledger {
   Result result(std::int64_t index) { return Result(holdfast_ledger_result(raw_.get(), index)); }
   // The finished tasks are number().
   Result progress() { return Result(holdfast_ledger_progress(raw_.get())); }
+  Expected<std::vector<std::int64_t>> failed() {
+    for (std::vector<std::int64_t> indices;;) {
+      Result result(holdfast_ledger_failed(raw_.get(), indices.data(), indices.size()));
+      const bool has_all = result.size() <= indices.size();
+      indices.resize(result.size());
+      if (has_all) return {std::move(result), std::move(indices)};
+    }
+  }
+  // The tasks that were put back are number().
+  Result retry_failed() { return Result(holdfast_ledger_retry_failed(raw_.get())); }
   Result retire() { return Result(holdfast_ledger_retire(raw_.get())); }
 
   class Iterator {

@@ -28,6 +28,8 @@ enum class Status : int {
   kFailed = HOLDFAST_FAILED,
   kInterrupted = HOLDFAST_INTERRUPTED,
   kLost = HOLDFAST_LOST,
+  kTaskFailed = HOLDFAST_TASK_FAILED,
+  kRetired = HOLDFAST_RETIRED,
 };
 
 inline const char* to_string(Status status) {

@@ -23,14 +23,16 @@ struct RequestsByKey : Observer {
   absl::flat_hash_map<std::string, uint64_t> counts;
 };
 
+Job ensemble_job(uint32_t nodes) {
+  return {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})};
+}
+
 }  // namespace
 
 EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank,
                                Duration slow_task) {
   RequestsByKey requests;
-  Cluster cluster(
-      {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})},
-      1);
+  Cluster cluster(ensemble_job(nodes), 1);
   cluster.agenda().run_for(3s);
   Program::CrewByEpoch crews;
   // A program outlives its end, since the agenda may still name it.
@@ -89,6 +91,37 @@ EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per
     costs.busiest_key = key;
   }
   costs.claim /= std::max<int64_t>(costs.finished, 1);
+  return costs;
+}
+
+TakeoverCosts measure_takeover(uint32_t nodes, Duration task_time, bool loses_power) {
+  Cluster cluster(ensemble_job(nodes), 1);
+  cluster.agenda().run_for(3s);
+  Program::CrewByEpoch crews;
+  std::list<Program> programs;
+  uint32_t running = cluster.layout().size();
+  for (Process& process : cluster.processes()) {
+    programs.emplace_back(cluster, process, crews, 60s, programs.size(), [&](Program& self) {
+      Ledger ledger(self, "ledger", cluster.layout().size(), 60s);
+      while (const std::optional<TaskClaim> claim = ledger.claim()) {
+        self.sleep(task_time);
+        ledger.finish(*claim, "result");
+      }
+      --running;
+    });
+  }
+  const Instant earliest_end = cluster.now() + 2 * task_time;
+  cluster.agenda().run_for(task_time / 2);
+  TakeoverCosts costs;
+  for (Process& process : cluster.processes()) {
+    if (cluster.layout().domain_of(process.rank()) != DomainId{}) continue;
+    loses_power ? cluster.power_off(process) : cluster.kill(process);
+    ++costs.victims;
+  }
+  if (!cluster.agenda().run_until([&] { return running == costs.victims; }, 10min)) {
+    throw Violation("ensemble", "it never ends");
+  }
+  costs.delay = cluster.now() - earliest_end;
   return costs;
 }
 

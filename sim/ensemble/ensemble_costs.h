@@ -24,4 +24,12 @@ struct EnsembleCosts {
 EnsembleCosts measure_ensemble(uint32_t nodes, int64_t tasks, uint64_t tasks_per_rank,
                                core::Duration slow_task = {});
 
+struct TakeoverCosts {
+  uint32_t victims = 0;
+  Span delay{};  // By which the ledger ended later than if their tasks had begun again at once.
+};
+
+// In the same job, each rank has one task of `task_time`, and a domain fails halfway through.
+TakeoverCosts measure_takeover(uint32_t nodes, core::Duration task_time, bool loses_power);
+
 }  // namespace holdfast::sim

@@ -33,6 +33,9 @@ class Program final : public Client {
     return acts_as_guest ? std::nullopt : std::optional(process_.member());
   }
   [[nodiscard]] bool is_guest() const override { return acts_as_guest; }
+  void inspect_view(absl::FunctionRef<void(const View&)> look) override {
+    look(process_.peer().view());
+  }
   Time now() override;
   uint64_t random() override { return dice_.next() | 1; }
 

@@ -47,6 +47,10 @@ holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name, si
   });
 }
 
+holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger, int64_t count) {
+  return guarded([&] { usable(ledger).ledger.set_max_crashes(count); });
+}
+
 holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim) {
   return guarded([&] {
     required(claim, "the place for the claim") = {};
@@ -95,7 +99,7 @@ holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* 
 holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index) {
   return guarded([&] {
     std::optional<Value> result = usable(ledger).ledger.pages().result(index);
-    if (!result) return result_of(HOLDFAST_NOT_FOUND, "the task is not finished, or is retired");
+    if (!result) return result_of(HOLDFAST_NOT_FOUND, "the task is not finished");
     return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = std::move(*result)});
   });
 }
@@ -103,6 +107,20 @@ holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index) {
 holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger) {
   return guarded(
       [&] { return numbered(static_cast<int64_t>(usable(ledger).ledger.pages().progress())); });
+}
+
+holdfast_result holdfast_ledger_failed(holdfast_ledger* ledger, int64_t* indices, size_t capacity) {
+  return guarded([&] {
+    const std::span<int64_t> room = required(indices, capacity, "the array of indices");
+    const std::vector<uint64_t> failed = usable(ledger).ledger.pages().failed();
+    std::copy_n(failed.begin(), std::min(failed.size(), room.size()), room.begin());
+    return result_with_size(failed.size());
+  });
+}
+
+holdfast_result holdfast_ledger_retry_failed(holdfast_ledger* ledger) {
+  return guarded(
+      [&] { return numbered(static_cast<int64_t>(usable(ledger).ledger.pages().retry_failed())); });
 }
 
 holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger) {

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/thread_slot.h"
 #include "recipes/client.h"
+#include "recipes/ledger_errors.h"
 
 namespace holdfast::core {
 namespace {
@@ -18,7 +19,7 @@ struct Words {
   const char* message;
 };
 
-constexpr std::array<Words, HOLDFAST_LOST + 1> kWords{{
+constexpr std::array<Words, HOLDFAST_RETIRED + 1> kWords{{
     {"ok", ""},
     {"not found", "there is no such key"},
     {"timeout", "the timeout passed first; wait again if there is time"},
@@ -40,6 +41,8 @@ constexpr std::array<Words, HOLDFAST_LOST + 1> kWords{{
     {"lost",
      "every copy of the key is gone, so repeating will not help: restart the job from a snapshot, "
      "or run `holdfast recover --reset-lost` to carry on without the lost keys"},
+    {"task failed", "a task of the ledger has failed"},
+    {"retired", "the ledger is retired"},
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {
@@ -91,6 +94,10 @@ holdfast_result result_of_exception() noexcept {
           "a write of this call may or may not have happened; repeat the call, as it has no ticket";
     }
     return result;
+  } catch (const TaskFailed& error) {
+    return remembered(HOLDFAST_TASK_FAILED, error);
+  } catch (const LedgerRetired& error) {
+    return remembered(HOLDFAST_RETIRED, error);
   } catch (const ForkedError& error) {
     return remembered(HOLDFAST_CLOSED, error);
   } catch (const std::invalid_argument& error) {

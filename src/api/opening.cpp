@@ -158,6 +158,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   session->set_call_options(
       {.retry_for = retry_for_of(given, process_environment), .knows_lost = knows_lost});
   session->set_place(options.itself);
+  session->log_to(config.log);
   if (config.restarts.value_or(0) > 0) {
     std::error_code ignored;
     session->on_leaving([marks = LauncherMarks(std::filesystem::absolute(config.dir, ignored)),
@@ -178,6 +179,8 @@ std::shared_ptr<Session> attach_session(const holdfast_options& given, bool know
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
       interrupted);
   session->set_call_options({.retry_for = retry_for, .knows_lost = knows_lost});
+  session->log_to([events = EventLog(config.dir, fmt::format("guest {}", getpid()), config.node)](
+                      std::string_view event) { events.add(event); });
   session->set_place({std::filesystem::absolute(config.dir), session->place().series,
                       is_jobs_directory(config.dir, process_environment)});
   note_opened(session);

@@ -163,6 +163,7 @@ void Session::close(Duration timeout) {
     if (gave_up_before) {
       closed = stop_when_let_go(left(), /*interruptible=*/true);
     } else if (finish_work(timeout)) {
+      client_.give_up_seat();
       way_out_.ask_to_close(left());
       closed = stop_when_let_go(left(), /*interruptible=*/true);
     }

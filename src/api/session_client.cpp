@@ -142,6 +142,39 @@ std::optional<Member> SessionClient::member() const {
   return session_.local() != nullptr ? std::optional(session_.local()->self()) : std::nullopt;
 }
 
+void SessionClient::inspect_view(absl::FunctionRef<void(const View&)> look) {
+  const Session::Work work(session_);
+  session_.local()->inspect([&](const Peer& peer) { look(peer.view()); });
+}
+
+// A seat is out of date once the guest has moved. A crash then goes uncounted, which is safe.
+Member SessionClient::guest_seat() {
+  if (const Time seated = seated_; seated == kNever || now() - seated > kGuestCrewLife) {
+    const Outcome got = run({.op = Op::kGuest, .argument = guest_name_, .target = kOwnGateway});
+    gateway_ = decode_value<Member>(got.value).value().rank.value;
+    seated_ = now();
+  }
+  return {{gateway_}, {static_cast<uint32_t>(guest_name_)}};
+}
+
+void SessionClient::give_up_seat() {
+  if (seated_.exchange(kNever) == kNever) return;
+  const auto is_answered = std::make_shared<bool>(false);
+  session_.endpoint().start({.op = Op::kGuest, .target = kOwnGateway},
+                            [is_answered](Outcome&&) { *is_answered = true; });
+  session_.endpoint().drive([&] { return *is_answered; }, Session::kSlice);
+}
+
+// The gateway is asked only once, as one that is silent may stay so.
+bool SessionClient::has_guest_vanished(Member seat) {
+  if (!crew()->is_up(seat.rank)) return false;
+  SessionFlight flight(session_, Caller::kLibrary, /*retry_for=*/{}, hurries_from_);
+  flight.start(0, {{.op = Op::kGuest, .argument = seat.incarnation.value, .target = seat.rank.value}});
+  Flight::Arrivals answers;
+  while (answers.empty()) answers = flight.collect(kCallDeadline);
+  return answers.front().second.number != 0;
+}
+
 bool SessionClient::is_guest() const {
   return session_.local() == nullptr && !session_.call_options().is_snapshot;
 }

@@ -23,11 +23,18 @@ class SessionClient final : public Client {
 
   // From then on, a call that has no answer within Session::kSlice fails.
   void hurry_from(std::chrono::steady_clock::time_point time) { hurries_from_ = time; }
+  void log_to(std::function<void(std::string_view)> log) { log_ = std::move(log); }
+  // Tells a guest's gateway that the end of its connection will be no crash.
+  void give_up_seat();
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
   [[nodiscard]] std::optional<Member> member() const override;
   [[nodiscard]] bool is_guest() const override;
+  void inspect_view(absl::FunctionRef<void(const View&)> look) override;
+  void log_event(std::string_view text) override { log_(text); }
+  Member guest_seat() override;
+  bool has_guest_vanished(Member seat) override;
   Time now() override;
   uint64_t random() override;
   [[nodiscard]] uint64_t guest_name() const override { return guest_name_; }
@@ -41,10 +48,13 @@ class SessionClient final : public Client {
   Session& session_;
   Caller caller_;
   std::chrono::steady_clock::time_point hurries_from_ = decltype(hurries_from_)::max();
+  std::function<void(std::string_view)> log_ = [](std::string_view) {};
+  std::atomic<uint32_t> gateway_ = 0;  // The rank at which this guest last gave its name,
+  std::atomic<Time> seated_{kNever};   // and when.
   CallMutex mutex_;
   CrewPtr crew_;
   Time fetched_;  // By a guest.
-  const uint64_t guest_name_ = random();
+  const uint64_t guest_name_ = random() >> 32 | 1;
 };
 
 }  // namespace holdfast::core

@@ -8,6 +8,8 @@
 namespace holdfast::core {
 namespace {
 
+constexpr size_t kMostVanishedGuests = 1024;
+
 uint64_t large_bytes_of(const GuestCall& request) {
   if (request.value) return request.value->size;
   if (request.call.value.large()) return request.call.value.size();
@@ -64,7 +66,12 @@ void Gateway::adopt(ConnectionPtr connection) {
   const ClientPtr& guest =
       guests_.emplace_back(std::make_shared<Client>(reactor_, std::move(connection)));
   const std::weak_ptr weak = guest;
-  guest->connection->on.ended = [this, weak](Ending) { dismiss(weak.lock()); };
+  guest->connection->on.ended = [this, weak](Ending) {
+    const ClientPtr ended = weak.lock();
+    if (ended && ended->name != 0) vanished_.push_back(ended->name);
+    if (vanished_.size() > kMostVanishedGuests) vanished_.pop_front();
+    dismiss(ended);
+  };
   guest->connection->on.packet = [this, weak](Packet&& packet) {
     on_packet(weak.lock(), std::move(packet));
   };
@@ -72,6 +79,10 @@ void Gateway::adopt(ConnectionPtr connection) {
 
 bool Gateway::has_guest(uint64_t name) const {
   return std::ranges::any_of(guests_, [&](const ClientPtr& guest) { return guest->name == name; });
+}
+
+bool Gateway::has_guest_vanished(uint64_t name) const {
+  return std::ranges::count(vanished_, name) > 0;
 }
 
 void Gateway::announce_end() {
@@ -92,6 +103,8 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     on_done(*guest, done->number);
   } else if (std::holds_alternative<Echo>(packet)) {
     answer(guest, Echo{machine_.hears_nobody()});
+  } else if (std::holds_alternative<GuestMove>(packet)) {
+    guest->name = 0;
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {

@@ -36,6 +36,7 @@ class Gateway {
   // When to advance again at the latest.
   [[nodiscard]] Time due() const { return due_; }
   [[nodiscard]] bool has_guest(uint64_t name) const;
+  [[nodiscard]] bool has_guest_vanished(uint64_t name) const;
   void announce_end();  // Of the job.
   void close();
 
@@ -101,6 +102,7 @@ class Gateway {
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;
   Epoch grants_reviewed_in_;
+  std::deque<uint64_t> vanished_;  // The names of guests whose connections ended, oldest first.
   std::list<ClientPtr> guests_;
   std::deque<Waiting> waiting_;
   std::multimap<Time, Waiting> held_;  // By deadline.

@@ -259,6 +259,10 @@ void Guest::lose_gateway() {
   grant_asked_ = false;
   recall_calls();
   link_.reset();
+  if (gateway_->is_open()) {
+    gateway_->on.ended = nullptr;
+    gateway_->send_last(GuestMove{});  // Or the gateway would take this guest for crashed.
+  }
   gateway_.reset();
   is_asked_to_move_ = false;
   if (has_end_notice_) return end_all_calls();

@@ -81,6 +81,14 @@ class Client {
   CrewPtr crew();
   [[nodiscard]] Duration patience() const;  // As long as a plain call may take.
 
+  // Shows a rank's view as it is now. `look` must be quick, and make no call. Not for guests.
+  virtual void inspect_view(absl::FunctionRef<void(const View&)> /*look*/) {}
+  virtual void log_event(std::string_view /*text*/) {}  // For `holdfast events`.
+  // A guest's gateway, with a random name for the guest in place of the incarnation.
+  virtual Member guest_seat() { return {}; }
+  // Whether that gateway saw the guest's connection end with no close, and no move to another.
+  virtual bool has_guest_vanished(Member /*seat*/) { return false; }
+
   // These throw CallFailed for any outcome but kOk, kNotFound and kConflict.
   // `fate` is filled in even if this throws.
   Outcome run(Call call, WriteFate* fate = nullptr);

@@ -1,12 +1,13 @@
 #include "recipes/crew.h"
 
 #include <algorithm>
+#include <set>
 
 #include "membership/view/reset.h"
 
 namespace holdfast::core {
 
-Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size()) {
+Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size()), layout_(view.shared_layout()) {
   Generation youngest;
   uint64_t births = 0;
   for (Rank rank; rank.value < size_; rank = rank.next()) {
@@ -17,6 +18,8 @@ Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size())
     if (state.finished) finished_.push_back(rank);
     if (state.drained) drained_.push_back(view.member(rank));
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
+    if (state.standing == Standing::kSilent) silent_.push_back(view.member(rank));
+    if (view.is_leaving(rank)) leaving_.push_back(view.member(rank));
     const Generation born = view.range({rank.value}).born;
     job_ = std::min(job_, born);
     youngest = std::max(youngest, born);
@@ -70,6 +73,39 @@ bool Crew::has_failed(const Owner& owner) const {
 bool Crew::has_stopped(const Owner& owner) const {
   return has_failed(owner) ||
          (owner.is_rank && std::ranges::binary_search(finished_, owner.member.rank));
+}
+
+bool Crew::has_ended_unasked(const Owner& owner) const {
+  return owner.job == job_ && owner.is_rank && !was_drained(owner) &&
+         (has_died(owner) || std::ranges::binary_search(leaving_, owner.member));
+}
+
+bool Crew::is_up(Rank rank) const { return !std::ranges::binary_search(down_, rank); }
+
+bool Crew::is_silent(const Owner& owner) const {
+  return owner.job == job_ && owner.is_rank && std::ranges::binary_search(silent_, owner.member);
+}
+
+std::optional<DomainId> Crew::domain_of(const Owner& owner) const {
+  if (owner.job != job_ || owner.member.rank.value >= size_) return std::nullopt;
+  return layout_->domain_of(owner.member.rank);
+}
+
+std::optional<DomainId> Crew::lost_domain_of(const Owner& owner) const {
+  const std::optional<DomainId> domain = domain_of(owner);
+  if (!domain || !owner.is_rank || owner.member.incarnation != incarnation_of(owner.member.rank)) {
+    return std::nullopt;
+  }
+  for (Rank rank; rank.value < size_; rank = rank.next()) {
+    if (layout_->domain_of(rank) == *domain && is_up(rank)) return std::nullopt;
+  }
+  return domain;
+}
+
+size_t Crew::domains_with_deaths() const {
+  std::set<DomainId> domains;
+  for (const Rank rank : dead_) domains.insert(layout_->domain_of(rank));
+  return domains.size();
 }
 
 }  // namespace holdfast::core

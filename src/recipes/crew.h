@@ -50,6 +50,17 @@ class Crew {
   // change with a restore.
   [[nodiscard]] uint64_t losses() const { return losses_; }
 
+  // Whether a rank of this job has died or left, other than by a drain or after calling close.
+  [[nodiscard]] bool has_ended_unasked(const Owner& owner) const;
+  [[nodiscard]] bool is_silent(const Owner& owner) const;  // It is down, and may come back.
+  [[nodiscard]] bool is_up(Rank rank) const;
+  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  // Nothing for an owner of another job. A guest is taken to be in its gateway's.
+  [[nodiscard]] std::optional<DomainId> domain_of(const Owner& owner) const;
+  // Only if the owner is a rank that has not been replaced, and all of that domain is down.
+  [[nodiscard]] std::optional<DomainId> lost_domain_of(const Owner& owner) const;
+  [[nodiscard]] size_t domains_with_deaths() const;
+
  private:
   [[nodiscard]] Incarnation incarnation_of(Rank rank) const;
 
@@ -64,6 +75,9 @@ class Crew {
   std::vector<Rank> finished_;
   std::vector<Member> drained_;
   std::vector<Member> restarted_;
+  std::vector<Member> silent_;
+  std::vector<Member> leaving_;
+  std::shared_ptr<const Layout> layout_;
 };
 
 using CrewPtr = std::shared_ptr<const Crew>;

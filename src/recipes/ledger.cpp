@@ -6,8 +6,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMostResultBytesInPage = 64;
-constexpr size_t kMostSightings = 65536;
-constexpr uint64_t kNewSightingsPerEviction = 16;
 // A process looks at so many random pages for one of its own, before it shares another's.
 constexpr uint32_t kLooksForOwnPage = 3;
 // With nothing to claim, a process reads so many pages between pauses.
@@ -26,7 +24,7 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
     : client_(client),
       pages_(client, name, tasks),
       name_hash_(hash_of(name)),
-      lease_(lease),
+      lease_ms_(std::chrono::ceil<milliseconds>(lease).count()),
       self_(client.self()),
       handle_(client.random()),
       page_(pages_.page(0)) {
@@ -42,8 +40,17 @@ void Ledger::start_over() {
   const uint64_t losses = pages_.losses();
   SharedRecord<LedgerPages::Header> end = pages_.end(losses);
   is_over_ = pages_.count() == 0 || pages_.is_over(end);
+  has_ended_well_ = false;
   page_ = pages_.page(here_);
   losses_ = losses;
+}
+
+void Ledger::set_max_crashes(int64_t count) {
+  if (count < 1) {
+    throw std::invalid_argument(fmt::format("max_crashes must be at least 1, not {}", count));
+  }
+  const std::scoped_lock lock(mutex_);
+  takeovers_.set_max_crashes(count);
 }
 
 std::optional<TaskClaim> Ledger::claim() {
@@ -55,22 +62,38 @@ std::optional<TaskClaim> Ledger::claim() {
       start_over();
       continue;
     }
-    if (is_over_) return std::nullopt;
+    if (is_over_) {
+      const std::vector<uint64_t> failed = failed_at_end();
+      if (failed.empty()) return std::nullopt;
+      pages_.throw_failed(failed.front(), failed.size());
+    }
     const uint64_t losses = losses_;
     lock.unlock();
     LedgerWatch watch(client_, pages_, losses, handle_);
-    const std::optional<TaskClaim> found = watch_for_task(watch, losses);
+    LedgerSeat news;
+    const std::optional<TaskClaim> found = watch_for_task(watch, losses, news.failed_end);
+    if (found) news.lead = found->task / pages_.page_tasks();
     lock.lock();
-    const bool is_over = !found && is_over_ && losses == losses_;
+    news.is_over = !found && is_over_ && losses == losses_;
+    news.has_ended_well = news.is_over && has_ended_well_;
     lock.unlock();
     try {
-      watch.leave(found ? std::optional(found->task / pages_.page_tasks()) : std::nullopt, is_over);
+      watch.leave(news);
     } catch (const std::exception&) {
       if (found) give_back(*found);
       throw;
     }
     if (found) return found;
+    if (news.failed_end) pages_.throw_failed(news.failed_end->first_task, news.failed_end->count);
   }
+}
+
+// A ledger that is over may have been retired with failed tasks.
+std::vector<uint64_t> Ledger::failed_at_end() {
+  if (has_ended_well_) return {};
+  std::vector<uint64_t> failed = pages_.failed();
+  has_ended_well_ = failed.empty();
+  return failed;
 }
 
 // Nobody else takes a task that belongs to a process which is up.
@@ -78,13 +101,14 @@ std::optional<TaskClaim> Ledger::recover_claim() {
   while (const std::optional<TaskClaim> claim = client_.untold_claims().take(name_hash_)) {
     LedgerPages::Page page = pages_.page(claim->task / pages_.page_tasks());
     const size_t place = claim->task % pages_.page_tasks();
+    bool stands = false;
     try {
-      page.read();
+      stands = place < page.read().slots.size() && page->slots[place].claim == claim->id;
+      if (!stands) SecondTries::leave(client_, claim->id);
     } catch (...) {
       give_back(*claim);
       throw;
     }
-    const bool stands = place < page->slots.size() && page->slots[place].claim == claim->id;
     if (page.key() == page_.key()) page_ = std::move(page);
     if (stands) return claim;
   }
@@ -111,15 +135,22 @@ std::optional<TaskClaim> Ledger::search_nearby() {
   return std::nullopt;
 }
 
-std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses) {
+std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses, std::optional<FailedEnd>& failed_end) {
+  const PageSpan all{0, pages_.count()};
   PageSpan part;
   std::optional<PageSpan> finished_part;
   for (uint32_t pauses = 0;; ++pauses) {
-    const bool goes_on = watch.advance();
+    const std::optional<LedgerSeat> end = watch.advance();
     if (std::exchange(part, watch.part()) != watch.part()) pauses = 0;
     std::unique_lock lock(mutex_);
     if (losses != losses_ || losses != pages_.losses()) return std::nullopt;
-    is_over_ |= !goes_on;
+    if (end) {
+      is_over_ |= end->is_over;
+      has_ended_well_ |= end->has_ended_well;
+      if (is_over_) failed_at_end();  // On behalf of all who wait for this process's seats.
+      failed_end = end->failed_end;
+      return std::nullopt;
+    }
     if (const auto found = follow_lead(watch.take_lead())) return found;
     if (!is_over_ && part != finished_part) {
       if (const uint64_t last = here_; !move_on_in(part)) {
@@ -128,8 +159,11 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
         return found;
       }
     }
-    if (!is_over_ && finished_part == PageSpan{0, pages_.count()}) announce_end();
-    if (is_over_) return std::nullopt;
+    if (!is_over_ && finished_part == all) announce_end();
+    if (!is_over_ && part == all && page_->failed_places() != 0) {
+      failed_end = pages_.find_failed_end(losses);
+    }
+    if (is_over_ || failed_end) return std::nullopt;
     lock.unlock();
     const Duration pause = doubled(kFirstClaimPause, pauses, kLongestClaimPause);
     watch.wait(part == finished_part ? kNever : client_.now() + pause);
@@ -156,7 +190,7 @@ std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last) {
 }
 
 bool Ledger::mark_if_finished() {
-  if (page_->finished() != pages_.tasks_in(here_)) return false;
+  if (page_->settled() != pages_.tasks_in(here_)) return false;
   if (losses_ != 0) pages_.reopen_lost(here_, page_);
   if (page_->finished() != pages_.tasks_in(here_)) return false;
   if (pages_.done(losses_).mark(here_)) announce_end();
@@ -191,65 +225,61 @@ void Ledger::announce_end() {
     return (losses_ != 0 || state.page_tasks != 0) && !std::exchange(state.is_over, true);
   });
   if (losses_ != 0) pages_.erase_if_retired(end.key(), client_.random());
-  is_over_ = true;
+  is_over_ = has_ended_well_ = true;
 }
 
 std::optional<TaskClaim> Ledger::claim_here() {
-  for (const uint64_t id = client_.random() | 1;; page_.read()) {
+  using enum Takeovers::Verdict::Action;
+  for (;; page_.read()) {
     is_over_ = !pages_.confirm(here_, page_);
-    const std::optional<size_t> place = is_over_ ? std::nullopt : pick(*page_);
-    if (!place) return std::nullopt;
+    if (is_over_) return std::nullopt;
+    const auto [place, verdict] = pick(*page_);
+    if (verdict.action == kLeave) return std::nullopt;
     TaskPage next = *page_;
-    const bool is_new = next.slots.empty();
-    next.confirmation = static_cast<uint8_t>(pages_.page_tasks() + 1);
-    next.slots.resize(std::max(next.slots.size(), *place + 1));
-    next.slots[*place] = {TaskSlot::Stage::kClaimed, id, self_,
-                          static_cast<uint64_t>(std::chrono::ceil<milliseconds>(lease_).count())};
-    const TaskClaim claim{static_cast<int64_t>(here_ * pages_.page_tasks() + *place), id};
-    try {
-      if (!page_.replace(std::move(next))) continue;
-    } catch (...) {
-      give_back(claim);
-      throw;
+    next.forget_tries(place);
+    next.tries.insert(next.tries.end(), verdict.tries.begin(), verdict.tries.end());
+    if (verdict.action == kSetAside) {
+      pages_.set_aside(here_ * pages_.page_tasks() + place, page_, std::move(next), verdict.reason);
+    } else if (const auto claim = take(place, std::move(next), verdict.action == kTakeListed)) {
+      return claim;
     }
-    if (is_new) busy_pages_met_ = 0;
-    has_claimed_here_ = true;
-    return claim;
   }
 }
 
-std::optional<size_t> Ledger::pick(const TaskPage& page) {
-  for (size_t place = 0; place < page.slots.size(); ++place) {
-    const uint64_t task = here_ * pages_.page_tasks() + place;
-    if (page.slots[place].is_finished()) {
-      sightings_.erase(task);
-    } else if (is_abandoned(task, page.slots[place])) {
-      return place;
+// Returns nothing if another process came between.
+std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_listed) {
+  constexpr uint64_t kListed = SecondTries::kListed;
+  const TaskClaim claim{static_cast<int64_t>(here_ * pages_.page_tasks() + place),
+                        (client_.random() & ~kListed) | (is_listed ? kListed : 0) | 1};
+  const bool is_new = next.slots.empty();
+  next.confirmation = static_cast<uint8_t>(pages_.page_tasks() + 1);
+  next.slots.resize(std::max(next.slots.size(), place + 1));
+  next.slots[place] = {TaskSlot::Stage::kClaimed, claim.id, takeovers_.claimant(), lease_ms_};
+  try {
+    if (is_listed && !takeovers_.second_tries().enter(claim.id, lease_ms_)) return std::nullopt;
+    if (!page_.replace(std::move(next))) {
+      SecondTries::leave(client_, claim.id);
+      return std::nullopt;
     }
+  } catch (...) {
+    give_back(claim);
+    throw;
+  }
+  if (is_new) busy_pages_met_ = 0;
+  has_claimed_here_ = true;
+  return claim;
+}
+
+std::pair<size_t, Takeovers::Verdict> Ledger::pick(const TaskPage& page) {
+  using enum Takeovers::Verdict::Action;
+  for (size_t place = 0; place < page.slots.size(); ++place) {
+    Takeovers::Verdict verdict = takeovers_.judge(here_ * pages_.page_tasks() + place, page, place);
+    if (verdict.action != kLeave) return {place, std::move(verdict)};
   }
   const bool is_anothers = !page.slots.empty() && !has_claimed_here_;
-  if (is_anothers && busy_pages_met_ < kLooksForOwnPage) return std::nullopt;
-  if (page.slots.size() == pages_.tasks_in(here_)) return std::nullopt;
-  return page.slots.size();
-}
-
-bool Ledger::is_abandoned(uint64_t task, const TaskSlot& slot) {
-  if (slot.stage == TaskSlot::Stage::kFree) return true;
-  // A suspended rank is down in its own view too, and yet works on.
-  const bool is_own = self_.is_rank && slot.owner.fields() == self_.fields();
-  if (!is_own && client_.crew()->has_stopped(slot.owner)) return true;
-  if (sightings_.size() >= kMostSightings && !sightings_.contains(task)) {
-    // Most must last until their pages come round again, and those that never will must go in time.
-    if (client_.random() / 2 % kNewSightingsPerEviction != 0) return false;
-    const auto some = sightings_.lower_bound(client_.random() % (sightings_.rbegin()->first + 1));
-    sightings_.erase(some);
-  }
-  Sighting& seen = sightings_[task];
-  const Time now = client_.now();
-  if (seen.claim != slot.claim || seen.renewals != slot.renewals) {
-    seen = {slot.claim, slot.renewals, now};
-  }
-  return std::cmp_greater_equal((now - seen.since) / milliseconds(1), slot.lease_ms);
+  if (is_anothers && busy_pages_met_ < kLooksForOwnPage) return {};
+  if (page.slots.size() == pages_.tasks_in(here_)) return {};
+  return {page.slots.size(), {kTake}};
 }
 
 // Returns the slot as it is afterwards. That of a retired ledger is free.
@@ -263,7 +293,10 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, W
   page.update(
       [&](TaskPage& state) {
         pages_.check_size(state);
-        return !state.is_closed() && place < state.slots.size() && edit(state.slots[place]);
+        if (state.is_closed() || place >= state.slots.size()) return false;
+        const bool has_changed = edit(state.slots[place]);
+        if (state.slots[place].is_finished()) state.forget_tries(place);
+        return has_changed;
       },
       fate);
   return place < page->slots.size() ? page->slots[place] : TaskSlot{};
@@ -271,6 +304,7 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, W
 
 bool Ledger::renew(TaskClaim claim) {
   pages_.check_task(claim.task);
+  SecondTries::renew(client_, claim.id);
   const auto stands = [&](const TaskSlot& slot) {
     return slot.stage == TaskSlot::Stage::kClaimed && slot.claim == claim.id;
   };
@@ -293,6 +327,7 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
   if (is_untold != nullptr && *is_untold && !record.has_failed) turn.note_failure();
   bool has_tried = false;
   try {
+    SecondTries::leave(client_, claim.id);  // The task has run, whatever becomes of its result.
     // The page cannot tell, once the ledger is retired.
     const bool has_won =
         client_.has_happened(record.fate) || store_result(claim, result, record, has_tried);

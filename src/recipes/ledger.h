@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <mutex>
 
+#include "recipes/ledger_takeovers.h"
 #include "recipes/ledger_watch.h"
 
 namespace holdfast::core {
@@ -12,7 +12,10 @@ class Ledger {
  public:
   Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease);
 
-  // Waits for a task. Returns nothing once all are finished, or the ledger is retired.
+  // This handle sets a task aside once so many of its owners have crashed.
+  void set_max_crashes(int64_t count);
+  // Waits for a task. Returns nothing once all are finished, or the ledger is retired. Throws
+  // TaskFailed instead if any has failed.
   std::optional<TaskClaim> claim();
   // For a claim that never reached the program. The next call of `claim` returns it.
   void give_back(TaskClaim claim) { client_.untold_claims().add(name_hash_, claim); }
@@ -25,23 +28,18 @@ class Ledger {
   LedgerPages& pages() { return pages_; }
 
  private:
-  // When another's claim was first seen as it is now. Each observer times leases by its own clock.
-  struct Sighting {
-    uint64_t claim = 0;
-    uint64_t renewals = 0;
-    Time since;
-  };
-
   void start_over();
   std::optional<TaskClaim> recover_claim();
   std::optional<TaskClaim> search_nearby();
-  std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses);
+  std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses,
+ std::optional<FailedEnd>& failed_end);
   std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
   std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
   bool mark_if_finished();
   std::optional<TaskClaim> claim_here();
-  std::optional<size_t> pick(const TaskPage& page);
-  bool is_abandoned(uint64_t task, const TaskSlot& slot);
+  std::pair<size_t, Takeovers::Verdict> pick(const TaskPage& page);
+  std::optional<TaskClaim> take(size_t place, TaskPage next, bool is_listed);
+  std::vector<uint64_t> failed_at_end();
   bool move_on_in(PageSpan part);
   bool move_into(PageSpan span);
   void announce_end();
@@ -53,18 +51,19 @@ class Ledger {
   Client& client_;
   LedgerPages pages_;
   const uint64_t name_hash_;
-  const Duration lease_;
+  const uint64_t lease_ms_;
   const Owner self_;
   const uint64_t handle_;
 
   CallMutex mutex_;      // For the rest.
   uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.
   bool is_over_ = false;
+  bool has_ended_well_ = false;  // It is over, and known to have no failed task.
   uint64_t here_ = 0;       // The page that this process works on,
   LedgerPages::Page page_;  // as it last saw it.
   bool has_claimed_here_ = false;
   uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
-  std::map<uint64_t, Sighting> sightings_;
+  Takeovers takeovers_{client_, self_};
 };
 
 }  // namespace holdfast::core

@@ -1,6 +1,7 @@
 #include "recipes/ledger_pages.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 #include <iterator>
 #include <map>
@@ -40,11 +41,29 @@ std::vector<uint64_t> sizes_that_fit(const std::map<uint64_t, TaskPage>& pages,
   return sizes;
 }
 
+[[noreturn]] void throw_retired(const std::string& name) {
+  throw LedgerRetired(fmt::format(
+      "the ledger {:?} is retired, so its tasks and results are erased; a process that comes this "
+      "late should skip the work that needed them",
+      name));
+}
+
 }  // namespace
 
 uint64_t TaskPage::finished() const {
   return is_closed() ? slots[0].renewals : std::ranges::count_if(slots, &TaskSlot::is_finished);
 }
+
+uint64_t TaskPage::failed_places() const {
+  if (is_closed()) return slots[0].lease_ms;
+  uint64_t mask = 0;
+  for (size_t place = 0; place < slots.size(); ++place) {
+    if (slots[place].has_failed()) mask |= uint64_t{1} << place;
+  }
+  return mask;
+}
+
+uint64_t TaskPage::settled() const { return finished() + std::popcount(failed_places()); }
 
 LedgerPages::LedgerPages(Client& client, const std::string& name, int64_t tasks)
     : client_(client),
@@ -141,9 +160,15 @@ bool LedgerPages::is_over(SharedRecord<Header>& end) {
 }
 
 LedgerPages::Retirement LedgerPages::retirement() {
-  const std::optional<uint64_t> finished = header().read().finished_when_retired;
-  Retirement found{finished.has_value(), finished};
-  if (finished || losses() == 0) return found;
+  Retirement found;
+  const auto take_counts = [&](const Header& from) {
+    if (!from.finished_when_retired) return;
+    found.is_sealed = true;
+    found.finished = from.finished_when_retired;
+    found.failed = from.failed_when_retired;
+  };
+  take_counts(header().read());
+  if (found.finished || losses() == 0) return found;
   client_.run_all(
       kSealsWithCopy, kSealsWithCopy,
       [&](size_t index) {
@@ -152,9 +177,10 @@ LedgerPages::Retirement LedgerPages::retirement() {
       [&](size_t, Outcome&& seal) {
         if (seal.status != Status::kOk) return;
         found.is_sealed = true;
-        const std::optional<Header> copy = decode_value<Header>(seal.value);
+        std::optional<Header> copy = decode_value<Header>(seal.value);
+        if (!copy) copy = Header::from_first_format(seal.value);
         found.has_lost_count |= !copy;
-        if (copy && copy->finished_when_retired) found.finished = copy->finished_when_retired;
+        if (copy) take_counts(*copy);
       });
   found.has_lost_count &= !found.finished;
   return found;
@@ -229,18 +255,26 @@ void LedgerPages::reopen_lost(uint64_t number, Page& page) {
   });
 }
 
+void LedgerPages::check_not_retired(uint64_t number, const TaskPage& page) {
+  if (page.is_confirmed() || (!page.is_closed() && !is_sealed(number))) return;
+  throw_retired(name_);
+}
+
 std::optional<Value> LedgerPages::result(int64_t task) {
   check_task(task);
   const TaskPage state = page(task / page_tasks()).read();
   check_size(state);
   const uint64_t place = task % page_tasks();
-  if (place >= state.slots.size() || !state.slots[place].is_finished()) return std::nullopt;
+  check_not_retired(task / page_tasks(), state);
+  if (place >= state.slots.size()) return std::nullopt;
   const TaskSlot& slot = state.slots[place];
+  if (slot.has_failed()) throw_failed(task, 1);
+  if (!slot.is_finished()) return std::nullopt;
   if (slot.stage == TaskSlot::Stage::kFinished) return Value::copy_of(slot.result);
   Outcome apart = client_.get(result_key(task, slot.claim));
   if (apart.status == Status::kOk) return std::move(apart.value);
   if (retirement().is_final() || page(task / page_tasks()).read().is_closed()) {
-    return std::nullopt;
+    throw_retired(name_);
   }
   throw_missing(fmt::format("the result of task {} of the ledger {:?}", task, name_));
 }
@@ -258,11 +292,18 @@ uint64_t LedgerPages::progress() {
 }
 
 uint64_t LedgerPages::count_finished(uint64_t losses) {
-  const std::vector<uint64_t> open = done(losses).all_unmarked();
   uint64_t finished = shape_.tasks;
-  for (size_t first = 0; first < open.size(); first += kSmallCallWindow) {
-    const auto some =
-        std::span(open).subspan(first, std::min(kSmallCallWindow, open.size() - first));
+  read_pages(done(losses).all_unmarked(), [&](uint64_t number, const TaskPage& state) {
+    finished -= tasks_in(number) - state.finished();
+    if (losses != 0) finished -= lost_results(number, state).size();
+  });
+  return finished;
+}
+
+void LedgerPages::read_pages(std::span<const uint64_t> numbers,
+                             absl::FunctionRef<void(uint64_t, const TaskPage&)> visit) {
+  for (size_t first = 0; first < numbers.size(); first += kSmallCallWindow) {
+    const auto some = numbers.subspan(first, std::min(kSmallCallWindow, numbers.size() - first));
     std::vector<TaskPage> states(some.size());
     client_.run_all(
         some.size(), kSmallCallWindow,
@@ -272,11 +313,9 @@ uint64_t LedgerPages::count_finished(uint64_t losses) {
         [&](size_t index, Outcome&& outcome) { states[index] = page(some[index]).adopt(outcome); });
     for (size_t index = 0; index < some.size(); ++index) {
       check_size(states[index]);
-      finished -= tasks_in(some[index]) - states[index].finished();
-      if (losses != 0) finished -= lost_results(some[index], states[index]).size();
+      visit(some[index], states[index]);
     }
   }
-  return finished;
 }
 
 // The seals keep new pages from use, and closing the others ends their claims. Only then is the
@@ -292,6 +331,7 @@ void LedgerPages::seal(bool& has_changed) {
     std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
     close(std::move(numbers), has_changed);
     known.finished = progress();
+    known.failed = failed();
   }
   SharedRecord<Header> record = header();
   record.read();
@@ -300,6 +340,7 @@ void LedgerPages::seal(bool& has_changed) {
     state = shape_;  // A reset may have taken it.
     state.is_over = true;
     state.finished_when_retired = known.finished;
+    state.failed_when_retired = known.failed;
     return true;
   });
   write_seals(Op::kPut, kSealsWithCopy, *record, has_changed);
@@ -343,7 +384,7 @@ void LedgerPages::close(std::vector<uint64_t> numbers, bool& has_changed) {
           Call write{Op::kEraseIf, read.key(), {}, read.version()};
           if (read->is_confirmed()) {
             write.op = Op::kPutIf;
-            write.value = encode_value(TaskPage::closed(read->finished()));
+            write.value = encode_value(read->closed());
           }
           writes.emplace_back(numbers[index], std::move(write));
         });
@@ -408,7 +449,7 @@ void LedgerPages::erase_sealed(bool& has_changed) {
   client_.run_all(
       seats.size(), kSmallCallWindow,
       [&](size_t index) {
-        return Call{Op::kPut, seats[index], encode_value(Seat{.is_over = true})};
+        return Call{Op::kPut, seats[index], encode_value(LedgerSeat{.is_over = true})};
       },
       [](size_t, Outcome&&) {});
   erase(keys, has_changed);

@@ -3,40 +3,10 @@
 #include <atomic>
 
 #include "recipes/done_tree.h"
+#include "recipes/ledger_errors.h"
+#include "recipes/ledger_records.h"
 
 namespace holdfast::core {
-
-// One task's place in a page.
-struct TaskSlot {
-  enum class Stage : uint8_t { kFree, kClaimed, kFinished, kFinishedApart, kLast = kFinishedApart };
-
-  Stage stage = Stage::kFree;
-  uint64_t claim = 0;  // The latest, or the one that finished the task.
-  Owner owner;
-  uint64_t lease_ms = 0;
-  uint64_t renewals = 0;
-  std::string result;  // Unless it is kept apart, under a key that names the claim.
-
-  [[nodiscard]] bool is_finished() const { return stage >= Stage::kFinished; }
-  HOLDFAST_FIELDS(stage, claim, owner, lease_ms, renewals, result)
-};
-
-// Some tasks under one key. Each claim and each finish is one conditional put of its page.
-struct TaskPage {
-  // Not 0 once somebody has found the ledger in use after this key was made, so that retiring it
-  // will erase the key and so end all that holders of its version can do. Until then the page takes
-  // no claim. It is 1 more than the tasks of a full page, or 1 if the first release wrote it.
-  uint8_t confirmation = 0;
-  std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
-
-  // What retiring makes of a page before it erases it. It is no longer than any page with a claim.
-  static TaskPage closed(uint64_t finished) { return {0, {{.renewals = finished}}}; }
-  [[nodiscard]] bool is_confirmed() const { return confirmation != 0; }
-  [[nodiscard]] uint64_t page_tasks() const { return is_confirmed() ? confirmation - 1 : 0; }
-  [[nodiscard]] bool is_closed() const { return !is_confirmed() && !slots.empty(); }
-  [[nodiscard]] uint64_t finished() const;
-  HOLDFAST_FIELDS(confirmation, slots)
-};
 
 // The keys of a ledger, and what does not depend on who works on it. Thread-safe.
 //
@@ -45,22 +15,7 @@ struct TaskPage {
 class LedgerPages {
  public:
   using Page = SharedRecord<TaskPage>;
-  struct Header {
-    uint64_t tasks = 0;
-    uint64_t page_tasks = 0;
-    uint64_t seals = 0;  // Retiring writes so many keys, so that no one key is asked by all.
-    bool is_over = false;
-    std::optional<uint64_t> finished_when_retired;
-    HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired)
-  };
-  // See LedgerWatch.
-  struct Seat {
-    uint64_t handle = 0;  // 0 if it is vacant.
-    Owner holder;
-    bool is_over = false;
-    std::optional<uint64_t> lead;  // The page on which its last holder found a task.
-    HOLDFAST_FIELDS(handle, holder, is_over, lead)
-  };
+  using Header = LedgerHeader;
 
   LedgerPages(Client& client, const std::string& name, int64_t tasks);
 
@@ -85,9 +40,19 @@ class LedgerPages {
   bool erase_if_retired(const std::string& key, uint64_t number);
   // Frees the tasks whose results are gone, so that they are claimed again.
   void reopen_lost(uint64_t number, Page& page);
+  // Nothing if the task is unfinished. Throws TaskFailed or LedgerRetired.
   std::optional<Value> result(int64_t task);
   uint64_t progress();
   void retire();
+
+  // Writes `next` with the task as failed, unless the page has changed.
+  void set_aside(uint64_t task, Page& page, TaskPage next, std::string_view reason);
+  std::vector<uint64_t> failed();  // Sorted.
+  uint64_t retry_failed();         // Returns how many this call has put back.
+  // Nothing while any task may still be finished.
+  std::optional<FailedEnd> find_failed_end(uint64_t losses);
+  bool still_holds(const FailedEnd& end);
+  [[noreturn]] void throw_failed(uint64_t first_task, uint64_t count) const;
 
  private:
   // What the header says of retiring, and after a reset also the seals that keep copies of it.
@@ -95,11 +60,23 @@ class LedgerPages {
     bool is_sealed = false;
     std::optional<uint64_t> finished;
     bool has_lost_count = false;  // The seals are of a release that kept no copies.
+    std::vector<uint64_t> failed;
 
     [[nodiscard]] bool is_final() const { return finished || has_lost_count; }
   };
 
+  // The pages on which a task has ever failed. Each is listed before it is changed.
+  struct FailureIndex {
+    std::vector<uint64_t> pages;
+    HOLDFAST_FIELDS(pages)
+  };
+
+  [[nodiscard]] SharedRecord<FailureIndex> failure_index() const;
+  std::vector<uint64_t> pages_that_may_have_failures();
+  void read_pages(std::span<const uint64_t> numbers,
+                  absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
   Retirement retirement();
+  void check_not_retired(uint64_t number, const TaskPage& page);
   bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
   static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name,

@@ -51,24 +51,26 @@ void LedgerWatch::renew() {
   }
 }
 
-bool LedgerWatch::advance() {
+std::optional<LedgerSeat> LedgerWatch::advance() {
+  const Seat over{.is_over = true};
   if (client_.now() >= renew_at_) renew();
   while (!has_won()) {
     SharedRecord<Seat>& seat = seats_[held_];
     const Version before = seat.version();
-    if (seat.read().is_over) return false;
+    if (seat.read().is_over) return *seat;
+    if (seat->failed_end && pages_.still_holds(*seat->failed_end)) return *seat;
     if (seat->lead && seat->lead != last_lead_) new_lead_ = last_lead_ = seat->lead;
     if (seat.version() != before || expires_at_ == kNever) {
       expires_at_ = client_.now() + kSeatExpiry;
     }
-    if (!is_free(*seat)) return true;
+    if (!is_free(*seat)) return std::nullopt;
     const bool is_new = seat.version() == 0;
     if (!take(seat)) continue;
     ++held_;
     expires_at_ = kNever;
-    if (is_new && pages_.erase_if_retired(seat.key(), client_.random())) return false;
+    if (is_new && pages_.erase_if_retired(seat.key(), client_.random())) return over;
   }
-  return !pages_.is_over(end_);
+  return pages_.is_over(end_) ? std::optional(over) : std::nullopt;
 }
 
 PageSpan LedgerWatch::part() const {
@@ -85,9 +87,9 @@ void LedgerWatch::wait(Time deadline) {
                 [&] { return !has_won() && is_free(*seats_[held_]); });
 }
 
-void LedgerWatch::leave(std::optional<uint64_t> found_on, bool is_over) {
+void LedgerWatch::leave(const Seat& news) {
   try {
-    while (held_ > 0) std::ignore = seats_[--held_].replace({.is_over = is_over, .lead = found_on});
+    while (held_ > 0) std::ignore = seats_[--held_].replace(news);
   } catch (const CallFailed&) {
     held_ = 0;  // The caller may hold a claim by now, which an error would lose.
   }

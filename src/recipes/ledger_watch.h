@@ -17,20 +17,20 @@ class LedgerWatch {
   // `handle` tells this process's seats from those of others, also in a later call.
   LedgerWatch(Client& client, LedgerPages& pages, uint64_t losses, uint64_t handle);
 
-  // Renews the seats that it has, and takes all that it can. Returns false if the ledger is over.
-  bool advance();
+  // Renews the seats that it has, and takes all that it can. Returns any news of the end.
+  std::optional<LedgerSeat> advance();
   // The pages to watch now. There may be none.
   [[nodiscard]] PageSpan part() const;
   // Waits until the deadline, or until there is a reason to call advance.
   void wait(Time deadline);
   // A page on which another has found a task, since this was last asked. There may be more nearby.
   std::optional<uint64_t> take_lead() { return std::exchange(new_lead_, std::nullopt); }
-  // Hands its seats on, with the page on which it found a task, or the news that the ledger is
-  // over. If that fails, they expire.
-  void leave(std::optional<uint64_t> found_on, bool is_over);
+  // Hands its seats on, with the page on which it found a task, or the news of the end. If that
+  // fails, they expire.
+  void leave(const LedgerSeat& news);
 
  private:
-  using Seat = LedgerPages::Seat;
+  using Seat = LedgerSeat;
 
   [[nodiscard]] bool has_won() const { return held_ == seats_.size(); }
   [[nodiscard]] bool is_free(const Seat& seat) const;

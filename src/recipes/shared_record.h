@@ -59,11 +59,16 @@ class SharedRecord {
       if (!change(state)) return false;
       const Time began = client_->now();
       if (replace(std::move(state), fate)) return true;
-      // Racing writers spread out over twice as many round trips each time.
-      const Duration spread = doubled(client_->now() - began, conflicts, kCallDeadline / 8);
-      if (conflicts > 0) client_->sleep(Duration(client_->random() % (spread.count() + 1)));
+      back_off(began, conflicts);
       read();
     }
+  }
+
+  // After a write that began then and lost. Racing writers spread out over twice as many round
+  // trips with each earlier conflict.
+  void back_off(Time began, uint32_t conflicts) {
+    const Duration spread = doubled(client_->now() - began, conflicts, kCallDeadline / 8);
+    if (conflicts > 0) client_->sleep(Duration(client_->random() % (spread.count() + 1)));
   }
 
  private:

@@ -8,6 +8,12 @@ namespace holdfast::core {
 
 FakeJob::FakeJob() { launch({1}, kRanks); }
 
+FakeJob::FakeJob(std::vector<Site> sites, uint32_t copies) {
+  const auto layout = std::make_shared<Layout>(std::move(sites), copies);
+  view_ = View::launch(layout, std::vector<Address>(layout->size()));
+  crew = std::make_shared<Crew>(*view_);
+}
+
 void FakeJob::launch(Generation generation, uint32_t ranks) {
   static std::map<uint32_t, std::shared_ptr<Layout>> layouts;
   if (!layouts[ranks]) layouts[ranks] = std::make_shared<Layout>(uniform_sites(ranks, 1, 1), 3);

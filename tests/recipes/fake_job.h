@@ -14,6 +14,7 @@ class FakeJob {
   static constexpr uint32_t kRanks = 6;
 
   FakeJob();
+  explicit FakeJob(std::vector<Site> sites, uint32_t copies = 4);
 
   Outcome apply(const Call& call);
   void change_view(const Change& change);
@@ -23,12 +24,14 @@ class FakeJob {
   void restore(uint32_t ranks = kRanks);  // Starts the next job with all keys.
   [[nodiscard]] std::vector<std::string> keys_with(std::string_view part) const;
   [[nodiscard]] size_t bytes() const;
+  [[nodiscard]] const View& view() const { return *view_; }
 
   size_t room = SIZE_MAX;  // Writes that make the table larger than this end Full.
   std::map<std::string, Outcome> table;
   std::set<uint64_t> dead_guests;  // Their names.
   CrewPtr crew;
   Time time;
+  std::vector<std::string> events;
   uint64_t last_number = 0;
 
  private:
@@ -52,6 +55,12 @@ class FakeProcess final : public Client {
   // Makes that happen once, at the first call for which `is_it` is true.
   void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
 
+  void inspect_view(absl::FunctionRef<void(const View&)> look) override { look(job_.view()); }
+  void log_event(std::string_view text) override { job_.events.emplace_back(text); }
+  Member guest_seat() override { return {{FakeJob::kRanks - 1}, {static_cast<uint32_t>(name_)}}; }
+  bool has_guest_vanished(Member seat) override {
+    return job_.dead_guests.contains(seat.incarnation.value);
+  }
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override {
     return job_.keys_with(prefix);

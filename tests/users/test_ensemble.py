@@ -85,7 +85,8 @@ class Ledger(JobTest):
         self.assertEqual(sorted(finished), list(range(5000)))
         self.assertEqual((ledger.progress(), ledger.result(4321)), (5000, b"4321"))
         ledger.retire()
-        self.assertEqual((ledger.progress(), ledger.result(4321)), (5000, None))
+        self.assertEqual(ledger.progress(), 5000)
+        self.assertRaises(holdfast.Retired, ledger.result, 4321)
         self.assertEqual((kept.finish(), list(store.ledger("work", 5000))), (False, []))
         eventually(lambda: store.status()["data"]["keys"] < 10)
 

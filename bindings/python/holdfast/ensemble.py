@@ -41,7 +41,10 @@ class Claim:
 
 
 class Ledger:
-    """From `store.ledger`. Iterating claims tasks until all are finished, by whichever ranks."""
+    """From `store.ledger`. Iterating claims tasks until all are finished, by whichever ranks.
+
+    If any task has failed, the loop raises TaskFailed in place of ending.
+    """
 
     def __init__(self, store: object, ledger: _native.Ledger) -> None:
         self._store = store
@@ -64,13 +67,21 @@ class Ledger:
         raise StopIteration
 
     def result(self, index: int) -> bytes | None:
-        """What the task was finished with. None until then, and once the ledger is retired."""
+        """What the task was finished with. None until then. Raises TaskFailed or Retired."""
         item = self._ledger.result(whole_number(index, "index"))
         return None if item is None else item.value
 
     def progress(self) -> int:
         """How many tasks are finished."""
         return self._ledger.progress()
+
+    def failed(self) -> list[int]:
+        """The tasks that were set aside because their owners crashed."""
+        return self._ledger.failed()
+
+    def retry_failed(self) -> int:
+        """Lets the failed tasks be claimed again, and gives their number."""
+        return self._ledger.retry_failed()
 
     def retire(self) -> None:
         """Erases the tasks and their results. None is ever claimed or finished again."""

@@ -38,5 +38,13 @@ class Closed(Error):
     """The store has closed, or belongs to the parent of this forked process."""
 
 
+class TaskFailed(Error):
+    """A ledger has set a task aside, as its owners crashed. `ledger.failed()` lists such tasks."""
+
+
+class Retired(Error):
+    """The ledger is retired, so its tasks and results are erased."""
+
+
 class Timeout(Error, TimeoutError):
     """`close`, or waiting for a task, outlasted its timeout."""

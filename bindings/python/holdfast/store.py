@@ -184,11 +184,16 @@ class Store:
         """Waits until every rank has arrived, is down or has closed. All get the same list."""
         return _native.barrier(self._capsule, name, timeout)
 
-    def ledger(self, name: Key, count: int, lease: float | None = 60) -> Ledger:
-        """Tasks 0 to count - 1. One that is not renewed for `lease` seconds may be taken over."""
-        return Ledger(
-            self, _native.Ledger(self._capsule, name, whole_number(count, "count"), lease)
-        )
+    def ledger(
+        self, name: Key, count: int, lease: float | None = 60, *, max_crashes: int = 2
+    ) -> Ledger:
+        """Tasks 0 to count - 1. One that is not renewed for `lease` seconds may be taken over.
+
+        One whose owners have crashed `max_crashes` times is set aside as failed.
+        """
+        ledger = _native.Ledger(self._capsule, name, whole_number(count, "count"), lease)
+        ledger.set_max_crashes(whole_number(max_crashes, "max_crashes"))
+        return Ledger(self, ledger)
 
     def status(self, interval: float = 0.1) -> dict[str, Any]:
         """What `holdfast status --json` reports, with rates over `interval` seconds."""

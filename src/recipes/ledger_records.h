@@ -1,0 +1,118 @@
+#pragma once
+
+#include "recipes/shared_record.h"
+
+// What a ledger stores. Snapshots hold these records, so a new field goes at the end, and must be
+// one whose default is encoded as a zero byte.
+namespace holdfast::core {
+
+// Decodes a record that an earlier release wrote without its last `missing` fields.
+template <class Record>
+std::optional<Record> decode_shorter(const Value& value, size_t missing) {
+  return decode<Record>(std::string(value.bytes()).append(missing, '\0'));
+}
+
+// One task's place in a page.
+struct TaskSlot {
+  enum class Stage : uint8_t {
+    kFree,
+    kClaimed,
+    kFinished,
+    kFinishedApart,
+    kFailed,
+    kPutBack,  // Free again after it failed.
+    kLast = kPutBack,
+  };
+
+  Stage stage = Stage::kFree;
+  uint64_t claim = 0;  // The latest, or the one that finished the task.
+  Owner owner;         // A guest's `member` is its seat: see Client::guest_seat.
+  uint64_t lease_ms = 0;
+  uint64_t renewals = 0;
+  std::string result;  // Unless it is kept apart, under a key that names the claim.
+
+  [[nodiscard]] bool is_finished() const {
+    return stage == Stage::kFinished || stage == Stage::kFinishedApart;
+  }
+  [[nodiscard]] bool has_failed() const { return stage == Stage::kFailed; }
+  HOLDFAST_FIELDS(stage, claim, owner, lease_ms, renewals, result)
+};
+
+// One owner of a task that has been taken over.
+struct TaskTry {
+  uint8_t place = 0;  // Of the task in its page.
+  Owner owner;
+  // Owners that had the task at the same time in one failure domain share a group. One power cut
+  // may kill them all, so their crashes count as one.
+  uint32_t group = 0;
+  bool has_crashed = false;
+  HOLDFAST_FIELDS(place, owner, group, has_crashed)
+};
+
+// Some tasks under one key. Each claim and each finish is one conditional put of its page.
+struct TaskPage {
+  // Not 0 once somebody has found the ledger in use after this key was made, so that retiring it
+  // will erase the key and so end all that holders of its version can do. Until then the page takes
+  // no claim. It is 1 more than the tasks of a full page, or 1 if the first release wrote it.
+  uint8_t confirmation = 0;
+  std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
+  std::vector<TaskTry> tries;   // Only of unfinished tasks, oldest first.
+
+  static std::optional<TaskPage> from_first_format(const Value& value) {
+    return decode_shorter<TaskPage>(value, 1);
+  }
+  // What retiring makes of a page before it erases it. It is no longer than any page with a claim.
+  [[nodiscard]] TaskPage closed() const {
+    return {0, {{.lease_ms = failed_places(), .renewals = finished()}}};
+  }
+  [[nodiscard]] bool is_confirmed() const { return confirmation != 0; }
+  [[nodiscard]] uint64_t page_tasks() const { return is_confirmed() ? confirmation - 1 : 0; }
+  [[nodiscard]] bool is_closed() const { return !is_confirmed() && !slots.empty(); }
+  [[nodiscard]] uint64_t finished() const;
+  [[nodiscard]] uint64_t failed_places() const;  // As a mask.
+  [[nodiscard]] uint64_t settled() const;        // Finished or failed.
+  void forget_tries(size_t place) {
+    std::erase_if(tries, [&](const TaskTry& each) { return each.place == place; });
+  }
+  HOLDFAST_FIELDS(confirmation, slots, tries)
+};
+
+struct LedgerHeader {
+  uint64_t tasks = 0;
+  uint64_t page_tasks = 0;
+  uint64_t seals = 0;  // Retiring writes so many keys, so that no one key is asked by all.
+  bool is_over = false;
+  std::optional<uint64_t> finished_when_retired;
+  std::vector<uint64_t> failed_when_retired;
+
+  static std::optional<LedgerHeader> from_first_format(const Value& value) {
+    return decode_shorter<LedgerHeader>(value, 1);
+  }
+  HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired)
+};
+
+// The news that all tasks which are left have failed. Putting them back makes it out of date, so it
+// holds only while the first one's page is at `version`.
+struct FailedEnd {
+  uint64_t first_task = 0;
+  uint64_t count = 0;
+  Version version = 0;
+  HOLDFAST_FIELDS(first_task, count, version)
+};
+
+// See LedgerWatch.
+struct LedgerSeat {
+  uint64_t handle = 0;  // 0 if it is vacant.
+  Owner holder;
+  bool is_over = false;
+  std::optional<uint64_t> lead;  // The page on which its last holder found a task.
+  bool has_ended_well = false;   // It is over, and known to have no failed task.
+  std::optional<FailedEnd> failed_end;
+
+  static std::optional<LedgerSeat> from_first_format(const Value& value) {
+    return decode_shorter<LedgerSeat>(value, 2);
+  }
+  HOLDFAST_FIELDS(handle, holder, is_over, lead, has_ended_well, failed_end)
+};
+
+}  // namespace holdfast::core

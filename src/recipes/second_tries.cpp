@@ -1,0 +1,163 @@
+#include "recipes/second_tries.h"
+
+#include <algorithm>
+
+#include "recipes/hidden_keys.h"
+
+namespace holdfast::core {
+namespace {
+
+// Repair makes new views as it goes, and begins within 30 s of a silence. If it has made none for
+// this long it is stuck, as in a full store.
+constexpr Duration kStuckRepair = seconds(60);
+// An entry whose program has dropped the task ends with its lease. A short lease may also run out
+// while the task still runs, so an entry counts for at least this long.
+constexpr uint64_t kShortestListingMs = 60'000;
+// A rank's ranges are among so many that are nearest to it, but for very uneven domains.
+constexpr size_t kNearRanges = 32;
+
+// Those who will hold the range once repair is done, if the silent come back.
+Members future_holders(const View& view, RangeId id) {
+  const auto may_hold = [&](Rank rank) {
+    return !view.is_dead(view.member(rank)) && !view.is_leaving(rank);
+  };
+  Members holders;
+  for (const Rank rank : view.placement(id, may_hold)) holders.push_back(view.member(rank));
+  return holders;
+}
+
+Members holders_but(const Members& holders, absl::FunctionRef<bool(Member)> goes) {
+  Members rest;
+  std::ranges::remove_copy_if(holders, std::back_inserter(rest), goes);
+  return rest;
+}
+
+CrashMargin margin_of_range(const View& view, RangeId id, Member self,
+                            std::span<const Member> others) {
+  const auto is_other = [&](Member who) { return std::ranges::count(others, who) > 0; };
+  const auto is_at_risk = [&](Member who) { return who == self || is_other(who); };
+  const Members future = future_holders(view, id);
+  const Members future_rest = holders_but(future, is_at_risk);
+  if (contains(future, self) && std::ranges::any_of(future, is_other) &&
+      !view.meets_floor(future_rest)) {
+    return CrashMargin::kAfterOthers;
+  }
+  const Members& holders = view.range(id).holders;
+  const Members rest = holders_but(holders, [&](Member who) {
+    return is_at_risk(who) || !view.is_up(who) || view.is_leaving(who.rank);
+  });
+  if (!contains(holders, self) || view.meets_floor(rest)) return CrashMargin::kEnough;
+  if (std::ranges::any_of(holders, is_other)) return CrashMargin::kAfterOthers;
+  const bool improves = view.meets_floor(future_rest) || future_rest.size() > rest.size();
+  return improves ? CrashMargin::kAfterRepair : CrashMargin::kNone;
+}
+
+CrashMargin margin_of_council(const View& view, Member self, std::span<const Member> others) {
+  if (!view.is_seated(self)) return CrashMargin::kEnough;
+  size_t up = 0;
+  size_t at_risk = 0;
+  for (const Member seat : view.council()) {
+    if (seat == self || !view.is_up(seat)) continue;
+    ++up;
+    at_risk += std::ranges::count(others, seat) > 0 ? 1 : 0;
+  }
+  if (2 * (up - at_risk) > view.council().size()) return CrashMargin::kEnough;
+  if (at_risk > 0) return CrashMargin::kAfterOthers;
+  return up + 1 < view.council().size() ? CrashMargin::kAfterRepair : CrashMargin::kNone;
+}
+
+}  // namespace
+
+CrashMargin crash_margin(const View& view, Member self, std::span<const Member> others) {
+  if (!view.is_up(self)) return CrashMargin::kAfterRepair;  // It gets its ranges when it is back.
+  CrashMargin margin = margin_of_council(view, self, others);
+  for (const RangeId id : view.ranges_of(self)) {
+    margin = std::max(margin, margin_of_range(view, id, self, others));
+  }
+  // A rank that has just returned or restarted is about to be given its ranges.
+  size_t seen = 0;
+  view.layout().walk(view.layout().id_of(self.rank), [&](Rank near) {
+    margin = std::max(margin, margin_of_range(view, {near.value}, self, others));
+    return ++seen < kNearRanges;
+  });
+  return margin;
+}
+
+SharedRecord<SecondTries::List> SecondTries::list_of(Client& client) {
+  return {client, hidden_key("", "second-tries")};
+}
+
+void SecondTries::read_running() {
+  list_.read();
+  const CrewPtr crew = client_.crew();
+  const Time now = client_.now();
+  auto earlier = std::exchange(first_seen_, {});
+  running_.clear();
+  for (const Entry& entry : list_->entries) {
+    const std::pair key{entry.claim, entry.renewals};
+    const Time since = first_seen_[key] = earlier.try_emplace(key, now).first->second;
+    const bool has_expired = std::cmp_greater_equal((now - since) / milliseconds(1),
+                                                    std::max(entry.lease_ms, kShortestListingMs));
+    const bool may_run = !crew->has_stopped(entry.owner) || crew->is_silent(entry.owner);
+    if (may_run && !has_expired) running_.push_back(entry);
+  }
+}
+
+CrashMargin SecondTries::look() {
+  read_running();
+  const Member self = client_.member().value();
+  std::vector<Member> others;
+  for (const Entry& entry : running_) {
+    if (entry.owner.member != self) others.push_back(entry.owner.member);
+  }
+  const Time now = client_.now();
+  CrashMargin margin = CrashMargin::kAfterRepair;
+  client_.inspect_view([&](const View& view) {
+    margin = crash_margin(view, self, others);
+    if (std::exchange(epoch_, view.epoch()) != view.epoch()) epoch_seen_ = now;
+  });
+  epoch_seen_ = std::min(epoch_seen_, now);
+  const bool is_stuck = margin == CrashMargin::kAfterRepair && now - epoch_seen_ >= kStuckRepair;
+  return is_stuck ? CrashMargin::kNone : margin;
+}
+
+bool SecondTries::has_own() const {
+  return std::ranges::any_of(
+      running_, [&](const Entry& entry) { return entry.owner.member == client_.member(); });
+}
+
+bool SecondTries::enter(uint64_t claim, uint64_t lease_ms) {
+  List next{running_};
+  next.entries.push_back({client_.self(), claim, lease_ms});
+  const Time began = client_.now();
+  if (list_.replace(std::move(next))) {
+    conflicts_ = 0;
+    return true;
+  }
+  list_.back_off(began, conflicts_++);
+  return false;
+}
+
+void SecondTries::renew(Client& client, uint64_t claim) {
+  if ((claim & kListed) == 0) return;
+  SharedRecord<List> list = list_of(client);
+  list.read();
+  list.update([&](List& state) {
+    const auto entry = std::ranges::find(state.entries, claim, &Entry::claim);
+    if (entry == state.entries.end()) return false;
+    ++entry->renewals;
+    return true;
+  });
+}
+
+void SecondTries::leave(Client& client, uint64_t claim) {
+  if ((claim & kListed) == 0) return;
+  SharedRecord<List> list = list_of(client);
+  list.read();
+  const bool has_left = list.update([&](List& state) {
+    return std::erase_if(state.entries, [&](const Entry& each) { return each.claim == claim; }) > 0;
+  });
+  if (has_left && list->entries.empty()) std::ignore = list.erase();
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,101 @@
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "recipes/ledger.h"
+#include "sim/ensemble/program.h"
+
+namespace holdfast::sim {
+namespace {
+
+// Every rank works on one ledger. `run_task` may kill processes.
+class LedgerFarm : Observer {
+ public:
+  LedgerFarm(std::vector<Site> sites, uint64_t seed) : cluster({.sites = std::move(sites)}, seed) {
+    cluster.watch(*this);
+    cluster.agenda().run_for(1s);
+  }
+
+  bool run(int64_t tasks, const std::function<void(Program&, int64_t task)>& run_task) {
+    const auto work = [&](Program& self) {
+      Ledger ledger(self, "l", tasks, 1h);
+      try {
+        while (const auto claim = ledger.claim()) {
+          run_task(self, claim->task);
+          self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(10ms, 300ms)));
+          ledger.finish(*claim, "");
+        }
+        ++ended_well;
+      } catch (const TaskFailed&) {
+        failed = ledger.pages().failed();
+      }
+      finished = ledger.pages().progress();
+    };
+    for (Process& process : cluster.processes()) {
+      programs_.emplace_back(cluster, process, crews_, 60s, programs_.size(), work);
+    }
+    return cluster.agenda().run_until(
+        [&] { return std::ranges::all_of(programs_, &Program::has_ended); }, 1min);
+  }
+
+  void kill(Rank rank, Span delay = {}) {
+    ++kills;
+    cluster.agenda().after(delay, [this, rank] { cluster.kill(cluster.process(rank)); });
+  }
+
+  Cluster cluster;
+  size_t kills = 0;
+  size_t ended_well = 0;
+  uint64_t finished = 0;
+  std::vector<uint64_t> failed;
+  bool has_always_served = true;
+
+ private:
+  void on_view(const Process& process) override {
+    const View& view = process.peer().view();
+    for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+      has_always_served &= view.serves(id);
+    }
+  }
+
+  Program::CrewByEpoch crews_;
+  std::list<Program> programs_;
+};
+
+TEST(LedgerCrashes, ABadTaskKillsTwoRanksAndStopsNoRange) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const std::array shapes{uniform_sites(5, 1, 1), uniform_sites(6, 2, 2), uniform_sites(16, 1, 4)};
+    LedgerFarm farm(shapes[seed % shapes.size()], seed);
+    ASSERT_TRUE(farm.run(100, [&](Program& self, int64_t task) {
+      if (std::cmp_equal(task, seed * 8)) farm.kill(self.process().rank());
+    })) << seed;
+    EXPECT_EQ(std::tuple(farm.kills, farm.finished, farm.ended_well), std::tuple(2, 99, 0)) << seed;
+    EXPECT_EQ(farm.failed, std::vector{seed * 8});
+    EXPECT_TRUE(farm.has_always_served) << seed;
+  }
+}
+
+// Ranks 0 to 3 are one domain, and each begins with a bad task.
+TEST(LedgerCrashes, SecondTriesOfSeveralBadTasksStopNoRange) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    LedgerFarm farm(uniform_sites(16, 1, 4), seed);
+    ASSERT_TRUE(farm.run(64, [&](Program& self, int64_t task) {
+      if (task < 16 && task % 4 == 0) farm.kill(self.process().rank());
+    })) << seed;
+    EXPECT_LE(farm.kills, 8) << seed;
+    EXPECT_EQ(farm.failed, (std::vector<uint64_t>{0, 4, 8, 12})) << seed;
+    EXPECT_TRUE(farm.has_always_served) << seed;
+  }
+}
+
+TEST(LedgerCrashes, AChassisThatDiesNodeByNodeFailsNoTask) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    LedgerFarm farm(uniform_sites(16, 1, 4), seed);
+    for (uint32_t rank = 0; rank < 4; ++rank) farm.kill({rank}, 1s + rank * seed * 200ms);
+    ASSERT_TRUE(farm.run(4, [](Program& self, int64_t) { self.sleep(6s); })) << seed;
+    EXPECT_EQ(std::tuple(farm.finished, farm.ended_well), std::tuple(4, 12)) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::sim
