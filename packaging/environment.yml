@@ -15,6 +15,7 @@ dependencies:
   - fmt >=9
   - libabseil
   - libsodium
+  - libutf8proc
   - nlohmann_json
   - pybind11
   - xxhash

@@ -266,6 +266,63 @@ TEST_F(TopologyFile, KeepsApartNamesThatReadOneWay) {
   }
 }
 
+TEST_F(TopologyFile, NoOtherCellOfAnExportChangesItsHostsOrDomains) {
+  const std::vector<std::string> titles{"Notes", "#", "Serial #", "# of cores", "\"Two\nlines\""};
+  const std::vector<std::string> notes{
+      "\"fan replaced\r\ncheck in May\"", "\"a,b;c\t\"\"d\"\"\n# e\nn9,c9\n\"", "#N/A", "#REF!", "ticket # 5",
+      "Nov '24", "'24", "19\" wide", "[old", "C:\\", "Total loss", "Nodes=2", "\u98CE\uFF0C\u6247\uFF1B", "\u201Cnew"};
+  for (const char* separator : {",", ";", "\t"}) {
+    for (const int column : {0, 1, 2}) {
+      for (size_t pick = 0; pick < titles.size() * notes.size(); ++pick) {
+        std::string text;
+        const auto add = [&](std::vector<std::string> cells, const std::string& other) {
+          cells.insert(cells.begin() + column, other);
+          text += cells[0] + separator + cells[1] + separator + cells[2] + "\r\n";
+        };
+        add({"Host", "Chassis"}, titles[pick % titles.size()]);
+        add({"n1", "c1"}, "x");
+        add({"n2", "c2"}, notes[pick / titles.size()]);
+        add({"n3", "c2"}, "y");
+        SCOPED_TRACE(text);
+        EXPECT_NO_THROW({
+          const Topology topology = read(text);
+          EXPECT_THAT(topology.hosts(), ElementsAre("n1", "n2", "n3"));
+          EXPECT_EQ(topology.domain_of("n2"), "c2");
+        });
+      }
+    }
+  }
+}
+
+TEST_F(TopologyFile, ALetterMayFollowTheNumberSignOfARack) {
+  for (const char* text : {"host,rack\nn1,Rack #A1\nn2,Rack #A2 # new\n", "n1,Rack #A1\nn2,Rack #A2\n",
+                           "rack,host\nRack #A1,n1\nRack #A2,n2\n",
+                           "Host,Rack #,Slot\nn1,Rack #A1,1\nn2,Rack #A2,2\n",
+                           "tag,host,rack\n#17,n1,Rack #A1\n#18,n2,Rack #A2\n"}) {
+    EXPECT_EQ(read(text).domain_of("n2"), "Rack #A2") << text;
+  }
+  for (const auto& domains : Columns{{"Schrank #A1", "Schrank #A2"}, {"Rack #North", "Rack #South"},
+                                     {"Rack # 1", "Rack # 2"}, {"R1#A", "R1#B"}}) {
+    EXPECT_THAT([&] { read_domains(domains); }, fails_with("begin a comment")) << domains[0];
+  }
+  EXPECT_THAT([&] { read("tag,host,rack\n17,n1,a\n#18,n2,b\n"); }, fails_with("row or a comment"));
+  EXPECT_THAT([&] { read("host,x,rack\nn1,\"\n\",a\nn2,,#REF!\n"); }, fails_with("line 4"));
+}
+
+TEST_F(TopologyFile, ACommentInATableWithAHeaderIsNoPartOfAName) {
+  for (const char* text : {"host,rack # or chassis, if known\nn1,a\nn2,a#new, \"see\nn3,b\n",
+                           "# note, host, rack\nhost,rack\nn1,a # A1\nn2,a # A2\n#n4,c\nn3,b #x\n",
+                           "host,rack,note\nn1,a # fan, PSU\nn2,\"a\" # x,y\nn3,b,z # p, q\n",
+                           "rack,host\na,n1 # fan\n#c,n4\na,n2\nb,n3\n",
+                           "tag,host,rack\n1,n[1,2],a\n# 4,n4,c\n3,n3,'b'\n",
+                           "host,rack,note\nn1,a,\"\nn2,a,\"\nn3,b,\n"}) {
+    SCOPED_TRACE(text);
+    const Topology topology = read(text);
+    EXPECT_THAT(topology.hosts(), ElementsAre("n1", "n2", "n3"));
+    EXPECT_EQ(topology.domain_of("n1") + topology.domain_of("n2") + topology.domain_of("n3"), "aab");
+  }
+}
+
 TEST_F(TopologyFile, KeepsWholeDomainNames) {
   const Topology commas =
       read("n1,Rack 1\nn2,\"row 2, left\"\nn3,rack#3\nn4,Bob's # x\nn5,Rack #5\n");

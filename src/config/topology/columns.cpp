@@ -28,6 +28,7 @@ constexpr std::string_view kSeparateColumns =
 std::string plain_title(std::string_view title) {
   std::string plain = lower_case(title);
   std::erase_if(plain, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+  if (plain.ends_with('#')) plain.pop_back();
   return plain;
 }
 
@@ -47,6 +48,17 @@ size_t count_to_last_filled(const Cells& cells) {
   size_t count = cells.size();
   while (count > 0 && cells[count - 1].empty()) --count;
   return count;
+}
+
+Cells cells_of(const TopologyLine& line, std::string_view separator) {
+  return line.cells.empty() ? fields_of(line.text, separator)
+                            : Cells(line.cells.begin(), line.cells.end());
+}
+
+Cells filled_cells_of(const TopologyLine& line, std::string_view separator) {
+  Cells cells = cells_of(line, separator);
+  std::erase(cells, "");
+  return cells;
 }
 
 // The words of a row, or what is between its tabs if it has more than `count` words.
@@ -77,6 +89,14 @@ std::string_view separator_of(std::string_view text) {
   return kBlanks;
 }
 
+bool joins_hosts(const TopologyLine& line) {
+  const Cells words = split_outside_brackets(trim_blanks(line.text), kBlanks);
+  const Cells listed = filled_fields_of(words[0], ",");
+  if (words.size() < 2 || words[0].ends_with(',') || listed.size() < 2) return false;
+  return words.back().starts_with('"') || are_alike(listed[0], listed[1]) ||
+         listed[1].ends_with(']') || (listed.size() > 2 && is_numbered(listed.back()));
+}
+
 bool is_domain_title(std::string_view title) {
   return find_column({title}, kDomainTitles).has_value();
 }
@@ -105,11 +125,18 @@ std::optional<Header::Columns> Header::columns_of(Cells titles) {
 }
 
 std::optional<Header> Header::of(const TopologyLine& line) {
-  const std::string_view separator = separator_of(line.text);
-  auto all = columns_of(fields_of(line.text, separator));
-  auto filled = columns_of(filled_fields_of(line.text, separator));
+  if (line.is_surely_row) return std::nullopt;
+  const std::string_view separator =
+      line.cells.empty() ? separator_of(line.text) : std::string_view(&line.separator, 1);
+  auto all = columns_of(cells_of(line, separator));
+  auto filled = columns_of(filled_cells_of(line, separator));
   if (!all || !filled) return std::nullopt;
   return Header(line, separator, std::move(*all), std::move(*filled));
+}
+
+std::optional<CsvShape> Header::shape() const {
+  if (separator_ == kBlanks) return std::nullopt;
+  return CsvShape{separator_.front(), all_.titles.size(), all_.hosts, all_.domain};
 }
 
 HostsAndDomain Header::entry_of(const TopologyLine& row) const {
@@ -117,7 +144,7 @@ HostsAndDomain Header::entry_of(const TopologyLine& row) const {
   if (std::ranges::count(filled_.titles, domain, plain_title) > 1) {
     line_->refuse("has the domains' title twice; call the right column \"failure_domain\"");
   }
-  Cells cells = fields_of(row.text, separator_);
+  Cells cells = cells_of(row, separator_);
   if (separator_ == kBlanks || cells.size() == 1) return between_blanks(row);
   if (separator_ == "\t") return between_tabs(row);
   if (count_to_last_filled(cells) > all_.titles.size()) row.refuse(kTooManyCells);
@@ -176,7 +203,7 @@ void Header::refuse_shifted_cells(const TopologyLine& row, const Cells& cells) c
 // repeat tabs, and mix them with spaces, to align. All the readings that fit the header must agree.
 HostsAndDomain Header::between_tabs(const TopologyLine& row) const {
   std::vector<HostsAndDomain> readings;
-  const Cells cells = fields_of(row.text, "\t");
+  const Cells cells = cells_of(row, "\t");
   const bool complete = cells.size() == all_.titles.size();
   if (count_to_last_filled(cells) <= all_.titles.size()) {
     const HostsAndDomain by_place = all_.pick(cells);
@@ -184,7 +211,7 @@ HostsAndDomain Header::between_tabs(const TopologyLine& row) const {
       readings.push_back(by_place);
     }
   }
-  const Cells aligned = filled_fields_of(row.text, "\t");
+  const Cells aligned = filled_cells_of(row, "\t");
   const Cells words = filled_fields_of(row.text, kBlanks);
   if (aligned.size() > filled_.titles.size() && readings.empty()) row.refuse(kTooManyCells);
   if (aligned.size() == filled_.titles.size()) {

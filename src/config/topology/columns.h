@@ -22,6 +22,18 @@ struct HostsAndDomain {
   bool operator==(const HostsAndDomain&) const = default;
 };
 
+struct CsvShape {
+  char separator = ',';
+  size_t width = 0;
+  size_t hosts = 0;  // The places of the two columns that matter.
+  size_t domain = 0;
+
+  bool operator==(const CsvShape&) const = default;
+};
+
+// Whether the comma joins hosts, as in "n1,n2 c1", and so does not separate columns.
+bool joins_hosts(const TopologyLine& line);
+
 // One of ; | tab and comma, or else kBlanks.
 std::string_view separator_of(std::string_view text);
 
@@ -37,6 +49,7 @@ class Header {
   static std::optional<Header> of(const TopologyLine& line);
 
   [[nodiscard]] HostsAndDomain entry_of(const TopologyLine& row) const;
+  [[nodiscard]] std::optional<CsvShape> shape() const;  // Nothing if blanks separate the titles.
 
  private:
   // The titles by one way to split the header, and the places of the two that matter.

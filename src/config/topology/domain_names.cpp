@@ -25,6 +25,9 @@ constexpr auto kPlaceholders = std::to_array<std::string_view>(
 constexpr auto kNegated = std::to_array<std::string_view>(
     {"known", "assigned", "defined", "specified", "set", "available", "applicable", "allocated"});
 
+constexpr std::string_view kSignOrComment = "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
+          "part of it. Only for a comment, which is then ignored, put a blank after the #";
+
 bool is_digit(char32_t c) { return c >= '0' && c <= '9'; }
 
 // The letters and numbers of a name, the same for "Rack-07", "rack 7" and "rack7".
@@ -146,10 +149,53 @@ void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& ro
       const bool is_whole = whole_series.contains(series_of(stem)) ||
                             whole_series.contains(series_of(without_zero_decimals(stem)));
       if (!is_whole && comment_traits(row.domain, stem, all_end_so) < 2) continue;
-      line.refuse(
-          "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
-          "part of it. Only for a comment, which is then ignored, put a blank after the #");
+      line.refuse(kSignOrComment);
     }
+  }
+}
+
+// As in "A1", "B" or "12-3".
+bool is_short_label(std::string_view word) {
+  const auto is_allowed = [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.'; };
+  return !word.empty() && std::ranges::all_of(word, is_allowed) &&
+         std::ranges::count_if(word, absl::ascii_isalpha) <= (is_numbered(word) ? 2 : 1);
+}
+
+// The text after the # that follows a row's domain, up to any further comment.
+std::string_view text_after_sign(const TopologyRow& row, const TopologyLine& line) {
+  const bool follows_domain = !line.cells.empty() || trim_blanks(line.text).ends_with(row.domain);
+  if (line.comment.empty() || !follows_domain) return {};
+  const std::string_view text = std::string_view(line.comment).substr(1);
+  const std::string_view first = text.substr(0, text.find("# "));
+  return first.substr(0, first.find_last_not_of(kBlanks) + 1);
+}
+
+// `rows` have the same name before their #. It is a number sign if that name ends in a word such as
+// "rack", and each row has a short label right after it.
+void restore_number_signs_of(std::span<const TopologyLine> lines,
+                             std::span<TopologyRow* const> rows) {
+  const auto end_of = [&](const TopologyRow* row) {
+    return text_after_sign(*row, line_of(*row, lines));
+  };
+  const bool follows_title = is_domain_title(last_word(rows.front()->domain));
+  if (follows_title && std::ranges::all_of(rows, is_short_label, end_of)) {
+    for (TopologyRow* row : rows) {
+      const std::string end = fmt::format("#{}", end_of(row));
+      const bool is_joined = line_of(*row, lines).text.find(row->domain + " ") == std::string::npos;
+      row->domain += is_joined ? end : " " + end;
+    }
+    return;
+  }
+  std::set<std::string_view> ends;
+  for (const TopologyRow* row : rows) ends.insert(end_of(row));
+  if (ends.size() == 1 || (ends.contains("") && !follows_title)) return;
+  for (const TopologyRow* row : rows) {
+    const TopologyLine& line = line_of(*row, lines);
+    const std::string_view end = end_of(row);
+    const bool follows_blank = end.find_first_not_of(kBlanks) != 0;
+    const bool may_be_name = follows_blank ? follows_title && is_short_label(trim_blanks(end))
+                                           : follows_title || !line.cells.empty() || is_short_label(end);
+    if (may_be_name) line.refuse(kSignOrComment);
   }
 }
 
@@ -182,7 +228,7 @@ std::string spelling_of(std::string_view domain) {
 }
 
 bool is_placeholder(std::string_view domain) {
-  if (skeleton_of(domain).empty()) return true;
+  if (skeleton_of(domain).empty() || is_spreadsheet_error(domain)) return true;
   if (domain == "DO") return false;  // Racks are lettered so, and "ditto" is not shortened so.
   std::string word = lower_case(domain);
   std::erase_if(word, [](unsigned char c) { return c == ' ' || absl::ascii_ispunct(c); });
@@ -190,6 +236,13 @@ bool is_placeholder(std::string_view domain) {
     return word.starts_with(prefix) && is_among(word.substr(prefix.size()), kNegated);
   };
   return is_among(word, kPlaceholders) || negates("un") || negates("not");
+}
+
+void restore_number_signs(std::span<const TopologyLine> lines, TopologyRows& rows) {
+  std::map<std::string, std::vector<TopologyRow*>> by_name;
+  for (TopologyRow& row : rows) by_name[spelling_of(row.domain)].push_back(&row);
+  by_name.erase("");
+  for (const auto& [name, alike] : by_name) restore_number_signs_of(lines, alike);
 }
 
 void refuse_split_domains(std::span<const TopologyLine> lines, const TopologyRows& rows) {

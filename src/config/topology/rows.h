@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "config/topology/text.h"
+#include "config/topology/lines.h"
 
 namespace holdfast::core {
 

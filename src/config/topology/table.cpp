@@ -27,15 +27,6 @@ TopologyRow row_of(const TopologyLine& line, HostsAndDomain entry) {
   return {line.number, std::string(hosts), std::string(domain)};
 }
 
-// Whether the comma joins hosts, as in "n1,n2 c1", and so does not separate columns.
-bool joins_hosts(const TopologyLine& line) {
-  const Cells words = split_outside_brackets(trim_blanks(line.text), kBlanks);
-  const Cells listed = filled_fields_of(words[0], ",");
-  if (words.size() < 2 || words[0].ends_with(',') || listed.size() < 2) return false;
-  return words.back().starts_with('"') || are_alike(listed[0], listed[1]) ||
-         listed[1].ends_with(']') || (listed.size() > 2 && is_numbered(listed.back()));
-}
-
 // A file with no header has one separator throughout.
 std::string_view bare_separator(std::span<const TopologyLine> lines) {
   const std::string_view separator = separator_of(lines.front().text);
@@ -118,6 +109,7 @@ TopologyRows rows_without_header(std::span<const TopologyLine> lines) {
 
 // A line that a spreadsheet adds: empty cells, a "sep=" hint, or a total.
 bool is_spreadsheets_own(const TopologyLine& line) {
+  if (line.is_surely_row) return false;
   const Cells words = filled_fields_of(line.text, " \t,;|:");
   return words.empty() || line.text.starts_with("sep=") || is_among(lower_case(words[0]), kTotals);
 }
@@ -146,6 +138,7 @@ TopologyRows table_rows(std::vector<TopologyLine> lines) {
   std::erase_if(lines, is_spreadsheets_own);
   if (lines.empty()) return {};
   TopologyRows rows = rows_of_table(lines);
+  restore_number_signs(lines, rows);
   refuse_split_domains(lines, rows);
   return rows;
 }

@@ -1,6 +1,7 @@
 #include "config/topology/text.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -16,48 +17,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxTopologyBytes = size_t{32} << 20;
-
-// Makes plain what editors add unseen: marks of no width, odd spaces, line endings, and the
-// full-width forms of ASCII that East Asian keyboards type.
-std::string plain(std::string_view text) {
-  constexpr auto kChanges =
-      std::to_array<std::pair<std::string_view, std::string_view>>({{"\uFEFF", ""},
-                                                                    {"\u200B", ""},
-                                                                    {"\u00A0", " "},
-                                                                    {"\u202F", " "},
-                                                                    {"\u3000", " "},
-                                                                    {"\u2013", "-"},
-                                                                    {"\u2212", "-"},
-                                                                    {"\u201C", "\""},
-                                                                    {"\u201D", "\""},
-                                                                    {"\r\n", "\n"},
-                                                                    {"\r", "\n"}});
-  std::string result;
-  while (!text.empty()) {
-    if (const std::string_view wide = text.substr(0, 3);
-        wide.size() == 3 && wide >= "\uFF01" && wide <= "\uFF5E") {
-      result += static_cast<char>(' ' + ((wide[1] & 1) << 6 | (wide[2] & 0x3F)));
-      text.remove_prefix(3);
-      continue;
-    }
-    const auto* change =
-        std::ranges::find_if(kChanges, [&](const auto& c) { return text.starts_with(c.first); });
-    result += change == kChanges.end() ? text.substr(0, 1) : change->second;
-    text.remove_prefix(change == kChanges.end() ? 1 : change->first.size());
-  }
-  return result;
-}
-
-// "#" inside a word, as in "rack#1", starts no comment: cutting there would merge the racks.
-std::string_view without_comment(std::string_view line) {
-  const std::vector<std::string_view> parts = split_outside_brackets(line, "#");
-  for (size_t i = 0; i + 1 < parts.size(); ++i) {
-    const std::string_view before(line.begin(), parts[i].end());
-    const bool numbers_a_name = parts[i + 1].find_first_of("0123456789") == 0;
-    if (trim_blanks(before).empty() || !numbers_a_name) return before;
-  }
-  return line;
-}
 
 }  // namespace
 
@@ -83,26 +42,49 @@ std::string read_topology_text(const std::filesystem::path& path) {
   if (text.find('\0') != std::string::npos) {
     throw std::invalid_argument("it is UTF-16 or binary; save it as UTF-8 text");
   }
-  return plain(text);
+  return absl::StrReplaceAll(text, {{"\uFEFF", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
 }
 
-std::vector<TopologyLine> topology_lines(std::string_view text) {
-  std::vector<TopologyLine> lines;
-  bool continued = false;
-  for (size_t number = 1; !text.empty(); ++number) {
-    const size_t end = std::min(text.find('\n'), text.size());
-    std::string_view line = without_comment(text.substr(0, end));
-    text.remove_prefix(std::min(end + 1, text.size()));
-    const bool continues = trim_blanks(line).ends_with('\\');
-    if (continues) line = line.substr(0, line.rfind('\\'));
-    if (continued) {
-      lines.back().text += lines.back().text.ends_with(',') ? trim_blanks(line) : line;
-    } else if (line.find_first_not_of(" \t,;|\"-+:") != line.npos || continues) {
-      lines.push_back({number, std::string(line)});
+std::string plain_text(std::string_view text) {
+  constexpr auto kChanges =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{"\u200B", ""},
+                                                                    {"\u00A0", " "},
+                                                                    {"\u202F", " "},
+                                                                    {"\u3000", " "},
+                                                                    {"\u2013", "-"},
+                                                                    {"\u2212", "-"},
+                                                                    {"\u201C", "\""},
+                                                                    {"\u201D", "\""}});
+  std::string result;
+  while (!text.empty()) {
+    if (const std::string_view wide = text.substr(0, 3);
+        wide.size() == 3 && wide >= "\uFF01" && wide <= "\uFF5E") {
+      result += static_cast<char>(' ' + ((wide[1] & 1) << 6 | (wide[2] & 0x3F)));
+      text.remove_prefix(3);
+      continue;
     }
-    continued = continues;
+    const auto* change =
+        std::ranges::find_if(kChanges, [&](const auto& c) { return text.starts_with(c.first); });
+    result += change == kChanges.end() ? text.substr(0, 1) : change->second;
+    text.remove_prefix(change == kChanges.end() ? 1 : change->first.size());
   }
-  return lines;
+  return result;
+}
+
+std::string_view without_comment(std::string_view line) {
+  const std::vector<std::string_view> parts = split_outside_brackets(line, "#");
+  for (size_t i = 0; i + 1 < parts.size(); ++i) {
+    const std::string_view before(line.begin(), parts[i].end());
+    const bool numbers_a_name = parts[i + 1].find_first_of("0123456789") == 0;
+    if (trim_blanks(before).empty() || !numbers_a_name) return before;
+  }
+  return line;
+}
+
+bool is_spreadsheet_error(std::string_view cell) {
+  constexpr auto kErrors = std::to_array<std::string_view>(
+      {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"});
+  return is_among(cell, kErrors);
 }
 
 std::string_view trim_blanks(std::string_view text) {

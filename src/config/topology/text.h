@@ -12,17 +12,28 @@ namespace holdfast::core {
 struct TopologyLine {
   size_t number = 0;
   std::string text;
+  std::string comment;  // From its # on. In a CSV record, only what stood in the domain's cell.
+  // These are set if it was read as a CSV record.
+  char separator = 0;
+  std::vector<std::string> cells;
+  bool is_surely_row = false;  // It is no header or total, whatever its other cells say.
 
   // Throws std::invalid_argument, with the line's number and text before `why`.
   [[noreturn]] void refuse(std::string_view why) const;
 };
 
-// The file, without what editors add unseen. Throws std::invalid_argument if it is unreadable, too
+// The file, with "\n" for each line break. Throws std::invalid_argument if it is unreadable, too
 // large or not text.
 std::string read_topology_text(const std::filesystem::path& path);
 
-// Without comments and blank lines. A continued line is one line.
-std::vector<TopologyLine> topology_lines(std::string_view text);
+// Makes plain what editors add unseen: marks of no width, odd spaces, curly quotes, and the
+// full-width forms of ASCII that East Asian keyboards type.
+std::string plain_text(std::string_view text);
+
+// A # before a digit, as in "rack#1", starts no comment unless it starts the line.
+std::string_view without_comment(std::string_view line);
+
+bool is_spreadsheet_error(std::string_view cell);  // Such as #N/A.
 
 // Splits at any of `separators` outside brackets and quotes. Keeps empty parts.
 std::vector<std::string_view> split_outside_brackets(std::string_view text,

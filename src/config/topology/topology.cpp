@@ -24,9 +24,10 @@ Topology::Topology(const std::filesystem::path& file)
   try {
     const std::string text = read_topology_text(file);
     std::vector<TopologyLine> lines = topology_lines(text);
-    if (is_slurm_yaml(lines)) {
-      for (const TopologyRows& rows : slurm_yaml_rows(text)) add_slurms(rows);
-    } else if (is_slurm_conf(lines)) {
+    const bool is_csv = std::ranges::any_of(lines, &TopologyLine::is_surely_row);
+    if (!is_csv && is_slurm_yaml(lines)) {
+      for (const TopologyRows& rows : slurm_yaml_rows(plain_text(text))) add_slurms(rows);
+    } else if (!is_csv && is_slurm_conf(lines)) {
       add_slurms(slurm_conf_rows(lines, file.parent_path()));
     } else {
       add_table(table_rows(std::move(lines)));

@@ -1,76 +1,69 @@
 #include "config/topology/unicode.h"
 
 #include <absl/strings/ascii.h>
+#include <utf8proc.h>
 
-#include <algorithm>
-#include <bit>
 #include <cstdint>
-#include <iterator>
+#include <vector>
 
 namespace holdfast::core {
 namespace {
 
-// A run of characters. Each one's fold begins one later than the last one's, unless it is a space.
-struct Folds {
-  char16_t first;
-  char16_t last;
-  char16_t of_first[5];
-};
+// Cyrillic and Greek letters whose capitals look like Latin ones, and the Turkish dotless i.
+constexpr std::u32string_view kLookalikes = U"авекмнорстухαβεζηικμνορτυχı";
+constexpr std::u32string_view kLatinOfLookalikes = U"abekmhopctyxabezhikmnoptyxi";
+// The accent and the letters that are typed for an apostrophe.
+constexpr std::u32string_view kApostrophes = U"\u00B4\u02B9\u02BA\u02BB\u02BC\u02BD";
+// The longest decomposition turns 3 bytes into 18 characters.
+constexpr size_t kMostCharactersPerByte = 6;
 
-constexpr Folds kFolds[] = {
-#include "config/topology/unicode_folds.inc"
-};
-
-constexpr char32_t kBeyondUnicode = 0x200000;
-
-char32_t take_character(std::string_view& text) {
-  const auto lead = static_cast<uint8_t>(text.front());
-  const size_t length = std::countl_one(lead);
-  text.remove_prefix(1);
-  if (length == 0) return lead;
-  const std::string_view rest = text.substr(0, length - 1);
-  const auto continues = [](uint8_t byte) { return std::countl_one(byte) == 1; };
-  if (length == 1 || length > 4 || rest.size() < length - 1 ||
-      !std::ranges::all_of(rest, continues)) {
-    return kBeyondUnicode + lead;
-  }
-  char32_t character = lead & (0x7FU >> length);
-  for (const char byte : rest) character = character << 6 | (byte & 0x3F);
-  text.remove_prefix(rest.size());
-  return character;
+// Each script's digits are a run from 0 to 9, and some runs follow one another.
+char32_t ascii_digit_of(int32_t digit) {
+  int32_t first = digit;
+  while (utf8proc_category(first - 1) == UTF8PROC_CATEGORY_ND) --first;
+  return U'0' + (digit - first) % 10;
 }
 
-std::u32string fold_of(char32_t character) {
-  if (character < 0x80) {
-    const auto ascii = static_cast<uint8_t>(character);
-    return {absl::ascii_isalnum(ascii) ? static_cast<char32_t>(absl::ascii_tolower(ascii)) : U' '};
-  }
-  // A Hangul syllable is one of 19 consonants, one of 21 vowels, and one of 27 consonants or none.
-  if (const char32_t syllable = character - 0xAC00; syllable < 19 * 21 * 28) {
-    std::u32string letters{0x1100 + syllable / (21 * 28), 0x1161 + syllable / 28 % 21};
-    if (syllable % 28 != 0) letters.push_back(0x11A7 + syllable % 28);
-    return letters;
-  }
-  const Folds* run = std::ranges::lower_bound(kFolds, character, {}, &Folds::last);
-  if (run == std::end(kFolds) || character < run->first) return {character};
-  const std::u16string_view of_first = run->of_first;
-  std::u32string fold(of_first.begin(), of_first.end());
-  if (!fold.empty() && fold != U" ") fold.front() += character - run->first;
-  return fold;
+bool separates_words(int32_t character) {
+  if (character < 0x80) return !absl::ascii_isalnum(character);
+  const utf8proc_category_t category = utf8proc_category(character);
+  return (category >= UTF8PROC_CATEGORY_PC && category <= UTF8PROC_CATEGORY_PO) ||
+         (category >= UTF8PROC_CATEGORY_ZS && category <= UTF8PROC_CATEGORY_CC);
 }
 
-bool is_accent(char32_t character) { return character >= 0x300 && character < 0x370; }
+std::vector<int32_t> decomposed(std::string_view text) {
+  const auto plain_apostrophe = [](int32_t character, void* /*data*/) -> int32_t {
+    return kApostrophes.find(character) == kApostrophes.npos ? character : '\'';
+  };
+  std::vector<int32_t> characters(text.size() * kMostCharactersPerByte);
+  const utf8proc_ssize_t count = utf8proc_decompose_custom(
+      reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), characters.data(),
+      std::ssize(characters),
+      static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD |
+                                     UTF8PROC_IGNORE),
+      plain_apostrophe, nullptr);
+  characters.resize(std::max<utf8proc_ssize_t>(count, 0));
+  if (count >= 0) return characters;
+  // It is not UTF-8. Its other bytes become private-use characters, which stay distinct.
+  for (const uint8_t byte : text) {
+    characters.push_back(byte < 0x80 ? absl::ascii_tolower(byte) : 0xF0000 + byte);
+  }
+  return characters;
+}
 
 }  // namespace
 
 std::u32string folded(std::string_view text) {
   std::u32string result;
-  while (!text.empty()) result += fold_of(take_character(text));
-  // A letter's accents may come in any order.
-  for (auto next = result.begin(); next != result.end();) {
-    const auto accents = std::find_if(next, result.end(), is_accent);
-    next = std::find_if_not(accents, result.end(), is_accent);
-    std::sort(accents, next);
+  for (const int32_t character : decomposed(text)) {
+    const utf8proc_category_t category = utf8proc_category(character);
+    if (const size_t alike = kLookalikes.find(character); alike != kLookalikes.npos) {
+      result += kLatinOfLookalikes[alike];
+    } else if (category == UTF8PROC_CATEGORY_ND) {
+      result += ascii_digit_of(character);
+    } else if (category != UTF8PROC_CATEGORY_CF) {
+      result += separates_words(character) ? U' ' : static_cast<char32_t>(character);
+    }
   }
   return result;
 }

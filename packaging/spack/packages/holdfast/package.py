@@ -27,6 +27,7 @@ class Holdfast(CMakePackage):
     depends_on("fmt@9:")
     depends_on("libsodium")
     depends_on("nlohmann-json@3.11:", type="build")
+    depends_on("utf8proc")
     depends_on("xxhash@0.8:")
     depends_on("yaml-cpp@0.7:")
 
