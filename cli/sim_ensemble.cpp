@@ -21,7 +21,8 @@ void SimEnsemble::declare(CLI::App& sim) {
   app.add_option("--slow-task", slow_task_seconds_, "Seconds that one task takes")
       ->needs(nodes)
       ->check(CLI::Range(0, 50));
-  app.add_option("--lose-domain", lose_domain_, "Instead, time the takeover of its tasks, which are all slow")
+  app.add_option("--lose-domain", lose_domain_,
+                 "Instead, time the takeover of its tasks, which are all slow")
       ->needs("--slow-task")
       ->check(CLI::IsMember({"kill", "power"}));
   command_ = &app;

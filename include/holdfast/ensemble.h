@@ -97,9 +97,10 @@ typedef struct holdfast_claim {
 HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
                                                   size_t name_size, int64_t count, double lease,
                                                   holdfast_ledger** ledger);
-/* This handle sets a task aside as failed once `count` of its owners have crashed, or exited without
- * close. The default is 2. */
-HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger, int64_t count);
+/* This handle sets a task aside as failed once `count` of its owners have crashed, or exited
+ * without close. The default is 2. */
+HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger,
+                                                             int64_t count);
 /* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. If any task
  * has failed, it ends with TASK_FAILED instead. */
 HOLDFAST_API holdfast_result holdfast_ledger_claim(holdfast_ledger* ledger, holdfast_claim* claim);

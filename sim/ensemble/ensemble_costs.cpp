@@ -24,7 +24,8 @@ struct RequestsByKey : Observer {
 };
 
 Job ensemble_job(uint32_t nodes) {
-  return {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)), .model = servers_on({})};
+  return {.sites = uniform_sites(nodes, 8, std::clamp(nodes / 8, 1U, 64U)),
+          .model = servers_on({})};
 }
 
 }  // namespace

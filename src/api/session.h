@@ -74,7 +74,7 @@ class Session {
   // Before any call.
   void set_call_options(const CallOptions& options) { call_options_ = options; }
   [[nodiscard]] const OpenStore& place() const { return place_; }
-  void set_place(OpenStore place) { place_ = std::move(place); }  // Likewise.
+  void set_place(OpenStore place) { place_ = std::move(place); }       // Likewise.
   void log_to(Autosaver::Log log) { client_.log_to(std::move(log)); }  // Likewise.
   // Likewise. `note` runs when a leave in good order has stopped the rank.
   void on_leaving(std::function<void()> note) { note_left_ = std::move(note); }

@@ -169,7 +169,8 @@ void SessionClient::give_up_seat() {
 bool SessionClient::has_guest_vanished(Member seat) {
   if (!crew()->is_up(seat.rank)) return false;
   SessionFlight flight(session_, Caller::kLibrary, /*retry_for=*/{}, hurries_from_);
-  flight.start(0, {{.op = Op::kGuest, .argument = seat.incarnation.value, .target = seat.rank.value}});
+  flight.start(0,
+               {{.op = Op::kGuest, .argument = seat.incarnation.value, .target = seat.rank.value}});
   Flight::Arrivals answers;
   while (answers.empty()) answers = flight.collect(kCallDeadline);
   return answers.front().second.number != 0;

@@ -297,7 +297,9 @@ class Peer::Parts final : private RouterHost {
       replier.answer(std::move(request.path), {.value = encode_value(stats())});
     } else if (request.op == Op::kGuest) {
       const bool is_here = context.host.has_guest(request.argument);
-      replier.answer(std::move(request.path), {.status = is_here ? Status::kOk : Status::kNotFound, .number = context.host.has_guest_vanished(request.argument) ? 1 : 0});
+      replier.answer(std::move(request.path),
+                     {.status = is_here ? Status::kOk : Status::kNotFound,
+                      .number = context.host.has_guest_vanished(request.argument) ? 1 : 0});
     } else if (request.op == Op::kLocate) {
       Location location = decode_value<Location>(request.value).value_or(Location{});
       location.route = {request.path.origin.rank};

@@ -117,7 +117,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   void cancel(CallId id) override { peer_->cancel(id); }
   [[nodiscard]] bool has_guest(uint64_t name) const override { return gateway_.has_guest(name); }
-  [[nodiscard]] bool has_guest_vanished(uint64_t name) const override { return gateway_.has_guest_vanished(name); }
+  [[nodiscard]] bool has_guest_vanished(uint64_t name) const override {
+    return gateway_.has_guest_vanished(name);
+  }
 
   // Calls share the part of the budget that stored data cannot take while they are under way: a
   // third each for small calls, for large ones and for guests' large values.

@@ -7,7 +7,8 @@
 
 namespace holdfast::core {
 
-Crew::Crew(const View& view) : epoch_(view.epoch()), size_(view.layout().size()), layout_(view.shared_layout()) {
+Crew::Crew(const View& view)
+    : epoch_(view.epoch()), size_(view.layout().size()), layout_(view.shared_layout()) {
   Generation youngest;
   uint64_t births = 0;
   for (Rank rank; rank.value < size_; rank = rank.next()) {
@@ -86,6 +87,24 @@ bool Crew::is_silent(const Owner& owner) const {
   return owner.job == job_ && owner.is_rank && std::ranges::binary_search(silent_, owner.member);
 }
 
+bool Crew::is_silent_with_neighbours(const Owner& owner) const {
+  if (!is_silent(owner)) return false;
+  const Rank own = owner.member.rank;
+  std::vector<Rank> ranks = layout_->ranks_of(layout_->node_of(own));
+  if (ranks.size() == 1) ranks = ranks_in(layout_->domain_of(own));
+  return ranks.size() > 1 && std::ranges::all_of(ranks, [&](Rank rank) {
+           return std::ranges::binary_search(silent_, rank, {}, &Member::rank);
+         });
+}
+
+std::vector<Rank> Crew::ranks_in(DomainId domain) const {
+  std::vector<Rank> ranks;
+  for (Rank rank; rank.value < size_; rank = rank.next()) {
+    if (layout_->domain_of(rank) == domain) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 std::optional<DomainId> Crew::domain_of(const Owner& owner) const {
   if (owner.job != job_ || owner.member.rank.value >= size_) return std::nullopt;
   return layout_->domain_of(owner.member.rank);
@@ -96,10 +115,9 @@ std::optional<DomainId> Crew::lost_domain_of(const Owner& owner) const {
   if (!domain || !owner.is_rank || owner.member.incarnation != incarnation_of(owner.member.rank)) {
     return std::nullopt;
   }
-  for (Rank rank; rank.value < size_; rank = rank.next()) {
-    if (layout_->domain_of(rank) == *domain && is_up(rank)) return std::nullopt;
-  }
-  return domain;
+  const bool is_lost =
+      std::ranges::none_of(ranks_in(*domain), [&](Rank rank) { return is_up(rank); });
+  return is_lost ? domain : std::nullopt;
 }
 
 size_t Crew::domains_with_deaths() const {

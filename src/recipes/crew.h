@@ -53,6 +53,9 @@ class Crew {
   // Whether a rank of this job has died or left, other than by a drain or after calling close.
   [[nodiscard]] bool has_ended_unasked(const Owner& owner) const;
   [[nodiscard]] bool is_silent(const Owner& owner) const;  // It is down, and may come back.
+  // Whether all of its node is silent, or all of its domain if it is alone on its node. That points
+  // to hardware, so it is false for a rank that is alone in both.
+  [[nodiscard]] bool is_silent_with_neighbours(const Owner& owner) const;
   [[nodiscard]] bool is_up(Rank rank) const;
   [[nodiscard]] const Layout& layout() const { return *layout_; }
   // Nothing for an owner of another job. A guest is taken to be in its gateway's.
@@ -63,6 +66,7 @@ class Crew {
 
  private:
   [[nodiscard]] Incarnation incarnation_of(Rank rank) const;
+  [[nodiscard]] std::vector<Rank> ranks_in(DomainId domain) const;
 
   Epoch epoch_;
   Generation job_{UINT32_MAX};

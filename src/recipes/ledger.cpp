@@ -135,7 +135,8 @@ std::optional<TaskClaim> Ledger::search_nearby() {
   return std::nullopt;
 }
 
-std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses, std::optional<FailedEnd>& failed_end) {
+std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses,
+                                                std::optional<FailedEnd>& failed_end) {
   const PageSpan all{0, pages_.count()};
   PageSpan part;
   std::optional<PageSpan> finished_part;

@@ -32,7 +32,7 @@ class Ledger {
   std::optional<TaskClaim> recover_claim();
   std::optional<TaskClaim> search_nearby();
   std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses,
- std::optional<FailedEnd>& failed_end);
+                                          std::optional<FailedEnd>& failed_end);
   std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
   std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
   bool mark_if_finished();
@@ -59,8 +59,8 @@ class Ledger {
   uint64_t losses_ = 0;  // Picks the summaries of the pages that this process goes by.
   bool is_over_ = false;
   bool has_ended_well_ = false;  // It is over, and known to have no failed task.
-  uint64_t here_ = 0;       // The page that this process works on,
-  LedgerPages::Page page_;  // as it last saw it.
+  uint64_t here_ = 0;            // The page that this process works on,
+  LedgerPages::Page page_;       // as it last saw it.
   bool has_claimed_here_ = false;
   uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
   Takeovers takeovers_{client_, self_};

@@ -126,11 +126,13 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
   if (!self_.is_rank || (!has_crashed && !is_put_back && silences == 0)) return kTake;
 
-  // A silence never fails a task. But a task may freeze its owners, so each waits four times longer.
+  // A silence never fails a task. But a task may freeze its owners, so each waits four times
+  // longer.
   const bool has_waited = waited >= doubled(kWaitForSpareRank / 4, 2 * silences, Duration::max());
   if (silences > 1 && !has_waited) return kLeave;
   // A silent rank's copies are replaced only after 30 s, which is too long to wait for every pause.
-  if (silences == 1 && has_waited && !has_crashed && !is_put_back) return kTake;
+  const bool is_one_silence = silences == 1 && !has_crashed && !is_put_back;
+  if (is_one_silence && has_waited) return kTake;
 
   // Until the owner is back or restarted, its domain may be going down node by node.
   const bool is_neighbour = std::ranges::any_of(tries, [&](const TaskTry& each) {
@@ -138,6 +140,10 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   });
   const bool defers = waited < kWaitForOtherRank;
   if (defers && is_neighbour && crew.layout().domain_count() > 1) return kLeave;
+  const bool is_hardware = std::ranges::all_of(tries, [&](const TaskTry& each) {
+    return !is_silent(each) || crew.is_silent_with_neighbours(each.owner);
+  });
+  if (is_one_silence && is_hardware) return kTake;
   const CrashMargin margin = second_tries_.look();
   // Tasks that one process had together are kept apart, as only one of them may be to blame.
   if (defers && second_tries_.has_own()) return kLeave;

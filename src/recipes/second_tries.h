@@ -55,7 +55,7 @@ class SecondTries {
   SharedRecord<List> list_;
   std::vector<Entry> running_;                                // The entries that still count.
   std::map<std::pair<uint64_t, uint64_t>, Time> first_seen_;  // By claim and renewals.
-  uint32_t conflicts_ = 0;  // Since this process last entered.
+  uint32_t conflicts_ = 0;                                    // Since this process last entered.
   Epoch epoch_;
   Time epoch_seen_ = kNever;
 };

@@ -268,9 +268,20 @@ TEST_F(TopologyFile, KeepsApartNamesThatReadOneWay) {
 
 TEST_F(TopologyFile, NoOtherCellOfAnExportChangesItsHostsOrDomains) {
   const std::vector<std::string> titles{"Notes", "#", "Serial #", "# of cores", "\"Two\nlines\""};
-  const std::vector<std::string> notes{
-      "\"fan replaced\r\ncheck in May\"", "\"a,b;c\t\"\"d\"\"\n# e\nn9,c9\n\"", "#N/A", "#REF!", "ticket # 5",
-      "Nov '24", "'24", "19\" wide", "[old", "C:\\", "Total loss", "Nodes=2", "\u98CE\uFF0C\u6247\uFF1B", "\u201Cnew"};
+  const std::vector<std::string> notes{"\"fan replaced\r\ncheck in May\"",
+                                       "\"a,b;c\t\"\"d\"\"\n# e\nn9,c9\n\"",
+                                       "#N/A",
+                                       "#REF!",
+                                       "ticket # 5",
+                                       "Nov '24",
+                                       "'24",
+                                       "19\" wide",
+                                       "[old",
+                                       "C:\\",
+                                       "Total loss",
+                                       "Nodes=2",
+                                       "\u98CE\uFF0C\u6247\uFF1B",
+                                       "\u201Cnew"};
   for (const char* separator : {",", ";", "\t"}) {
     for (const int column : {0, 1, 2}) {
       for (size_t pick = 0; pick < titles.size() * notes.size(); ++pick) {
@@ -295,14 +306,16 @@ TEST_F(TopologyFile, NoOtherCellOfAnExportChangesItsHostsOrDomains) {
 }
 
 TEST_F(TopologyFile, ALetterMayFollowTheNumberSignOfARack) {
-  for (const char* text : {"host,rack\nn1,Rack #A1\nn2,Rack #A2 # new\n", "n1,Rack #A1\nn2,Rack #A2\n",
-                           "rack,host\nRack #A1,n1\nRack #A2,n2\n",
-                           "Host,Rack #,Slot\nn1,Rack #A1,1\nn2,Rack #A2,2\n",
-                           "tag,host,rack\n#17,n1,Rack #A1\n#18,n2,Rack #A2\n"}) {
+  for (const char* text :
+       {"host,rack\nn1,Rack #A1\nn2,Rack #A2 # new\n", "n1,Rack #A1\nn2,Rack #A2\n",
+        "rack,host\nRack #A1,n1\nRack #A2,n2\n", "Host,Rack #,Slot\nn1,Rack #A1,1\nn2,Rack #A2,2\n",
+        "tag,host,rack\n#17,n1,Rack #A1\n#18,n2,Rack #A2\n"}) {
     EXPECT_EQ(read(text).domain_of("n2"), "Rack #A2") << text;
   }
-  for (const auto& domains : Columns{{"Schrank #A1", "Schrank #A2"}, {"Rack #North", "Rack #South"},
-                                     {"Rack # 1", "Rack # 2"}, {"R1#A", "R1#B"}}) {
+  for (const auto& domains : Columns{{"Schrank #A1", "Schrank #A2"},
+                                     {"Rack #North", "Rack #South"},
+                                     {"Rack # 1", "Rack # 2"},
+                                     {"R1#A", "R1#B"}}) {
     EXPECT_THAT([&] { read_domains(domains); }, fails_with("begin a comment")) << domains[0];
   }
   EXPECT_THAT([&] { read("tag,host,rack\n17,n1,a\n#18,n2,b\n"); }, fails_with("row or a comment"));
@@ -319,7 +332,8 @@ TEST_F(TopologyFile, ACommentInATableWithAHeaderIsNoPartOfAName) {
     SCOPED_TRACE(text);
     const Topology topology = read(text);
     EXPECT_THAT(topology.hosts(), ElementsAre("n1", "n2", "n3"));
-    EXPECT_EQ(topology.domain_of("n1") + topology.domain_of("n2") + topology.domain_of("n3"), "aab");
+    EXPECT_EQ(topology.domain_of("n1") + topology.domain_of("n2") + topology.domain_of("n3"),
+              "aab");
   }
 }
 

@@ -64,7 +64,8 @@ class LedgerFarm : Observer {
 
 TEST(LedgerCrashes, ABadTaskKillsTwoRanksAndStopsNoRange) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
-    const std::array shapes{uniform_sites(5, 1, 1), uniform_sites(6, 2, 2), uniform_sites(16, 1, 4)};
+    const std::array shapes{uniform_sites(5, 1, 1), uniform_sites(6, 2, 2),
+                            uniform_sites(16, 1, 4)};
     LedgerFarm farm(shapes[seed % shapes.size()], seed);
     ASSERT_TRUE(farm.run(100, [&](Program& self, int64_t task) {
       if (std::cmp_equal(task, seed * 8)) farm.kill(self.process().rank());

@@ -25,8 +25,9 @@ constexpr auto kPlaceholders = std::to_array<std::string_view>(
 constexpr auto kNegated = std::to_array<std::string_view>(
     {"known", "assigned", "defined", "specified", "set", "available", "applicable", "allocated"});
 
-constexpr std::string_view kSignOrComment = "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
-          "part of it. Only for a comment, which is then ignored, put a blank after the #";
+constexpr std::string_view kSignOrComment =
+    "has a # that may be part of its domain, or begin a comment; quote the domain if it is "
+    "part of it. Only for a comment, which is then ignored, put a blank after the #";
 
 bool is_digit(char32_t c) { return c >= '0' && c <= '9'; }
 
@@ -193,8 +194,9 @@ void restore_number_signs_of(std::span<const TopologyLine> lines,
     const TopologyLine& line = line_of(*row, lines);
     const std::string_view end = end_of(row);
     const bool follows_blank = end.find_first_not_of(kBlanks) != 0;
-    const bool may_be_name = follows_blank ? follows_title && is_short_label(trim_blanks(end))
-                                           : follows_title || !line.cells.empty() || is_short_label(end);
+    const bool may_be_name = follows_blank
+                                 ? follows_title && is_short_label(trim_blanks(end))
+                                 : follows_title || !line.cells.empty() || is_short_label(end);
     if (may_be_name) line.refuse(kSignOrComment);
   }
 }

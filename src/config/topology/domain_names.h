@@ -16,8 +16,8 @@ std::string spelling_of(std::string_view domain);
 // A word or mark that stands where a domain is missing.
 bool is_placeholder(std::string_view domain);
 
-// Gives names such as "Rack #A1" back their ends, which were cut off as comments. Refuses a table in
-// which such ends may be either, if that changes which hosts share a domain.
+// Gives names such as "Rack #A1" back their ends, which were cut off as comments. Refuses a table
+// in which such ends may be either, if that changes which hosts share a domain.
 void restore_number_signs(std::span<const TopologyLine> lines, TopologyRows& rows);
 
 // Refuses a table in which two names may mean one domain.

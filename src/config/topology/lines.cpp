@@ -123,7 +123,8 @@ class LineReader {
       if (spans_lines && is_after_ditto && text.ends_with(line.separator)) return false;
       if (cell.is_quoted || is_spreadsheet_error(text)) continue;
       if (column == shape_->hosts && text.find('#') != text.npos) return false;
-      if ((column == shape_->hosts || column == shape_->domain) && text.ends_with('\\')) return false;
+      if ((column == shape_->hosts || column == shape_->domain) && text.ends_with('\\'))
+        return false;
       if (column == 0 && (text.starts_with("# ") || text == "#")) return false;
     }
     return true;
@@ -142,15 +143,16 @@ class LineReader {
         is_bare(shape_->domain) && shape_->domain > shape_->hosts) {
       line.comment = domain.substr(without_comment(domain).size());
       domain.resize(domain.size() - line.comment.size());
-      if (domain.empty() && line.comment.find_first_of("0123456789") == 1) domain.swap(line.comment);
+      if (domain.empty() && line.comment.find_first_of("0123456789") == 1)
+        domain.swap(line.comment);
     }
     for (const size_t column : {shape_->hosts, shape_->domain}) {
       if (is_bare(column)) line.cells[column] = std::string(fields_of(line.cells[column], "")[0]);
     }
     if (!is_bare(0) || !line.cells[0].starts_with('#') || line.text.starts_with('\'')) {
       const std::string& hosts = line.cells[shape_->hosts];
-      line.is_surely_row =
-          is_numbered(hosts) && absl::ascii_isalpha(hosts[0]) && !line.cells[shape_->domain].empty();
+      line.is_surely_row = is_numbered(hosts) && absl::ascii_isalpha(hosts[0]) &&
+                           !line.cells[shape_->domain].empty();
       add(std::move(line));
     } else if (!Header::of(line)) {
       marked_rows_.push_back({std::move(line), shape_->domain == 0});

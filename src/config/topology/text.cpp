@@ -82,8 +82,9 @@ std::string_view without_comment(std::string_view line) {
 }
 
 bool is_spreadsheet_error(std::string_view cell) {
-  constexpr auto kErrors = std::to_array<std::string_view>(
-      {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"});
+  constexpr auto kErrors =
+      std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!",
+                                       "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"});
   return is_among(cell, kErrors);
 }
 
