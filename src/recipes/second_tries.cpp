@@ -34,7 +34,9 @@ Members holders_but(const Members& holders, absl::FunctionRef<bool(Member)> goes
 
 CrashMargin margin_of_range(const View& view, RangeId id, Member self,
                             std::span<const Member> others) {
-  const auto is_other = [&](Member who) { return std::ranges::count(others, who) > 0; };
+  const auto is_other = [&](Member who) {
+    return view.is_up(who) && std::ranges::count(others, who) > 0;
+  };
   const auto is_at_risk = [&](Member who) { return who == self || is_other(who); };
   const Members future = future_holders(view, id);
   const Members future_rest = holders_but(future, is_at_risk);
