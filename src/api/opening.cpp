@@ -179,7 +179,7 @@ std::shared_ptr<Session> attach_session(const holdfast_options& given, bool know
       noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr,
       interrupted);
   session->set_call_options({.retry_for = retry_for, .knows_lost = knows_lost});
-  session->log_to([events = EventLog(config.dir, fmt::format("guest {}", getpid()), config.node)](
+  session->log_to([events = EventLog(config.dir, "guest " + std::to_string(getpid()), config.node)](
                       std::string_view event) { events.add(event); });
   session->set_place({std::filesystem::absolute(config.dir), session->place().series,
                       is_jobs_directory(config.dir, process_environment)});

@@ -146,10 +146,7 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
     std::unique_lock lock(mutex_);
     if (losses != losses_ || losses != pages_.losses()) return std::nullopt;
     if (end) {
-      is_over_ |= end->is_over;
-      has_ended_well_ |= end->has_ended_well;
-      if (is_over_) failed_at_end();  // On behalf of all who wait for this process's seats.
-      failed_end = end->failed_end;
+      failed_end = take_news(*end);
       return std::nullopt;
     }
     if (const auto found = follow_lead(watch.take_lead())) return found;
@@ -160,15 +157,26 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
         return found;
       }
     }
-    if (!is_over_ && finished_part == all) announce_end();
-    if (!is_over_ && part == all && page_->failed_places() != 0) {
-      failed_end = pages_.find_failed_end(losses);
-    }
+    if (part == all) failed_end = look_for_end(finished_part == all);
     if (is_over_ || failed_end) return std::nullopt;
     lock.unlock();
     const Duration pause = doubled(kFirstClaimPause, pauses, kLongestClaimPause);
     watch.wait(part == finished_part ? kNever : client_.now() + pause);
   }
+}
+
+std::optional<FailedEnd> Ledger::take_news(const LedgerSeat& end) {
+  is_over_ |= end.is_over;
+  has_ended_well_ |= end.has_ended_well;
+  if (is_over_) failed_at_end();  // On behalf of all who wait for this process's seats.
+  return end.failed_end;
+}
+
+// For a process that watches all pages.
+std::optional<FailedEnd> Ledger::look_for_end(bool are_all_marked) {
+  if (!is_over_ && are_all_marked) announce_end();
+  if (is_over_ || page_->failed_places() == 0) return std::nullopt;
+  return pages_.find_failed_end(losses_);
 }
 
 std::optional<TaskClaim> Ledger::follow_lead(std::optional<uint64_t> lead) {

@@ -33,6 +33,8 @@ class Ledger {
   std::optional<TaskClaim> search_nearby();
   std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses,
                                           std::optional<FailedEnd>& failed_end);
+  std::optional<FailedEnd> take_news(const LedgerSeat& end);
+  std::optional<FailedEnd> look_for_end(bool are_all_marked);
   std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
   std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
   bool mark_if_finished();
