@@ -1,8 +1,8 @@
 # How Fortran takes an array
 
-The module takes arrays as `type(*)`, and reads gfortran's descriptor to refuse those whose elements are in doubt. That leaves one wrong answer
+The module took all arrays as `type(*)`, and read gfortran's descriptor to refuse those whose elements were in doubt. That left a wrong answer
 ([bug 232](bugs/232-fortran-transposed-component.md)) and two needless refusals ([22](bugs/022-fortran-empty-array.md), [230](bugs/230-fortran-refuses-array-from-intrinsic.md)).
-This looked for a declaration that needs no such reading. There is none.
+Two searches found no declaration that needs no such reading. [Typed procedures](#typed-procedures) then ended the wrong answer. The refusals remain.
 
 ## What each declaration is given
 
@@ -44,3 +44,27 @@ A model printed every field of the descriptors, with both compilers, for the way
 | No `intent`, and `target` on the store too, so that the caller might fear aliasing and copy a transposition | It does not copy |
 | `bind(c)`, so that the caller makes the descriptor | For a transposed component it gives the right type, but the first component's address, and looks like `cells%depth`. That is worse |
 | `bind(c)` for empty arrays | It tells an empty expression from `y(0:*)`, though not `z(1:-1)` from `y(*)`. But such a procedure can have no `class` argument, so `store%put_array` cannot be one |
+
+## Typed procedures
+
+A procedure for each kind knows how large an element should be, and can tell `real(10)` from `real(16)` ([bug 931](bugs/931-fortran-extended-real-passes-for-quad.md)).
+Arrays and checkpoints take no derived type, so they became `real(k) :: v(..)` at no cost. `get_into` and `get_many` cannot be given a transpose, and are as they were. The question was `put`.
+
+| Option for `put` | What it breaks |
+|---|---|
+| Typed, of assumed rank; derived types move to a new call | Every put of a derived type, scalars too. `put(key, z%im)` crashes gfortran 12. An empty `pack(...)` is refused at run time (bug 22) |
+| `class(*) :: v(..)` | With 12, `cells%depth` of any rank must be refused at run time |
+| `class(*) :: v(:, :)` for matrices | The same for a matrix of components, which is an ordinary thing to put |
+| **Typed for matrices only**, as only a matrix can be a transpose | A matrix of a derived type no longer compiles |
+
+We had found that `real(8) :: v(:, :)` "cannot be told". That was wrong. The caller's descriptor does give the size of a whole cell, with 12.2 and 16.2, but the procedure
+builds a new one before it passes `v` on. One that declares `v(..)` passes on the caller's. So the interface says `(:, :)` and the definition `(..)`. That is outside the standard, and
+relies on both taking the same descriptor. It was tried with gfortran 12.2, 15.3 and 16.2, and with no other compiler.
+
+`put_many` is typed and of assumed rank. A procedure for each rank would have kept its derived types, but exposed it to bug 230 with gfortran 12. An error while compiling is better than one at random.
+
+| Cost | |
+|---|---|
+| Source | Eight short procedures, included once for each of 19 kinds |
+| A matrix of a derived type | `put(key, reshape(cells, [size(cells)]))` stores the same bytes |
+| A batch of a derived type | `put_many(keys, transfer(cells, [0_int8]))` does |

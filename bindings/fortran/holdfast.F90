@@ -2,7 +2,8 @@
 !
 ! Each call is both a function, holdfast_put(store, ...), and a method, store%put(...). A key is a
 ! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
-! is stored as it lies in memory. Times are in seconds, as reals or integers of any kind.
+! is stored as it lies in memory. A matrix or a batch that is put must be of an intrinsic type.
+! Times are in seconds, as reals or integers of any kind.
 #include "holdfast_checkpointing.inc"
 
 module holdfast
@@ -47,36 +48,31 @@ module holdfast
     real(c_double) :: retry_for = 0
   end type
 
-  type, public :: holdfast_store
-    type(c_ptr) :: raw = c_null_ptr
+  type, public, extends(store_handle) :: holdfast_store
     integer :: rank = -1, size = 0
   contains
     procedure :: open => holdfast_open, attach => holdfast_attach, close => holdfast_close, &
       leave => holdfast_leave, get => holdfast_get, &
       erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
       wait => holdfast_wait, settle => holdfast_settle, get_many => holdfast_get_many, &
-      put_many => holdfast_put_many, start_get_many => holdfast_start_get_many, &
-      start_put_many => holdfast_start_put_many, scan => holdfast_scan, &
+      start_get_many => holdfast_start_get_many, scan => holdfast_scan, &
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
-      put_array => holdfast_put_array, get_array => holdfast_get_array, &
       array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
       checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
     procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
     generic :: down_ranks => down_ranks32, down_ranks64
     generic :: barrier => barrier32, barrier64
-    procedure, private :: put0, put1, put2, put3, &
-      put4, put5, put6, put7
-    generic :: put => put0, put1, put2, put3, &
-      put4, put5, put6, put7
-    procedure, private :: put_if0, put_if1, put_if2, put_if3, &
-      put_if4, put_if5, put_if6, put_if7
-    generic :: put_if => put_if0, put_if1, put_if2, put_if3, &
-      put_if4, put_if5, put_if6, put_if7
+    procedure, private :: put0, put1, put3, put4, put5, put6, put7
+    generic :: put => put0, put1, put3, put4, put5, put6, put7
+    procedure, private :: put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
+    generic :: put_if => put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
     procedure, private :: get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
     generic :: get_into => get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
+#define SECTION STORE_METHODS
+#include "holdfast_kinds.inc"
   end type
 
   interface holdfast_down_ranks
@@ -86,19 +82,22 @@ module holdfast
     module procedure barrier32, barrier64
   end interface
   interface holdfast_put
-    module procedure put0, put1, put2, put3, &
-      put4, put5, put6, put7
+    module procedure put0, put1, put3, put4, put5, put6, put7
   end interface
   interface holdfast_put_if
-    module procedure put_if0, put_if1, put_if2, put_if3, &
-      put_if4, put_if5, put_if6, put_if7
+    module procedure put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
   end interface
   interface holdfast_get_into
     module procedure get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
   end interface
+#define SECTION STORE_INTERFACES
+#include "holdfast_kinds.inc"
 
 contains
+
+#define SECTION STORE_PROCEDURES
+#include "holdfast_kinds.inc"
 
   type(holdfast_result) function holdfast_open(store, options) result(outcome)
     class(holdfast_store), intent(out) :: store
@@ -198,8 +197,6 @@ contains
 #define GET_INTO get_into1
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:)
-#define PUT put2
-#define PUT_IF put_if2
 #define GET_INTO get_into2
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:)
@@ -284,16 +281,17 @@ contains
   end function
 
   ! A result for each key. Key i gets the i-th equal part of `values`, such as values(:, i).
-  function holdfast_put_many(store, keys, values) result(outcomes)
+  subroutine put_many(store, keys, values, declared, outcomes)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: keys(:)
     type(*), intent(in), target :: values(..)
-    type(holdfast_result), allocatable :: outcomes(:)
+    type(declared_type), intent(in) :: declared
+    type(holdfast_result), allocatable, intent(out) :: outcomes(:)
     type(raw_bytes) :: packed
-    packed = array_bytes(values)
+    packed = array_bytes(values, declared)
     call run_all(store, calls_on(op_put, keys, packed), outcomes)
     call drop_bytes(values, packed)
-  end function
+  end subroutine
 
   ! The non-blocking forms. Take the results with task%results, then free the task.
   type(holdfast_result) function holdfast_start_get_many(store, keys, task) result(outcome)
@@ -303,13 +301,14 @@ contains
     call start_all(store, calls_on(op_get, keys, raw_bytes()), task, outcome)
   end function
 
-  type(holdfast_result) function holdfast_start_put_many(store, keys, values, task) result(outcome)
+  type(holdfast_result) function start_put_many(store, keys, values, declared, task) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: keys(:)
     type(*), intent(in), target :: values(..)
+    type(declared_type), intent(in) :: declared
     type(holdfast_task), intent(out) :: task
     type(raw_bytes) :: packed
-    packed = array_bytes(values)
+    packed = array_bytes(values, declared)
     call start_all(store, calls_on(op_put, keys, packed), task, outcome)
     call drop_bytes(values, packed)
   end function
@@ -348,29 +347,31 @@ contains
     call adopt(raw_status_json(store%raw, 0.1_c_double), outcome)
   end function
 
-  type(holdfast_result) function holdfast_put_array(store, key, values) result(outcome)
+  type(holdfast_result) function put_array(store, key, values, declared) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: key
     type(*), intent(in), target :: values(..)
+    type(declared_type), intent(in) :: declared
     type(raw_array) :: array
     type(raw_bytes) :: packed
-    packed = pack_bytes(values, filled)
-    call describe(values, packed, array)
+    packed = pack_bytes(values, filled, declared)
+    call describe(values, declared%kind, packed, array)
     call adopt(raw_put_array(store%raw, key, len_trim(key, c_size_t), array), outcome)
     call drop_bytes(values, packed)
   end function
 
   ! `values` has the array's type and shape, or with `start` that of the section which begins there.
-  type(holdfast_result) function holdfast_get_array(store, key, values, start) result(outcome)
+  type(holdfast_result) function get_array(store, key, values, declared, start) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: key
     type(*), intent(inout), target :: values(..)
+    type(declared_type), intent(in) :: declared
     type(*), intent(in), target, optional :: start(..)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
     type(raw_bytes) :: packed
-    packed = pack_bytes(values, unfilled)
-    call describe(values, packed, array)
+    packed = pack_bytes(values, unfilled, declared)
+    call describe(values, declared%kind, packed, array)
     call find_section(array, start, slices)
     call adopt(raw_get_array(store%raw, key, len_trim(key, c_size_t), slices, &
                              size(slices, kind=c_size_t), array), outcome)

@@ -18,6 +18,11 @@ typedef struct {
   size_t size;
 } holdfast_fortran_span;
 
+typedef struct {
+  int kind;
+  size_t bytes;
+} holdfast_fortran_type;
+
 /* Every call refuses this. */
 static const holdfast_fortran_span kRefused = {NULL, 1};
 
@@ -94,8 +99,7 @@ const void* holdfast_fortran_own_descriptor_(const void* descriptor) { return de
 /* gfortran derives the strides of `object` from a spacing of the elements, which it leaves unset in
  * an array that `a = cshift(...)` has allocated. This derives them from the element's size instead.
  * That is wrong for a polymorphic array and for a pointer to components, whose spacing is larger,
- * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real, or the
- * elements are otherwise in doubt. */
+ * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real. */
 static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
 #ifdef CFI_type_kind_shift /* gfortran, since version 8. */
   const struct {
@@ -111,19 +115,6 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
   }
-  /* For transpose(cells%depth) gfortran passes transpose(cells), and likewise for z%re. Each of its
-   * rows ends before the next begins. A section's do so only if it is one row or one column, and
-   * then the strides decide. */
-  const int has_parts =
-      object->type == CFI_type_struct || (object->type & CFI_type_mask) == CFI_type_Complex;
-  if (has_parts && object->rank == 2) {
-    const ptrdiff_t rows = object->dim[0].extent;
-    const ptrdiff_t down = labs(own->axes[0].stride);
-    const ptrdiff_t across = labs(own->axes[1].stride);
-    const int is_by_rows = across * (object->dim[1].extent - 1) < down;
-    const int is_by_columns = rows > 1 ? down * (rows - 1) < across : down <= across;
-    if (is_by_rows && !is_by_columns) return 0;
-  }
   /* An array of class(*) passes for one of pointers, and its elements may be smaller. */
   const size_t least = object->type == CFI_type_cptr ? 1 : object->elem_len;
   return own->span == object->elem_len || own->span < least || own->span > UINT32_MAX;
@@ -137,11 +128,14 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
 /* The elements of a scalar or an array, side by side: its own memory, or else new memory, which
  * holds them if `fill` is set. Drop or unpack the result. */
 holdfast_fortran_span holdfast_fortran_pack(CFI_cdesc_t* object, int fill, int may_be_assumed_size,
-                                            const void* own) {
+                                            const void* own,
+                                            const holdfast_fortran_type* declared) {
   /* gfortran describes y(0:*) just as it does an empty expression, unless that has no address. */
   if (may_be_assumed_size && object->base_addr != NULL) return kRefused;
   holdfast_fortran_span span = {object->base_addr, object->elem_len};
   for (int axis = 0; axis < object->rank; ++axis) span.size *= extent_of(object, axis);
+  /* For transpose(cells%depth) gfortran passes transpose(cells), and likewise for z%re. */
+  if (declared != NULL && declared->bytes != object->elem_len) return kRefused;
   if (span.size > 0 && !settle_strides(object, own)) return kRefused;
   if (span.size == 0 || first_run(object).axes == object->rank) return span;
   span.data = malloc(span.size);
@@ -193,15 +187,20 @@ static char letter_of(CFI_type_t type) {
 }
 
 /* Describes an array of numbers, whose elements are packed in `span`. */
-void holdfast_fortran_array(const CFI_cdesc_t* object, const holdfast_fortran_span* span,
+void holdfast_fortran_array(const CFI_cdesc_t* object, int kind, const holdfast_fortran_span* span,
                             holdfast_array* array) {
   /* A refused or empty array has no address, which would ask a get to allocate. */
   static char none;
   *array = (holdfast_array){.data = span->data != NULL && span->size > 0 ? span->data : &none,
                             .order = HOLDFAST_FORTRAN_ORDER};
   array->dimensions = span->data == NULL && span->size > 0 ? -1 : object->rank;
-  snprintf(array->type, sizeof array->type, "%c%u", letter_of(object->type),
-           (unsigned)object->elem_len);
+  const int length = snprintf(array->type, sizeof array->type, "%c%u", letter_of(object->type),
+                              (unsigned)object->elem_len);
+  /* real(10) and real(16) have one size, and so do their complex numbers. */
+  if (array->type[0] == 'V') {
+    snprintf(array->type + length, sizeof array->type - (size_t)length, "[real%hhu]",
+             (unsigned char)kind);
+  }
   for (int axis = 0; axis < object->rank; ++axis)
     array->shape[axis] = (int64_t)extent_of(object, axis);
 }

@@ -13,10 +13,15 @@ module holdfast_checkpointing
   type, public :: holdfast_checkpoints
     type(c_ptr) :: raw = c_null_ptr
   contains
-    procedure :: put => holdfast_checkpoints_put, latest => holdfast_checkpoints_latest, &
-      resume => holdfast_checkpoints_resume, get => holdfast_checkpoints_get, &
+    procedure :: latest => holdfast_checkpoints_latest, &
+      resume => holdfast_checkpoints_resume, &
       free => holdfast_checkpoints_free
+#define SECTION CHECKPOINT_METHODS
+#include "holdfast_kinds.inc"
   end type
+
+#define SECTION CHECKPOINT_INTERFACES
+#include "holdfast_kinds.inc"
 
   interface
     type(raw_result) function raw_checkpoints_open(store, name, length, parts, keep, saved) &
@@ -71,6 +76,9 @@ module holdfast_checkpointing
 
 contains
 
+#define SECTION CHECKPOINT_PROCEDURES
+#include "holdfast_kinds.inc"
+
   ! A step may be negative, so the library would not refuse no_number.
   subroutine check_step(step, outcome)
     class(*), intent(in) :: step
@@ -79,16 +87,17 @@ contains
     outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., "a step must be an integer")
   end subroutine
 
-  type(holdfast_result) function holdfast_checkpoints_put(saved, step, part, values) result(outcome)
+  type(holdfast_result) function put_part(saved, step, part, values, declared) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     type(*), intent(in), target :: values(..)
+    type(declared_type), intent(in) :: declared
     type(raw_array) :: array
     type(raw_bytes) :: packed
     call check_step(step, outcome)
     if (.not. outcome%ok) return
-    packed = pack_bytes(values, filled)
-    call describe(values, packed, array)
+    packed = pack_bytes(values, filled, declared)
+    call describe(values, declared%kind, packed, array)
     call adopt(raw_checkpoints_put(saved%raw, whole(step), whole(part), array), outcome)
     call drop_bytes(values, packed)
   end function
@@ -105,19 +114,20 @@ contains
     call adopt(raw_checkpoints_latest(saved%raw), outcome)
   end function
 
-  type(holdfast_result) function holdfast_checkpoints_get(saved, step, part, values, start) &
+  type(holdfast_result) function get_part(saved, step, part, values, declared, start) &
       result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     type(*), intent(inout), target :: values(..)
+    type(declared_type), intent(in) :: declared
     type(*), intent(in), target, optional :: start(..)
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
     type(raw_bytes) :: packed
     call check_step(step, outcome)
     if (.not. outcome%ok) return
-    packed = pack_bytes(values, unfilled)
-    call describe(values, packed, array)
+    packed = pack_bytes(values, unfilled, declared)
+    call describe(values, declared%kind, packed, array)
     call find_section(array, start, slices)
     call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
                                    size(slices, kind=c_size_t), array), outcome)

@@ -46,7 +46,7 @@ contains
     allocate (slices(0))
     if (.not. present(start)) return
     packed = pack_bytes(start, filled)
-    call describe(start, packed, indices)
+    call describe(start, 0_c_int, packed, indices)
     if (indices%dimensions < 0) array%dimensions = -1  ! Refused.
     slices = [(raw_slice(), axis=1, min(size(start), size(array%shape)))]
     do axis = 1, size(slices)

@@ -25,6 +25,16 @@ module holdfast_raw
     type(c_ptr) :: owner
   end type
 
+  type :: store_handle
+    type(c_ptr) :: raw = c_null_ptr
+  end type
+
+  ! Of an array's elements, as the program declares them.
+  type, bind(c) :: declared_type
+    integer(c_int) :: kind
+    integer(c_size_t) :: bytes
+  end type
+
   type, bind(c) :: raw_call
     integer(c_int) :: op = op_get
     type(raw_bytes) :: key = raw_bytes(), value = raw_bytes(), buffer = raw_bytes()
@@ -53,12 +63,13 @@ module holdfast_raw
   end type
 
   interface
-    type(raw_bytes) function raw_pack(object, fill, may_be_assumed_size, own) &
+    type(raw_bytes) function raw_pack(object, fill, may_be_assumed_size, own, declared) &
         bind(c, name="holdfast_fortran_pack")
       import
       type(*), intent(in), target :: object(..)
       integer(c_int), value :: fill, may_be_assumed_size
       type(c_ptr), value :: own
+      type(declared_type), intent(in), optional :: declared
     end function
 
     type(c_ptr) function holdfast_fortran_own_descriptor(object)
@@ -251,17 +262,19 @@ contains
   end function
 
   ! For an argument of assumed rank, which may also be of assumed size. That is refused.
-  type(raw_bytes) function pack_bytes(object, fill)
+  type(raw_bytes) function pack_bytes(object, fill, declared)
     type(*), intent(in), target :: object(..)
     integer(c_int), intent(in) :: fill
+    type(declared_type), intent(in), optional :: declared
     pack_bytes = raw_pack(object, fill, merge(1_c_int, 0_c_int, size(object, kind=c_int64_t) < 0), &
-                          holdfast_fortran_own_descriptor(object))
+                          holdfast_fortran_own_descriptor(object), declared)
   end function
 
-  type(raw_bytes) function pack_shaped(object, fill)
+  type(raw_bytes) function pack_shaped(object, fill, declared)
     type(*), intent(in), target :: object(..)
     integer(c_int), intent(in) :: fill
-    pack_shaped = raw_pack(object, fill, 0_c_int, holdfast_fortran_own_descriptor(object))
+    type(declared_type), intent(in), optional :: declared
+    pack_shaped = raw_pack(object, fill, 0_c_int, holdfast_fortran_own_descriptor(object), declared)
   end function
 
   subroutine unpack_bytes(object, packed, changed)
@@ -293,9 +306,10 @@ contains
   end function
 
   ! Like pack_bytes. For a scalar, memory that every call refuses.
-  type(raw_bytes) function array_bytes(object)
+  type(raw_bytes) function array_bytes(object, declared)
     type(*), intent(in), target :: object(..)
-    array_bytes = pack_bytes(object, filled)
+    type(declared_type), intent(in), optional :: declared
+    array_bytes = pack_bytes(object, filled, declared)
     if (rank(object) == 0) array_bytes = raw_bytes(c_null_ptr, 1)
   end function
 

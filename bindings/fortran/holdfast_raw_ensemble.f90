@@ -20,9 +20,10 @@ module holdfast_raw_ensemble
   end type
 
   interface
-    subroutine describe(object, packed, array) bind(c, name="holdfast_fortran_array")
+    subroutine describe(object, kind, packed, array) bind(c, name="holdfast_fortran_array")
       import
       type(*), intent(in), target :: object(..)
+      integer(c_int), value :: kind
       type(raw_bytes), intent(in) :: packed
       type(raw_array), intent(out) :: array
     end subroutine

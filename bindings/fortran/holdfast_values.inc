@@ -1,5 +1,7 @@
 ! The calls that take a value, for one rank of value. holdfast.F90 includes this once for each.
+! The puts of a matrix are in holdfast_matrices.F90.
 
+#ifdef PUT
   type(holdfast_result) function PUT(store, key, value) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in), target :: key
@@ -21,6 +23,7 @@
                outcome)
     DROP(value, bytes)
   end function
+#endif
 
   ! Sets the first outcome%size bytes of `buffer`, and leaves the rest.
   type(holdfast_result) function GET_INTO(store, key, buffer) result(outcome)

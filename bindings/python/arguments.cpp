@@ -4,6 +4,7 @@
 #include <string>
 
 #include "outcomes.h"
+#include "strided.h"
 
 namespace holdfast::python {
 namespace {
@@ -26,14 +27,36 @@ Number number_of(py::handle number, const char* rule) {
   return caster;
 }
 
-// In a buffer's format, O is a pointer to an object, and field names stand between colons.
-bool holds_objects(const char* format) {
+// In a buffer's format, field names stand between colons. Z is a pointer to wide text, unless it
+// makes the next number complex.
+bool names_pointers(std::string_view format) {
   bool in_name = false;
-  for (const char code : std::string_view(format != nullptr ? format : "")) {
-    if (code == ':') in_name = !in_name;
-    if (code == 'O' && !in_name) return true;
+  for (size_t at = 0; at < format.size(); ++at) {
+    if (format[at] == ':') in_name = !in_name;
+    if (in_name || std::string_view("OPXZz&").find(format[at]) == std::string_view::npos) continue;
+    if (format[at] != 'Z' || format.find_first_of("efdg", at) != at + 1) return true;
   }
   return false;
+}
+
+bool ctype_has_pointers(py::handle type) {
+  if (py::hasattr(type, "_fields_")) {
+    bool has_any = false;
+    for (const py::handle field : type.attr("_fields_"))
+      has_any |= ctype_has_pointers(py::object(field[py::int_(1)]));
+    return has_any;
+  }
+  if (py::hasattr(type, "contents") || py::hasattr(type, "_restype_")) return true;
+  const py::object element = py::getattr(type, "_type_", py::str());
+  return py::isinstance<py::str>(element) ? names_pointers(element.cast<std::string>())
+                                          : ctype_has_pointers(element);
+}
+
+bool holds_pointers(py::handle data, const Py_buffer& view) {
+  const std::string_view format = view.format != nullptr ? view.format : "B";
+  // ctypes describes unions and packed structures as plain bytes.
+  return format == "B" && view.itemsize > 1 ? ctype_has_pointers(py::type::of(data))
+                                            : names_pointers(format);
 }
 
 // NumPy's masked array is a class written in Python, so other buffers are spared the look-up.
@@ -114,12 +137,23 @@ void Argument::view(py::handle data, const char* what) {
     refuse(std::string(what) + " cannot be used as bytes (" + reason +
            "); pass an array of plain numbers");
   }
-  if (holds_objects(view_.format)) {
-    refuse("an array of Python objects holds only pointers; use an array of numbers, or pickle it");
+  if (holds_pointers(data, view_)) {
+    refuse(
+        "pointers and Python objects mean nothing to another process; use an array of numbers, or "
+        "pickle it");
   }
   if (hides_elements(data)) {
     refuse("a value has no mask, so masked elements would pass for data; use .filled() or .data");
   }
+}
+
+bool Argument::is_dense(py::handle data) {
+  const bool has_other_fields = omits_fields(data, view_);
+  if (view_.len == 0 || (!has_other_fields && PyBuffer_IsContiguous(&view_, 'C') != 0)) return true;
+  array_ = numpy_view_of(data);
+  if (has_other_fields && !array_)
+    refuse("the buffer hides some of its fields; pass the NumPy array itself");
+  return false;
 }
 
 void Argument::take_value(py::handle data) {
@@ -127,8 +161,8 @@ void Argument::take_value(py::handle data) {
   call.value = view_.buf;
   call.value_size = view_.len;
   // An oversized value is refused before it is read.
-  if (PyBuffer_IsContiguous(&view_, 'C') != 0 || view_.len > HOLDFAST_MAX_VALUE_SIZE) return;
-  packed_ = packed(view_);
+  if (view_.len > HOLDFAST_MAX_VALUE_SIZE || is_dense(data)) return;
+  packed_ = array_ ? pack(array_) : packed(view_);
   call.value = PyBytes_AS_STRING(packed_.ptr());
 }
 
@@ -149,13 +183,17 @@ void Argument::take_buffer(py::handle data) {
   if (view_.readonly != 0) refuse("the destination is read-only; pass a bytearray or an array");
   call.buffer = view_.buf;
   call.capacity = view_.len;
-  if (PyBuffer_IsContiguous(&view_, 'C') != 0) return;
+  if (is_dense(data)) return;
   packed_ = py::bytes(nullptr, view_.len);
   call.buffer = PyBytes_AS_STRING(packed_.ptr());
 }
 
 holdfast_result Argument::delivered(const holdfast_result& result) const {
   if (call.op != HOLDFAST_GET_INTO || !packed_ || result.status != HOLDFAST_OK) return result;
+  if (array_) {
+    unpack(array_, static_cast<char*>(call.buffer), result.size);
+    return result;
+  }
   py::object whole = packed_;
   if (result.size < call.capacity) {
     // What lies beyond the value stays as it is, even within an element.

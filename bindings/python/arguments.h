@@ -40,6 +40,8 @@ class Argument {
   // does. It shares the copy of the call `before` if that is the same.
   void keep_value(const Argument* before);
 
+  [[nodiscard]] bool is_packed() const { return static_cast<bool>(packed_); }
+
   // Every result passes through here. It fills a destination that is not contiguous in C order
   // element by element, as put reads one, so that any array comes back as it was put.
   [[nodiscard]] holdfast_result delivered(const holdfast_result& result) const;
@@ -56,11 +58,14 @@ class Argument {
   };
 
   void view(py::handle data, const char* what);
+  // Whether the buffer's memory can be used as it lies. If not, it sets `array_` if it can.
+  bool is_dense(py::handle data);
   void take_value(py::handle data);
   void take_buffer(py::handle data);
 
   Key key_;
   mutable View view_;  // Before 3.11, Python's copying functions take no const view.
+  py::object array_;   // The same memory as NumPy sees it.
   py::object packed_;  // Stands in for a value or destination that is not contiguous in C order,
   // or for a value that is kept.
 };

@@ -219,8 +219,15 @@ struct Store {
 
   [[nodiscard]] py::object run(int op, py::handle key, py::handle data, py::handle number,
                                py::handle timeout) const {
+    Pace pace;
     const Argument argument(op, key, data, number, timeout);
-    const auto result = without_gil([&] { return holdfast_run(store.get(), &argument.call); });
+    const holdfast_conversion packing{argument.is_packed() ? pace.step() : 0, 0};
+    const auto result = without_gil([&] {
+      if (packing.seconds == 0) return holdfast_run(store.get(), &argument.call);
+      holdfast_result only{};
+      holdfast_batch_converted(store.get(), &argument.call, 1, packing, &only);
+      return only;
+    });
     return returned(argument.answers, argument.delivered(result));
   }
 

@@ -48,6 +48,14 @@ inline constexpr bool kIsForeign =
 template <class T>
 inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T> || std::is_integral_v<T>;
 
+// Tells such types apart. Fortran gives real(16) the same label.
+template <class T>
+inline constexpr const char* kLabel = std::is_integral_v<T>
+                                          ? (std::is_signed_v<T> ? "[int]" : "[unsigned]")
+                                          : (sizeof(T) == 2 ? "[bfloat]" : "[real16]");
+template <class T>
+inline constexpr const char* kLabel<std::complex<T>> = kLabel<T>;
+
 template <class T>
 holdfast_array array_of(Order order) {
   static_assert(std::is_arithmetic_v<T> || kIsComplex<T>, "an array holds numbers");
@@ -57,7 +65,8 @@ holdfast_array array_of(Order order) {
   if (kIsComplex<T>) letter = 'c';
   if (kIsForeign<T>) letter = 'V';  // Raw bytes, as in Fortran.
   holdfast_array array{};
-  (letter + std::to_string(sizeof(T))).copy(array.type, sizeof array.type - 1);
+  (letter + std::to_string(sizeof(T)) + (kIsForeign<T> ? kLabel<T> : ""))
+      .copy(array.type, sizeof array.type - 1);
   array.order = static_cast<holdfast_order>(order);
   return array;
 }

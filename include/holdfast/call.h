@@ -28,6 +28,11 @@ concept PlainRange = std::ranges::contiguous_range<Range> && std::ranges::sized_
 
 namespace detail {
 
+// The element of a string literal, with any prefix.
+template <class T>
+concept Character = std::is_same_v<T, char> || std::is_same_v<T, char8_t> ||
+    std::is_same_v<T, char16_t> || std::is_same_v<T, char32_t> || std::is_same_v<T, wchar_t>;
+
 // From an object that converts to a C string.
 struct ConvertedText {
   template <class Text>
@@ -50,17 +55,19 @@ struct Bytes {
   requires std::is_same_v<const Char, const char> Bytes(Char* const& text)
       : Bytes(std::string_view(text)) {}
   Bytes(detail::ConvertedText converted) : Bytes(converted.text) {}
-  // Any other array of const char could be text or data, and a guess would lose bytes. If the
+  // Any other array of const characters could be text or data, and a guess would lose bytes. If the
   // compiler stops here, write std::span(array) for all of it, or std::string_view(array) for text.
-  template <std::size_t Size>
-  consteval Bytes(const char (&text)[Size])
-      : Bytes(text, text[Size - 1] == '\0' ? Size - 1 : Size) {
-    if (size < Size && std::char_traits<char>::length(text) < size) use_span_or_string_view();
+  template <detail::Character Char, std::size_t Size>
+  consteval Bytes(const Char (&text)[Size])
+      : Bytes(text, sizeof text - (text[Size - 1] == Char{} ? sizeof(Char) : 0)) {
+    if (size < sizeof text && std::char_traits<Char>::length(text) + 1 < Size) {
+      use_span_or_string_view();
+    }
   }
-  template <std::size_t Size>
-  Bytes(char (&array)[Size]) : Bytes(array, Size) {}
+  template <detail::Character Char, std::size_t Size>
+  Bytes(Char (&array)[Size]) : Bytes(array, sizeof array) {}
   template <PlainRange Range>
-  requires(!std::is_same_v<std::remove_extent_t<Range>, char>) Bytes(const Range& range)
+  requires(!detail::Character<std::remove_extent_t<Range>>) Bytes(const Range& range)
       : Bytes(std::ranges::data(range),
               std::ranges::size(range) * sizeof(std::ranges::range_value_t<Range>)) {}
 

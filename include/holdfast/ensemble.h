@@ -30,7 +30,8 @@ typedef enum holdfast_order {
 typedef struct holdfast_array {
   void* data; /* Dense, in `order`. A put only reads it. */
   /* A letter and an element's bytes: "f8", "f4", "i4", "u1", "c16", "b1" or "S20". Elements are
-   * never converted. */
+   * never converted. Types that NumPy lacks are raw bytes with a label, such as "V16[real16]";
+   * plain "V16" matches any label. */
   char type[16];
   holdfast_order order;
   int dimensions;

@@ -20,3 +20,5 @@ Expressions used to work, so that is the fix's cost. Variables with bounds `0:-1
 gfortran 12 has the wrong address for `cells%depth`. A procedure for each rank would leave the refusal to the compiler. But in gfortran 12 it would expose
 `put_array` and checkpoints to [bug 230](230-fortran-refuses-array-from-intrinsic.md), which strikes arrays that are not empty, and at random. It would also stop
 a program from passing on its own argument of assumed rank. `bind(c)` tells expressions apart, but a method cannot have it ([fortran-arguments.md](../fortran-arguments.md#a-second-look)).
+
+Typed procedures do not cure it. gfortran now refuses `y(*)` in a method while it compiles, but not in the plain function, so the check stays.

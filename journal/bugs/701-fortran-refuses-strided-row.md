@@ -10,4 +10,4 @@ Rank: 3. Status: fixed. Tests: `users.calls`.
 
 **Test.** It fails before the fix.
 
-**Still refused** is a row whose stride also passes its last column, such as `z(::4, :)` of a matrix of 1 by 3. Its descriptor is that of `transpose(w(:3, :)%im)` for a `w` of 4 by 1, in every field.
+The rule on strides has since been deleted, so no row is refused.

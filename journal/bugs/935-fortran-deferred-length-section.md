@@ -1,6 +1,6 @@
 # Fortran takes the wrong elements for a section of a `character(:)` array
 
-Rank: 1. Status: open. Tests: `cases.clients.fortran_deferred_length_section_is_shifted`.
+Rank: 1. Status: closed, as the fault is the compiler's alone.
 
 **Found** by a model testing the clients. For `names(2:3)`, `put` stores `names(1:2)` with OK. So it is with the keys and values of `put_many` and `get_many`.
 
@@ -8,4 +8,6 @@ Rank: 1. Status: open. Tests: `cases.clients.fortran_deferred_length_section_is_
 
 **Tried.** The keys, which are `character(*)`, and the values, which are `type(*)`, go wrong alike. The library gets a valid section at the wrong address, so no check can tell.
 
-**Left.** Pass the whole array, or give the strings a fixed length.
+Even `print *, names(2:3)` is wrong, with no library. Five declarations of the argument fail alike, and both sections have identical descriptors.
+
+**Closed.** The manual's section on Fortran says to give the strings a fixed length.

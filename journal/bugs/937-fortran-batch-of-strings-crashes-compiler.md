@@ -1,6 +1,6 @@
 # gfortran 15 crashes while it compiles a `put_many` of strings
 
-Rank: 3. Status: open. Tests: `cases.clients.fortran_batch_of_strings_crashes_compiler`.
+Rank: 3. Status: partly fixed. Tests: `cases.clients.fortran_batch_of_strings_crashes_compiler`.
 
 **Found** by a model that was fixing the bindings. gfortran 15.3 stops with "gfc_validate_kind(): Got bad kind", also for `get_many` into strings. gfortran 12.2 compiles both, so the case shows nothing there.
 
@@ -8,4 +8,6 @@ Rank: 3. Status: open. Tests: `cases.clients.fortran_batch_of_strings_crashes_co
 
 **Tried.** The plain function, a variable for the constructor, and `allocate(source=)` crash alike. A procedure for strings cannot share a generic name with one for any type, and a subroutine would break every caller.
 
-**Left.** Use `start_put_many`, and `get_many` without `into`.
+**Fix.** `put_many` now has a procedure for each intrinsic type, and compiles with 15.3 and 16.2.
+
+**Left.** `get_many` into strings, as it still takes derived types. Leave `into` out.

@@ -44,16 +44,27 @@ holdfast_result found_at(Version version) {
   return result;
 }
 
-// Asks for huge pages, as faulting in small ones is ten times slower than the elements arrive.
+// Asks for huge pages, as faulting in small ones is ten times slower than the elements arrive. It
+// asks for no alignment: malloc cannot reuse a freed block for an aligned request of the same size.
 char* allocate_elements(uint64_t bytes) {
   constexpr size_t kHugePage = size_t{2} << 20;
-  void* room = nullptr;
-  const bool is_huge = bytes >= 2 * kHugePage;
-  if (posix_memalign(&room, is_huge ? kHugePage : 64, std::max<uint64_t>(bytes, 1)) != 0) {
+  auto* room = static_cast<char*>(std::malloc(std::max<uint64_t>(bytes, 1)));
+  if (room == nullptr) {
     throw Failure(HOLDFAST_FAILED, fmt::format("the system refused {} bytes for the array", bytes));
   }
-  if (is_huge) madvise(room, bytes, MADV_HUGEPAGE);
-  return static_cast<char*>(room);
+  if (bytes >= 2 * kHugePage) {
+    const size_t skipped = -reinterpret_cast<uintptr_t>(room) % kHugePage;
+    madvise(room + skipped, (bytes - skipped) / kHugePage * kHugePage, MADV_HUGEPAGE);
+  }
+  return room;
+}
+
+// Raw bytes, "V16", match themselves under any label, such as "V16[real10]".
+bool is_same_type(std::string_view left, std::string_view right) {
+  const auto unlabelled = [](std::string_view type) {
+    return type.starts_with('V') ? type.substr(0, type.find('[')) : type;
+  };
+  return left == right || unlabelled(left) == right || left == unlabelled(right);
 }
 
 }  // namespace
@@ -85,7 +96,7 @@ holdfast_result holdfast::core::read_array(const holdfast_slice* slices, size_t 
   ArrayShape found;
   std::unique_ptr<char, decltype(&std::free)> made(nullptr, std::free);
   const auto place = [&](const ArrayShape& selected) {
-    if ((array.type[0] != '\0' && type_of(array) != selected.type) ||
+    if ((array.type[0] != '\0' && !is_same_type(type_of(array), selected.type)) ||
         (array.data != nullptr && shape_of(array).extents != selected.extents)) {
       throw std::invalid_argument(
           fmt::format("the array or its slice is {}, and cannot be read as {}", to_text(selected),

@@ -10,7 +10,7 @@
 // are literals.
 #define HOLDFAST_OR_UNCLEAR_IN_FORTRAN                                                             \
   "; or it is a Fortran array whose layout the compiler does not tell: of assumed size, an empty " \
-  "expression, polymorphic, a pointer to components, a transpose() of a complex or derived type, " \
+  "expression, polymorphic, a pointer to components, a transpose() of components, "                \
   "or allocated by `a = pack(...)` or the like. Copy it to a plain array, and allocate that first"
 
 // Between the public calls and results, and the rank's own.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "recipes/array_head.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -328,6 +330,11 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
   pages_.check_task(claim.task);
   if (result.size() > kMaxValueBytes) {
     throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
+  }
+  if (ArrayHead::names_chunks(result)) {
+    throw std::invalid_argument(
+        "the result is only the head of an array above 8 MiB, without its elements; keep the array "
+        "under a key of its own, and finish with that key");
   }
   // Threads may share a claim. The later one is then a repeat of the earlier, or comes too late.
   FinishTurns::Turn turn(client_.finish_turns(), claim.id);

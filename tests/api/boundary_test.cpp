@@ -31,6 +31,12 @@ TEST(Bytes, AreAllOfAContainerAndAllOfAStringButItsEnd) {
   EXPECT_EQ(Bytes(kUnended).size, 3);
   EXPECT_EQ(Bytes("abc").size, 3);
   EXPECT_EQ(Bytes("").size, 0);
+  char16_t wide[8] = u"ab";
+  EXPECT_EQ(Bytes(wide).size, 16);
+  EXPECT_EQ(Bytes(u8"abc").size, 3);
+  EXPECT_EQ(Bytes(u"abc").size, 6);
+  EXPECT_EQ(Bytes(U"abc").size, 12);
+  EXPECT_EQ(Bytes(L"abc").size, 3 * sizeof(wchar_t));
   EXPECT_EQ(Bytes(pointer).size, 3);
   EXPECT_EQ(Bytes(&changing[0]).size, 2);
   EXPECT_EQ(Bytes(std::cref(pointer)).size, 3);

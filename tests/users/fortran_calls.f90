@@ -56,7 +56,8 @@ contains
     call holdfast_check(store%put("none", pack(some, some > 2)))
     call of_unknown_size(some, some)
     call holdfast_check(store%erase("wide"))
-    call holdfast_check(store%erase("none"))
+    r = store%erase_array("none")
+    call expect(r%ok .and. r%version > 0, "the version of an erase")
   end subroutine
 
   subroutine polymorphic_arrays()
@@ -69,6 +70,7 @@ contains
     type(cell) :: plain(4)
     type(wet_cell) :: copy(4), grid(3, 3)
     type(wet_cell), allocatable :: part(:, :)
+    complex(real64) :: waves(3, 3) = (1, 2)
     integer :: rows, columns
     class(cell), allocatable :: wet(:), dry(:)
     class(*), allocatable :: anything(:)
@@ -80,13 +82,15 @@ contains
     call holdfast_check(store%put("cells", dry))
     do rows = 1, 3
       do columns = 1, 3
-        call holdfast_check(store%put("cells", grid(:rows, :columns)))
-        call holdfast_check(store%put("cells", grid(rows:1:-2, columns:1:-1)))
-        call holdfast_check(store%put("cells", grid(rows::columns + 3, :)))
+        call holdfast_check(store%put("cells", grid(:rows, :columns)%depth))
+        call holdfast_check(store%put("cells", waves(rows:1:-2, columns:1:-1)))
+        call holdfast_check(store%put("cells", waves(rows::columns + 3, :)))
+        call holdfast_check(store%get_into("cells", grid(rows::columns + 9, :)))
+        call holdfast_check(store%put("cells", transpose(waves(:rows, :columns))))
         allocate (part(rows, columns))
-        call holdfast_check(store%put("cells", part))
+        call holdfast_check(store%put("cells", [part]))
         r = store%put("cells", transpose(part%depth))
-        call expect(logical(.not. r%ok .or. rows*columns == 1), "a transposed component")
+        call expect(logical(.not. r%ok), "a transposed component")
         deallocate (part)
       end do
     end do
@@ -98,7 +102,7 @@ contains
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a get into them")
     r = store%put("cells", anything)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "elements of any type")
-    several = store%put_many(["a", "b"], wet)
+    several = store%get_many(["a", "b"], wet)
     call expect(all(several%status == HOLDFAST_INVALID_ARGUMENT), "many extended elements")
     select type (wet)
     type is (wet_cell)
@@ -112,9 +116,9 @@ contains
 
   subroutine of_unknown_size(values, from_zero)
     real, intent(in) :: values(-2:*), from_zero(0:1, 0:*)
-    r = store%put_array("none", from_zero)
+    r = holdfast_put_array(store, "none", from_zero)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size from 0")
-    r = store%put_array("none", values)
+    r = holdfast_put_array(store, "none", values)
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "assumed size")
   end subroutine
 

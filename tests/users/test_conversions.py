@@ -2,7 +2,10 @@
 
 import collections
 import ctypes
+import itertools
 import random
+import sys
+import threading
 
 import numpy
 from numpy.testing import assert_array_equal
@@ -66,6 +69,81 @@ class Python(JobTest):
             into = numpy.zeros_like(array)
             store.get_into("a", into)
             assert_array_equal(into, array)
+
+    def test_large_values_of_any_layout_are_stored_and_read_up_to_any_byte(self):
+        store, draw = self.open(retry_for=60), random.Random(3)
+        cells = numpy.arange(60 * 70 * 80, dtype="i4").reshape(60, 70, 80)
+        for view in (numpy.transpose, lambda a: a[::-1, 1:, ::2], lambda a: a.swapaxes(0, 1)):
+            wanted = view(cells).tobytes()
+            store.put("a", view(cells))
+            self.assertTrue(store["a"] == wanted)
+            for size in (0, len(wanted), *(draw.randrange(len(wanted)) for _ in range(5))):
+                store.put("a", wanted[:size])
+                into = view(numpy.full_like(cells, -1))
+                store.get_into("a", memoryview(into) if size % 2 else into)
+                self.assertTrue(into.tobytes() == wanted[:size].ljust(len(wanted), b"\xff"), size)
+
+    def test_packing_lets_other_threads_run(self):
+        store, ticks = self.open(retry_for=60), []
+        mask = numpy.ones((1440, 721, 64), "u1", order="F")
+        self.addCleanup(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(60)  # So the other thread runs only if this one lets go of the GIL.
+        go = threading.Event()
+        other = threading.Thread(target=lambda: ticks.append(go.wait()))
+        other.start()
+
+        def pairs():
+            go.set()
+            yield "mask", mask
+            ticks.append("packed")
+
+        store.put_many(pairs())
+        other.join()
+        self.assertEqual(ticks, [True, "packed"])
+
+    def test_a_view_of_some_fields_neither_stores_nor_changes_the_others(self):
+        store = self.open(retry_for=60)
+        fields = [("depth", "i4"), ("bed", "i4"), ("speed", "f8")]
+        for chosen, align, index in itertools.product(
+            (["depth", "speed"], ["depth", "bed"], ["bed", "speed"]),
+            (False, True),
+            (slice(None), slice(None, None, -1)),
+        ):
+            kind = numpy.dtype(fields, align=align)
+            theirs, mine = numpy.array([(1, 2, 3)] * 2, kind), numpy.array([(7, 8, 9)] * 2, kind)
+            before = mine.copy()
+            store.put("flow", theirs[chosen][index])
+            store.get_into("flow", mine[chosen][index])
+            stored = numpy.frombuffer(store["flow"], kind)
+            for name in kind.names:
+                assert_array_equal(stored[name], theirs[name] if name in chosen else 0)
+                assert_array_equal(mine[name], (theirs if name in chosen else before)[name])
+
+    def test_pointers_are_refused(self):
+        store = self.open(retry_for=60)
+
+        def holders(field):
+            fields = {"_fields_": [("Pz", ctypes.c_int), ("second", field)]}
+            yield field
+            yield type("Plain", (ctypes.Structure,), fields)
+            yield type("Packed", (ctypes.Structure,), {"_pack_": 1, **fields})
+            yield type("Either", (ctypes.Union,), fields)
+
+        simple = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_wchar_p, ctypes.py_object
+        for pointer in (*simple, ctypes.POINTER(ctypes.c_int), ctypes.CFUNCTYPE(None)):
+            for kind, call in itertools.product(holders(pointer), (store.put, store.get_into)):
+                self.assertRaisesRegex(holdfast.InvalidArgument, "pointer", call, "a", (kind * 2)())
+        for kind in holders(ctypes.c_double * 2):
+            store.put("a", (kind * 2)())
+            self.assertEqual(store["a"], bytes(2 * ctypes.sizeof(kind)))
+
+    def test_the_head_of_a_large_array_is_no_result_of_a_task(self):
+        store = self.open(retry_for=60)
+        store.put_array("a", numpy.ones(1_100_000))
+        claim = next(iter(store.ledger("tasks", 1)))
+        with self.assertRaisesRegex(holdfast.InvalidArgument, "head"):
+            claim.finish(store.get("a").value)
+        self.assertTrue(claim.finish(b"a"))
 
     def test_masked_elements_are_refused_at_any_depth(self):
         store, masked = self.open(retry_for=60), numpy.ma.masked_values([1.0, -9.0], -9.0)

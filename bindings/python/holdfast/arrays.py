@@ -31,7 +31,7 @@ def dense(values: Array) -> Array:
     elements = _unmasked(values)
     try:
         array = numpy.asarray(elements)
-    except ValueError as error:
+    except (TypeError, ValueError) as error:
         raise InvalidArgument(f"the values make no array: {error}") from None
     if array.flags.forc and array.dtype.isnative:
         return array
@@ -124,6 +124,8 @@ def _dtype_of(name: str) -> Any:
         name = f"U{int(text[1]) // 4}"
     elif re.fullmatch(r"b[248]", name):  # Fortran's wider logicals.
         name = f"i{name[1]}"
+    elif name.startswith("V"):
+        name = name.partition("[")[0]
     if not re.fullmatch(r"[biufcSUV]\d+|[mM]8(\[\w+\])?", name):
         raise InvalidArgument(f"the array's type is {name!r}, which NumPy does not have")
     return numpy.dtype(name)

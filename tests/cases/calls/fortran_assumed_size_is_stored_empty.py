@@ -22,7 +22,7 @@ program main
 contains
   subroutine save(y)
     real(8) :: y(FIRST:*)
-    r = store%put_array("u", y)
+    r = holdfast_put_array(store, "u", y)
     print *, "put_array ok:", r%ok
   end subroutine
 end program

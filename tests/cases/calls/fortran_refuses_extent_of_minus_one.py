@@ -24,7 +24,7 @@ program sizes
 contains
   subroutine save(y)
     real :: y(FIRST:*)
-    r = store%put_array("some", y)
+    r = holdfast_put_array(store, "some", y)
     print *, "assumed", r%ok
   end subroutine
 end program

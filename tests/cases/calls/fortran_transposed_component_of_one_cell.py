@@ -1,7 +1,5 @@
 """Fortran's put of `transpose(cells%depth)` stores the whole cell if there is only one."""
 
-# Expected to fail: bug 232.
-
 import sys
 import tempfile
 

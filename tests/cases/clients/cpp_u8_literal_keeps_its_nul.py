@@ -3,8 +3,6 @@
 With --control the literal has no prefix.
 """
 
-# Expected to fail: bug 786.
-
 import compiled
 from place import CONTROL, Place
 

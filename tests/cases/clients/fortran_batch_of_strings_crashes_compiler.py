@@ -1,4 +1,4 @@
-"""gfortran 15 crashes while it compiles a `put_many` of strings. gfortran 12 does not.
+"""gfortran 15 and 16 crash while they compile a `get_many` into strings. gfortran 12 does not.
 
 With --control the values are integers.
 """
@@ -16,9 +16,11 @@ program batch
   use holdfast
   type(holdfast_store) :: store
   type(holdfast_result), allocatable :: results(:)
-  results = store%put_many(["a", "b"], VALUES)
+  ELEMENT :: values(2)
+  results = store%put_many(["a", "b"], values)
+  results = store%get_many(["a", "b"], values)
 end program
-""".replace("VALUES", "[1, 2]" if CONTROL else '["1", "2"]')
+""".replace("ELEMENT", "integer" if CONTROL else "character(1)")
 with tempfile.TemporaryDirectory() as folder:
     Path(folder, "batch.f90").write_text(PROGRAM)
     command = ["gfortran", "-c", f"-I{BUILD}/fortran", "batch.f90"]

@@ -3,8 +3,6 @@
 With --control it is read as real(8), which must be refused too.
 """
 
-# Expected to fail: bug 931.
-
 import sys
 import tempfile
 

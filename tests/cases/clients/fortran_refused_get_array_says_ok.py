@@ -32,10 +32,10 @@ contains
     real(8), intent(inout) :: y(EXTENT)
     type(holdfast_result) :: outcome
     y(:6) = 0
-    outcome = store%get_array("state", y)
+    outcome = holdfast_get_array(store, "state", y)
     call judge("get_array into y(*)", outcome, y(:6))
     y(:6) = 0
-    outcome = saved%get(1, 0, y)
+    outcome = holdfast_checkpoints_get(saved, 1, 0, y)
     call judge("a checkpoint's get into y(*)", outcome, y(:6))
   end subroutine
   subroutine restart_field(p)
