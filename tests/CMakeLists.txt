@@ -63,5 +63,4 @@ endif()
 
 add_subdirectory(users)
 add_subdirectory(cases)
-configure_file(schedule/schedule.cmake.in schedule.cmake @ONLY)
-set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/schedule.cmake)
+add_subdirectory(schedule)
