@@ -97,7 +97,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |
-| [checkpoint-lives](checkpoint-lives.md) | How checkpoints tell a restart, and what no rule can do | |
+| [checkpoint-lives](checkpoint-lives.md) | How checkpoints name a life, and why none is inferred | |
+| [checkpoint-counting](checkpoint-counting.md) | How a step of 16,000 parts becomes whole | |
+| [checkpoint-room](checkpoint-room.md) | Keeping room for the oldest unfinished step | |
 | [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |

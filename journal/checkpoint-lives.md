@@ -12,7 +12,7 @@ No rule can give all four to the calls that existed ([below](#what-no-rule-can-d
 **The record names one life, and only handles of that life may put. `resume` with a higher number replaces the life, drops the steps that are not
 whole and fixes the step to go on from, in one conditional write.**
 
-A part counts only once a later conditional write of the same record has found its life still there. Each save of a step has keys of its own, so a put
+A step becomes whole only by a later conditional write of the same record, which finds its save still there. Each save of a step has keys of its own, so a put
 that is under way cannot change a whole step. All four wishes follow from the order of writes to that one key. Numbers count within a job.
 
 | Other ways to say it | Fault |
@@ -22,9 +22,29 @@ that is under way cannot change a whole step. All four wishes follow from the or
 | The library hands out the number | Two calls, and the program must still tell its other processes |
 | **A rising number** | Kept. A program that gives a number twice is refused at the first part that both starts put |
 
-## Models that name no life
+## Where a life comes from
 
-Their programs must keep working, so their lives are inferred. A life is a set of handles that each look (call `latest`), wait for each other, and
+Asking users for a rising number moved the hard part to them: `member.f90` needed a counter key, a barrier and a broadcast, and got that wrong once. Each usual launcher now has a call.
+
+| Call | The life | Why it is sound |
+|---|---|---|
+| `resume_alone` | A random ID | Nobody else learns it. It keeps the last number as a floor. Taking the next number would let a `resume` with that number join it |
+| `resume_mpi` | The same, made by process 0 between two all-gathers | Only that call's processes learn it. The exchanges also carry errors, so none waits for a process that has failed |
+| `resume_member` | `HOLDFAST_LIFE`, from the attempt, the `srun` and the member | `HOLDFAST_RESTARTS` repeats after an outage of Slurm's controller. A clock would not do, as the member's launcher moves between nodes |
+| `resume_all` | The first rank begins it, and all meet at a barrier named by its ID | A rank joins only before the barrier opens, and returns only after. So no rank's second call pairs with another's first |
+
+`resume_all` ends the old life before it waits, because a refused put is how survivors hear of a restarted rank. It leaves one small key for each life.
+"Wait until all parts have called" was rejected: guests of two starts could fill that between them.
+
+A step of one part cannot mix, so such a model still needs no call. Its first put begins a life.
+
+## What was deleted: inferred lives
+
+Up to b9d89b05 a model could start with `latest` and a barrier. That mode held 9 of the 14 open bugs of rank 1, and six lesser ones, and [cannot be made right](#what-no-rule-can-do).
+It took about 1,500 lines and 54 cases. Its programs are now refused at their first put, with a message that names the calls above. One writer of several parts must change too,
+as its first put looks just like that of one among several. The rest of this page describes that mode as it was.
+
+Its lives were inferred. A life is a set of handles that each look (call `latest`), wait for each other, and
 put. Each look takes a numbered ticket, but for a writer's, which is only noted. A ticket that no writer holds is silent.
 
 **A step becomes whole only if what is known leaves no room for two lives among its writers. Where it does, the one that looked earlier is replaced.**
@@ -46,7 +66,7 @@ refused. Safety does not rest on that time.
 puts follow all its looks, so that is a part whose writer joined after this handle's look, or put it after that look and after one of its own ([bug 680](bugs/680-last-step-dropped-in-silence.md)).
 Where an older life's put or another survivor's discards a part, the tickets before that part are outdated ([688](bugs/688-woken-writer-drops-a-step.md)).
 
-## What no rule can do
+### What no rule can do
 
 A rule sees only calls, deaths and closes. In each row they are the same in both histories, so one of the two is judged wrongly.
 
@@ -79,7 +99,7 @@ once it reads a part, and only by a survivor that has read its own ([420](bugs/4
 
 The inferred rule did not become simpler. Each attempt at a shorter one either mixed a step or stopped a program that works.
 
-## The check
+### The check
 
 `recipes.CheckpointLives` plays every order of two lives on the real recipe, and then random orders of three, whose puts are interrupted, fail and are
 killed between plain calls. Named lives must keep all four wishes with or without a barrier, with kept or new handles, any reads, any order of parts, and writers that poll.
@@ -87,7 +107,7 @@ Unnamed lives must never mix in any of those that the table above does not rule 
 these mixes in the rule as first mended: a survivor that puts another of its parts first; a process that resumes through a second handle; two survivors whose
 looks fall between the same tickets; and a survivor of two restarts that reads nothing.
 
-## Cost
+### Cost
 
 A named life's `latest` writes nothing. For unnamed lives of several parts, a guest's put asks its gateway one more question, and a step that is in doubt one for each
 writer. A put that follows its writer's look reads the tickets once more. Freeing a handle that has looked and not put writes a key, and so does opening the next. A program that opens a handle for each put, as Tidewater does, makes each a

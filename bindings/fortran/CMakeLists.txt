@@ -31,6 +31,9 @@ endif()
 configure_file(${HOLDFAST_FORTRAN_BINDING} binding/ISO_Fortran_binding.h COPYONLY)
 target_include_directories(holdfast_fortran BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/binding)
 
+# Programs may include this source, from the build tree as from an installation.
+configure_file(holdfast_mpi.f90 ${PROJECT_BINARY_DIR}/fortran/holdfast_mpi.f90 COPYONLY)
+
 install(TARGETS holdfast_fortran EXPORT Holdfast)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ ./
   DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/holdfast/fortran

@@ -8,20 +8,38 @@ module holdfast_checkpointing
   implicit none
   private
   public :: raw_checkpoints_open, holdfast_checkpoints_resume, holdfast_checkpoints_put, &
-            holdfast_checkpoints_latest, holdfast_checkpoints_get, holdfast_checkpoints_free
+            holdfast_checkpoints_latest, holdfast_checkpoints_get, holdfast_checkpoints_free, &
+            holdfast_checkpoints_resume_alone, holdfast_checkpoints_resume_all, &
+            holdfast_checkpoints_resume_member, holdfast_checkpoints_resume_group, &
+            holdfast_checkpoints_ranks
+
+  type, bind(c) :: raw_group
+    integer(c_int) :: rank, size
+    type(c_funptr) :: all_gather
+    type(c_ptr) :: context
+  end type
 
   type, public :: holdfast_checkpoints
     type(c_ptr) :: raw = c_null_ptr
   contains
     procedure :: latest => holdfast_checkpoints_latest, &
       resume => holdfast_checkpoints_resume, &
-      free => holdfast_checkpoints_free
+      free => holdfast_checkpoints_free, resume_alone => holdfast_checkpoints_resume_alone, &
+      resume_all => holdfast_checkpoints_resume_all, &
+      resume_member => holdfast_checkpoints_resume_member, &
+      resume_group => holdfast_checkpoints_resume_group
+    procedure, private :: ranks32, ranks64
+    generic :: ranks => ranks32, ranks64
 #define SECTION CHECKPOINT_METHODS
 #include "holdfast_kinds.inc"
   end type
 
 #define SECTION CHECKPOINT_INTERFACES
 #include "holdfast_kinds.inc"
+
+  interface holdfast_checkpoints_ranks
+    module procedure ranks32, ranks64
+  end interface
 
   interface
     type(raw_result) function raw_checkpoints_open(store, name, length, parts, keep, saved) &
@@ -49,6 +67,40 @@ module holdfast_checkpointing
       import
       type(c_ptr), value :: saved
       integer(c_int64_t), value :: life
+    end function
+
+    type(raw_result) function raw_checkpoints_resume_alone(saved) &
+        bind(c, name="holdfast_checkpoints_resume_alone")
+      import
+      type(c_ptr), value :: saved
+    end function
+
+    type(raw_result) function raw_checkpoints_resume_member(saved) &
+        bind(c, name="holdfast_checkpoints_resume_member")
+      import
+      type(c_ptr), value :: saved
+    end function
+
+    type(raw_result) function raw_checkpoints_resume_all(saved, timeout) &
+        bind(c, name="holdfast_checkpoints_resume_all")
+      import
+      type(c_ptr), value :: saved
+      real(c_double), value :: timeout
+    end function
+
+    type(raw_result) function raw_checkpoints_resume_group(saved, group) &
+        bind(c, name="holdfast_checkpoints_resume_group")
+      import
+      type(c_ptr), value :: saved
+      type(raw_group), intent(in) :: group
+    end function
+
+    type(raw_result) function raw_checkpoints_ranks(saved, ranks, capacity) &
+        bind(c, name="holdfast_checkpoints_ranks")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int), intent(out) :: ranks(*)
+      integer(c_size_t), value :: capacity
     end function
 
     type(raw_result) function raw_checkpoints_latest(saved) &
@@ -102,11 +154,57 @@ contains
     call drop_bytes(values, packed)
   end function
 
-  ! For these two the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
+  ! For each resume, and for latest, the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
   type(holdfast_result) function holdfast_checkpoints_resume(saved, life) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: life
     call adopt(raw_checkpoints_resume(saved%raw, whole(life)), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_resume_alone(saved) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    call adopt(raw_checkpoints_resume_alone(saved%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_resume_member(saved) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    call adopt(raw_checkpoints_resume_member(saved%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_resume_all(saved, timeout) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in), optional :: timeout
+    call adopt(raw_checkpoints_resume_all(saved%raw, seconds(timeout)), outcome)
+  end function
+
+  ! The module holdfast_mpi has this for MPI.
+  type(holdfast_result) function holdfast_checkpoints_resume_group(saved, rank, ranks, all_gather, &
+                                                                   context) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer(c_int), intent(in) :: rank, ranks
+    type(c_funptr), value :: all_gather
+    type(c_ptr), value :: context
+    call adopt(raw_checkpoints_resume_group(saved%raw, raw_group(rank, ranks, all_gather, context)), &
+               outcome)
+  end function
+
+  ! Those that met in resume_all.
+  type(holdfast_result) function ranks32(saved, ranks) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer(c_int), allocatable, intent(out) :: ranks(:)
+    integer(c_int) :: none(1)
+    type(raw_result) :: counted
+    counted = raw_checkpoints_ranks(saved%raw, none, 0_c_size_t)
+    allocate (ranks(counted%value%size))
+    call adopt(raw_checkpoints_ranks(saved%raw, ranks, counted%value%size), outcome)
+  end function
+
+  type(holdfast_result) function ranks64(saved, ranks) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer(c_int64_t), allocatable, intent(out) :: ranks(:)
+    integer(c_int), allocatable :: narrow(:)
+    outcome = ranks32(saved, narrow)
+    ranks = narrow
   end function
 
   type(holdfast_result) function holdfast_checkpoints_latest(saved) result(outcome)

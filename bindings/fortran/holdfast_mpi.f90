@@ -1,12 +1,12 @@
-! Opening a store from an MPI communicator. Compile this file with your program, using your MPI's
-! compiler, so that Holdfast links no MPI and works with any.
+! Opening a store and resuming checkpoints over an MPI communicator. Compile this file with your
+! program, using your MPI's compiler, so that Holdfast links no MPI and works with any.
 module holdfast_mpi
   use, intrinsic :: iso_c_binding
   use holdfast
   use mpi, only: MPI_COMM_WORLD
   implicit none
   private
-  public :: holdfast_open_mpi
+  public :: holdfast_open_mpi, holdfast_resume_mpi
 
   ! MPI's integers stay as they are under -fdefault-integer-8.
   integer, parameter :: handle = kind(MPI_COMM_WORLD)
@@ -14,6 +14,9 @@ module holdfast_mpi
   ! Collective over the communicator, which may come from mpi_f08, mpi or mpif.h.
   interface holdfast_open_mpi
     module procedure open_from_type, open_from_handle
+  end interface
+  interface holdfast_resume_mpi
+    module procedure resume_from_type, resume_from_handle
   end interface
 
 contains
@@ -41,6 +44,24 @@ contains
     own%all_gather = c_funloc(all_gather)
     own%context = c_loc(communicator)
     outcome = store%open(own)
+  end function
+
+  type(holdfast_result) function resume_from_type(saved, communicator) result(outcome)
+    use mpi_f08, only: MPI_Comm
+    type(holdfast_checkpoints), intent(in) :: saved
+    type(MPI_Comm), intent(in) :: communicator
+    outcome = resume_from_handle(saved, communicator%MPI_VAL)
+  end function
+
+  type(holdfast_result) function resume_from_handle(saved, communicator) result(outcome)
+    use mpi
+    type(holdfast_checkpoints), intent(in) :: saved
+    integer(handle), intent(in), target :: communicator
+    integer(handle) :: rank, ranks, error
+    call MPI_Comm_rank(communicator, rank, error)
+    call MPI_Comm_size(communicator, ranks, error)
+    outcome = saved%resume_group(int(rank, c_int), int(ranks, c_int), c_funloc(all_gather), &
+                                 c_loc(communicator))
   end function
 
   integer(c_int) function all_gather(context, mine, all, size) bind(c, name="")

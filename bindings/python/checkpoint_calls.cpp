@@ -4,13 +4,33 @@
 namespace holdfast::python {
 namespace {
 
-struct Checkpoints {
-  static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
-    return {open_handle(free, holdfast_checkpoints_open, store, name, parts, keep)};
+// A communicator of mpi4py, as the context of a holdfast_group.
+struct Communicator {
+  // An interrupted process takes part too, so its pending exception is set aside meanwhile.
+  static int all_gather(void* context, const void* mine, void* all, size_t size) {
+    auto& self = *static_cast<Communicator*>(context);
+    const py::gil_scoped_acquire gil;
+    const py::error_scope pending;
+    const auto bytes = static_cast<py::ssize_t>(size);
+    try {
+      self.gather(py::memoryview::from_memory(mine, bytes),
+                  py::memoryview::from_memory(all, bytes * self.size));
+      return 0;
+    } catch (const py::error_already_set&) {
+      self.failure = std::current_exception();
+      return 1;
+    }
   }
 
-  static void free(holdfast_checkpoints* raw) {
-    without_gil([&] { return holdfast_checkpoints_free(raw), 0; });
+  py::handle gather;
+  int size = 0;
+  std::exception_ptr failure;
+};
+
+struct Checkpoints {
+  static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
+    return {open_handle(holdfast_checkpoints_free, holdfast_checkpoints_open, store, name, parts,
+                        keep)};
   }
 
   static std::optional<int64_t> step_in(const holdfast_result& result) {
@@ -20,6 +40,36 @@ struct Checkpoints {
 
   [[nodiscard]] std::optional<int64_t> resume(int64_t life) const {
     return step_in(without_gil([&] { return holdfast_checkpoints_resume(raw.get(), life); }));
+  }
+
+  [[nodiscard]] std::optional<int64_t> resume_alone() const {
+    return step_in(without_gil([&] { return holdfast_checkpoints_resume_alone(raw.get()); }));
+  }
+
+  [[nodiscard]] std::optional<int64_t> resume_all(py::handle timeout) const {
+    const double limit = seconds_of(timeout);
+    return step_in(without_gil([&] { return holdfast_checkpoints_resume_all(raw.get(), limit); }));
+  }
+
+  [[nodiscard]] std::optional<int64_t> resume_member() const {
+    return step_in(without_gil([&] { return holdfast_checkpoints_resume_member(raw.get()); }));
+  }
+
+  [[nodiscard]] std::optional<int64_t> resume_group(int rank, int size, py::handle gather) const {
+    Communicator communicator{gather, size, nullptr};
+    const holdfast_group group{rank, size, Communicator::all_gather, &communicator};
+    const holdfast_result result =
+        without_gil([&] { return holdfast_checkpoints_resume_group(raw.get(), &group); });
+    if (communicator.failure) std::rethrow_exception(communicator.failure);
+    return step_in(result);
+  }
+
+  [[nodiscard]] std::vector<int> ranks() const {
+    std::vector<int> met;
+    const auto list = [&] { return holdfast_checkpoints_ranks(raw.get(), met.data(), met.size()); };
+    met.resize(checked(without_gil(list)).size);
+    checked(without_gil(list));
+    return met;
   }
 
   void put(int64_t step, int64_t part, const Description& description) const {
@@ -48,6 +98,11 @@ void define_checkpoints(py::module_& module) {
       .def(py::init(&Checkpoints::open))
       .def("put", &Checkpoints::put)
       .def("resume", &Checkpoints::resume)
+      .def("resume_alone", &Checkpoints::resume_alone)
+      .def("resume_all", &Checkpoints::resume_all)
+      .def("resume_member", &Checkpoints::resume_member)
+      .def("resume_group", &Checkpoints::resume_group)
+      .def("ranks", &Checkpoints::ranks)
       .def("latest", &Checkpoints::latest)
       .def("get", &Checkpoints::get);
 }

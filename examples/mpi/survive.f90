@@ -21,7 +21,7 @@ program survive
   ranks = store%size
 
   call holdfast_check(store%checkpoints("blocks", blocks, saved))
-  latest = saved%resume(1)  ! The model starts once in each job.
+  latest = holdfast_resume_mpi(saved, MPI_COMM_WORLD)
   if (latest%status == HOLDFAST_NOT_FOUND) then
     do part = rank, blocks - 1, ranks
       block = part

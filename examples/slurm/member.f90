@@ -3,9 +3,11 @@
 ! and it carries on from its last whole checkpoint. The model is chaotic, so one wrong bit would show.
 !
 ! Usage: member CYCLES SECONDS_PER_CYCLE
+include "holdfast_mpi.f90"
+
 program member
-  use, intrinsic :: iso_fortran_env, only: int64
   use holdfast
+  use holdfast_mpi
   use mpi
   implicit none
   integer, parameter :: points = 64, steps_per_cycle = 250
@@ -15,7 +17,6 @@ program member
   type(holdfast_result) :: found
   double precision :: x(points), total
   integer :: part, parts, cycles, seconds, done, number, error
-  integer(int64) :: life
   character(32) :: name, word
 
   call MPI_Init(error)
@@ -27,21 +28,12 @@ program member
   call get_command_argument(2, word)
   read (word, *) seconds
   call holdfast_check(holdfast_attach(store))
+  if (part == 0) print '("member ", a, " has attached")', trim(name)
+  flush (6)
 
   call holdfast_check(store%checkpoints("member/"//trim(name), parts, saved))
-  ! Each start of the member takes a higher number, which shuts the processes of earlier ones out.
-  ! A key's version rises even if the key is lost, which its count does not.
-  if (part == 0) then
-    found = store%add("member/"//trim(name)//"/lives", 1_int64)
-    call found%check()
-    life = found%version
-    print '("member ", a, " begins its life ", i0)', trim(name), found%number
-    flush (6)
-  end if
-  call MPI_Barrier(MPI_COMM_WORLD, error)  ! The last life may go on saving until this one can run.
-  call MPI_Bcast(life, 1, MPI_INTEGER8, 0, MPI_COMM_WORLD, error)
   done = 0
-  found = saved%resume(life)
+  found = holdfast_resume_mpi(saved, MPI_COMM_WORLD)  ! Shuts the processes of earlier starts out.
   if (found%status /= HOLDFAST_NOT_FOUND) then
     call found%check()
     done = int(found%number)

@@ -15,22 +15,50 @@ struct holdfast_slice;
 
 typedef struct holdfast_checkpoints holdfast_checkpoints;
 
-/* Each step has 1 to 4,096 `parts`, and the newest `keep` whole steps are kept. With `keep` 0 the
- * handle only reads, and no writer notices it. */
+/* Each step has 1 to 131,072 `parts`, and the newest `keep` whole steps are kept. With `keep` 0 the
+ * handle only reads. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name,
                                                        size_t name_size, int64_t parts,
                                                        int64_t keep,
                                                        holdfast_checkpoints** checkpoints);
-/* Joins a life of the model, which lasts from one start to the next. All processes of a start give
- * the same `life`, from 0 up, and each later start in the job a higher one. The first of them ends
- * all earlier lives, and discards the steps that are not whole. All get the same answer: OK with
- * the step to go on from as `number`, or NOT_FOUND. CONFLICT if that life is over. */
+
+/* A life of the model lasts from one start to the next. Each writer joins one by a form of resume.
+ * A new life ends all earlier ones, and discards the steps that are not whole. All its handles get
+ * the same answer: OK with the step to go on from as `number`, or NOT_FOUND. */
+
+/* Begins a life in which this handle is the only writer. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_alone(holdfast_checkpoints* checkpoints);
+/* For one handle in each rank. The first call ends the last life, and each waits until every rank
+ * has called it, is down or has called close. After TIMEOUT or an error, repeat it. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_all(holdfast_checkpoints* checkpoints,
+                                                             double timeout);
+/* Like holdfast_barrier's list: the ranks that met in this handle's last resume, if that was
+ * holdfast_checkpoints_resume_all. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_ranks(holdfast_checkpoints* checkpoints,
+                                                        int* ranks, size_t capacity);
+/* For the processes of a member under `holdfast launch`, once in each start of the member. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_member(holdfast_checkpoints* checkpoints);
+
+/* Processes that can talk to each other. `all_gather` is as in holdfast_options. */
+typedef struct holdfast_group {
+  int rank;
+  int size;
+  int (*all_gather)(void* context, const void* mine, void* all, size_t size);
+  void* context;
+} holdfast_group;
+
+/* Collective over the group, and fails in all its processes or in none. mpi.h has it for MPI. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_group(holdfast_checkpoints* checkpoints,
+                                                               const holdfast_group* group);
+/* For a launcher of your own. All processes of a start give the same `life`, from 0 up, and each
+ * later start in the job a higher one. CONFLICT if that life is over. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints,
                                                          int64_t life);
+
 /* A whole step's parts are all of one life. So a handle of an earlier life gets CONFLICT, until it
- * has resumed too. A step that is put again is replaced once it has all its parts again.
- * A model may also start with holdfast_checkpoints_latest and a barrier. Its lives are then
- * inferred, within the limits that docs/ensembles.md gives. */
+ * has resumed too, and with several parts a put before any resume is refused. A step that is put
+ * again is replaced once it has all its parts again. A writer that is ahead of the others waits,
+ * and then gets FULL, rather than take the room that their parts need. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const struct holdfast_array* array);
@@ -43,8 +71,6 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* chec
                                                       const struct holdfast_slice* slices,
                                                       size_t slice_count,
                                                       struct holdfast_array* array);
-/* If the handle has called holdfast_checkpoints_latest, might have put and has not, this makes a
- * few plain calls to say so. */
 HOLDFAST_API void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints);
 
 #ifdef __cplusplus

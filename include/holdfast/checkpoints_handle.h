@@ -15,7 +15,12 @@ class Checkpoints {
     const holdfast_array array = elements.raw();
     return Result(holdfast_checkpoints_put(raw_.get(), step, part, &array));
   }
-  // For these two the step is number(); kNotFound if none is whole.
+  // For these the step is number(); kNotFound if none is whole. mpi.h has resume_mpi.
+  Result resume_alone() { return Result(holdfast_checkpoints_resume_alone(raw_.get())); }
+  Result resume_all(Seconds timeout = kForever) {
+    return Result(holdfast_checkpoints_resume_all(raw_.get(), timeout.count()));
+  }
+  Result resume_member() { return Result(holdfast_checkpoints_resume_member(raw_.get())); }
   Result resume(std::int64_t life) { return Result(holdfast_checkpoints_resume(raw_.get(), life)); }
   Result latest() { return Result(holdfast_checkpoints_latest(raw_.get())); }
   template <class T>
@@ -33,6 +38,13 @@ class Checkpoints {
     return Result(
         holdfast_checkpoints_get(raw_.get(), step, part, slices.data(), slices.size(), &array));
   }
+  // Those that met in resume_all.
+  Expected<std::vector<int>> ranks() {
+    std::vector<int> ranks(holdfast_checkpoints_ranks(raw_.get(), nullptr, 0).size);
+    Result result(holdfast_checkpoints_ranks(raw_.get(), ranks.data(), ranks.size()));
+    return {std::move(result), std::move(ranks)};
+  }
+  [[nodiscard]] holdfast_checkpoints* raw() const { return raw_.get(); }
 
  private:
   detail::Handle<holdfast_checkpoints> raw_;

@@ -1,11 +1,12 @@
-/* Opening a store from an MPI communicator, in C and C++. It is all in this header, so the library
- * links no MPI and works with any. MPI is used only during open, as it may not outlive a failure.
- */
+/* Opening a store and resuming checkpoints over an MPI communicator, in C and C++. It is all in
+ * this header, so the library links no MPI and works with any. MPI is used only during these calls,
+ * as it may not outlive a failure. */
 #ifndef HOLDFAST_MPI_H
 #define HOLDFAST_MPI_H
 
 #include <mpi.h>
 
+#include "holdfast/checkpoints.h"
 #include "holdfast/holdfast.h"
 
 /* NOLINTBEGIN(modernize-*): this part is also C. */
@@ -26,6 +27,16 @@ static inline holdfast_result holdfast_open_mpi(MPI_Comm communicator,
   own.context = &communicator;
   return holdfast_open(&own, store);
 }
+
+/* Begins a life of the model whose writers are the processes of `communicator`. Collective. */
+static inline holdfast_result holdfast_checkpoints_resume_mpi(holdfast_checkpoints* checkpoints,
+                                                              MPI_Comm communicator) {
+  holdfast_group group = {0, 0, holdfast_mpi_all_gather, NULL};
+  MPI_Comm_rank(communicator, &group.rank);
+  MPI_Comm_size(communicator, &group.size);
+  group.context = &communicator;
+  return holdfast_checkpoints_resume_group(checkpoints, &group);
+}
 /* NOLINTEND(modernize-*) */
 
 #if defined(__cplusplus) && __cplusplus >= 202002L
@@ -38,6 +49,10 @@ inline Expected<Store> open_mpi(MPI_Comm communicator, const Options& options = 
   holdfast_store* store = nullptr;
   Result result(holdfast_open_mpi(communicator, &raw, &store));
   return {std::move(result), Store(store)};
+}
+
+inline Result resume_mpi(Checkpoints& checkpoints, MPI_Comm communicator) {
+  return Result(holdfast_checkpoints_resume_mpi(checkpoints.raw(), communicator));
 }
 
 }  // namespace holdfast

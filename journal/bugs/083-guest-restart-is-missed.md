@@ -1,6 +1,6 @@
 # A restart of guests with several parts each went unnoticed, and a step was mixed
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.guest_restart_is_missed`, `recipes.CheckpointLives.TwoLivesNeverMix`, `recipes.SavedModel.AProcessThatHasReadAnothersPartSucceedsIt`.
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.TwoLivesNeverMix`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # One restart's processes resumed from different steps, and `member.f90` ended with a wrong result
 
-Rank: 1. Status: partly fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `cases.ensemble.restart_is_given_two_steps`, `cases.ensemble.restart_beside_living_writers_is_given_two_steps`, `recipes.SavedModel.ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain`.
+Rank: 1. Status: fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model following up leads.
 
@@ -13,7 +13,7 @@ and another process has looked; this now covers guests. If two writers resumed f
 They stay listed as writers: when the life was ended instead, its slow starters joined an empty record, and the next life filled their gaps.
 `checkpoints_under_fire` showed that mix in 2 of 6 runs.
 
-**Still open** without `resume`: while all old writers live, `latest` can give different steps ([why](../checkpoint-lives.md#what-no-rule-can-do)). Nothing is mixed.
+**Left open at b9d89b05** without `resume`: while all old writers live, `latest` can give different steps ([why](../checkpoint-lives.md#what-no-rule-can-do)). Nothing is mixed.
 
 | Calls | No restart | A restart |
 |---|---|---|
@@ -22,3 +22,5 @@ They stay listed as writers: when the life was ended instead, its slow starters 
 | `b1` calls `latest` | `b1` reads the result, and must get 2 | `b1` is `b0`'s fellow, and must get 1 |
 
 The calls are the same, so no rule serves both. Refusing the writers' puts, or giving `b1` step 1, would break a model that has no fault.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # A restart of guests in a model's first step can mix that step, if it puts its parts in another order
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.restart_in_first_step_mixes_parts`, `cases.ensemble.first_step_in_another_order`, `cases.ensemble.paused_first_step_in_another_order`, `recipes.CheckpointLives.GuestsThatAreAllKilledNeverMixWithoutABarrier`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the check of every order, while fixing [bug 83](083-guest-restart-is-missed.md).
 
@@ -11,7 +11,7 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.restart_in_first_step_mixe
 **Fix.** A guest's part names its gateway, which is asked whether it still has that guest. A dead writer is not joined by one that looked after its put.
 A model that starts with `resume` never mixes.
 
-**Still open** without `resume`, if the old writer lives: the calls are those of a healthy model ([why](../checkpoint-lives.md#what-no-rule-can-do)). The step is mended when the successor puts part 0.
+**Left open at b9d89b05** without `resume`, if the old writer lives: the calls are those of a healthy model ([why](../checkpoint-lives.md#what-no-rule-can-do)). The step is mended when the successor puts part 0.
 
 | Calls | A healthy model of two guests | A model of one guest, started twice |
 |---|---|---|
@@ -19,3 +19,5 @@ A model that starts with `resume` never mixes.
 | `b`: `latest`, put part 1 | `b` began late. The step must be whole | `b` begins with the other part. The step must not be whole |
 
 No rule can tell these apart, not even one that sees the pause, which both may have. e3f1ec6's manual allows the first.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

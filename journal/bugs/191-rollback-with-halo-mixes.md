@@ -1,6 +1,6 @@
 # Survivors that went back through their old handles made a mixed step whole
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.rollback_with_halo_mixes_checkpoint`, `cases.ensemble.survivor_without_get_mixes`, `cases.ensemble.survivor_completes_paused_writers_step`, `cases.ensemble.rollback_without_get_mixes`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 
@@ -11,7 +11,7 @@ while a step is unfinished, or puts that step after a later barrier of the store
 
 **Cost.** Such a survivor gets one `Conflict`; the second case now allows that, where it demanded success. See also bug 194.
 
-**Still open** without `resume`: if no process is replaced and none reads, the calls are those of writers that poll ([why](../checkpoint-lives.md#what-no-rule-can-do)).
+**Left open at b9d89b05** without `resume`: if no process is replaced and none reads, the calls are those of writers that poll ([why](../checkpoint-lives.md#what-no-rule-can-do)).
 
 | Calls | Writers that poll | A rollback to memory |
 |---|---|---|
@@ -20,3 +20,5 @@ while a step is unfinished, or puts that step after a later barrier of the store
 | `a` puts its part of step 2 | The step must be whole, as `b` will not put it again | The step must not be whole |
 
 No rule can tell these apart. A `Conflict` for `a` would be safe, but a model whose writers poll could then never save.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.unseen_successor_mixes_step`, `recipes.CheckpointLives.StandbysThatHavePolledMayBeSuccessors`, `cases.ensemble.two_standbys_mix_a_step`.
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.StandbysThatHavePolledMayBeSuccessors`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break [the rule of checkpoints](../checkpoint-lives.md) on real processes. e3f1ec6 has it too.
 
@@ -11,7 +11,7 @@ A successor that freed the handle through which it had read was excused in the s
 
 **Cost.** If a writer reads its own part back after `latest`, and a monitor reads too without `keep=0`, the model gets `Conflict` each time, where it got at most two. Those are the calls of this bug.
 
-**Still open** if the model restarts twice with no whole step, or if the survivor reads no part or all. No rule can tell these apart:
+**Left open at b9d89b05** if the model restarts twice with no whole step, or if the survivor reads no part or all. No rule can tell these apart:
 
 | Calls | One restart, onto `a0` and `b1` | Two restarts, onto `a0`, `a1` and then `b0`, `b1` |
 |---|---|---|
@@ -24,3 +24,5 @@ The same holds if `a0` puts after all four looks, and the first model then has a
 
 **What failed.** Counting such a `get` against slow starters too left 5 of 4,000 random orders of three lives mixed. It would also let a monitor undo every restart of a model with no barrier, which is
 [bug 93](093-monitor-makes-endless-restarts.md). `resume` is safe in all of these.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # Without `resume`, a first step that is put in another order mixes though the old writer has ended
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.lost_gateway_hides_dead_writer`, `cases.ensemble.ended_writer_mixes_first_step`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break [the rule of checkpoints](../checkpoint-lives.md) on real processes. e3f1ec6 has it too.
 
@@ -10,7 +10,7 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.lost_gateway_hides_dead_wr
 
 **Cost.** Guests with no barrier lose their first step, and one gets `Conflict`, if such a gateway is silent just then. The put waits up to 2 s for it. Guests with a barrier are never asked about.
 
-**Still open** if the old writer closed its store. No rule can tell these apart:
+**Left open at b9d89b05** if the old writer closed its store. No rule can tell these apart:
 
 | Calls | A healthy model of two guests | A model of one guest, started twice |
 |---|---|---|
@@ -18,3 +18,5 @@ Rank: 1. Status: partly fixed. Tests: `cases.ensemble.lost_gateway_hides_dead_wr
 | `b`: `latest`, put part 1 | `b` began late. The step must be whole | `b` begins with the other part. The step must not be whole |
 
 e3f1ec6's manual allows the first, which has no fault and no restart, so it is kept (`recipes.SavedModel.AGuestThatClosedAfterItsPutHasNotDied`). In the second, the step is mended when `b` puts part 0. `resume` is safe.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded
 
-Rank: 1. Status: partly fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.ensemble.last_step_of_late_starter_is_dropped`.
+Rank: 1. Status: fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model fixing checkpoints, as a lead. With four runs at once on two cores, `checkpoints_under_fire` then failed in 15 of 40 runs (seeds from 81).
 
@@ -15,7 +15,7 @@ The lead had blamed only what a start that saves nothing leaves behind. That is 
 | 0.8 s | 49 | 48 | 5 |
 | 1.5 s | 496 | 494 | 203 |
 
-**Still open.** A process that looked and never put, or a dead fellow, makes a late starter a restart. Those are the calls of a kill in a life's first step, where the put must succeed. So the scenario can still fail
+**Left open at b9d89b05.** A process that looked and never put, or a dead fellow, makes a late starter a restart. Those are the calls of a kill in a life's first step, where the put must succeed. So the scenario can still fail
 if a process stalls for about a second before its first put. A barrier or `resume` avoids it.
 
 | Calls | One life with no barrier | Two lives |
@@ -28,3 +28,5 @@ No answer serves both. e3f1ec6's manual calls the third guest's put a restart, s
 
 **What failed.** Refusing that put in every model gave a `Conflict` to a true second restart (`cases.ensemble.two_restarts_mix_checkpoint`). Refusing it on any doubt about living writers that poll left 1 failure of the 49, but refused
 new lives that follow the manual.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.last_step_of_writers_that_read_back_is_dropped`, `cases.ensemble.drain_and_one_read_back_drop_a_step`, `recipes.SavedModel.AReadBackAfterAWriterHasEndedDiscardsNoStepInSilence`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the check of lives, once it demanded that a step is saved if all its puts succeed ([bug 680](680-last-step-dropped-in-silence.md)). It needs no fault.
 
@@ -21,3 +21,5 @@ every rollback with an unfinished step, which is the recipe of the last release.
 | `b` puts its part of step 2 | The step must be whole, or the put must fail | The put must succeed, and the step must not be whole |
 
 With one reader it is the same. There `a` reads nothing and a third writer is dead. In the second history `a` has gone back to memory, or will go back, as the model has no barrier.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -1,6 +1,6 @@
 # Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told
 
-Rank: 1. Status: partly fixed. Tests: `cases.ensemble.woken_writer_drops_survivors_last_step`, `cases.ensemble.woken_writer_drops_a_third_lifes_step`, `cases.ensemble.survivors_drop_a_standbys_last_step`, `recipes.SavedModel.ASuccessorIsToldIfOneSurvivorDiscardsAnothersPart`, `recipes.SavedModel.ASuccessorIsToldIfOneOfAnEarlierRestartDiscardsASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart`, `recipes.SavedModel.ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival`.
+Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a longer run of the check of lives, in about 1 random order in 50,000 (`--gtest_shuffle --gtest_repeat=2 --gtest_random_seed=21`).
 
@@ -31,8 +31,10 @@ The check of lives was run on 600,000 random orders that follow the recipe, with
 | Further starts, where writers do not poll | 11,054 | 10,997 |
 | Further starts, where they do | 228,664 | 231,081 |
 
-**Still open:** survivors read no part or all, one had put the step before the restart and discards another's part, and no successor has a ticket from just before. So it is with a standby that has polled.
+**Left open at b9d89b05:** survivors read no part or all, one had put the step before the restart and discards another's part, and no successor has a ticket from just before. So it is with a standby that has polled.
 Nobody is then left to outdate, and only the survivor could be refused. That was tried. It took 1% more starts where writers poll, and with no barrier it mixed a step that had not mixed (1 in 80,000 orders).
 Outdating tickets whenever a survivor discards a put that followed a look was tried too, and refused 1% more restarts of writers that poll.
 
 `resume` avoids the bug.
+
+**Closed** by deleting inferred lives: with several parts, a put before `resume` is refused.

@@ -13,26 +13,13 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [88](088-members-resume-apart.md) | 1 | One restart's processes resumed from different steps, and `member.f90` ended with a wrong result (partly fixed) |
-| [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order (partly fixed) |
-| [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole (partly fixed) |
 | [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` (partly fixed) |
 | [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (partly fixed) |
-| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled (partly fixed) |
-| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended (partly fixed) |
-| [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step (partly fixed) |
-| [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded (partly fixed) |
-| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished (partly fixed) |
-| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told (partly fixed) |
 | [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
 | [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (partly fixed) |
-| [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` (partly fixed) |
-| [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step (partly fixed) |
-| [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart (partly fixed) |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
-| [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
 | [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs (partly fixed) |
 | [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing (partly fixed) |
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
@@ -47,12 +34,10 @@ Numbers are not consecutive. All testers were models.
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down (partly fixed) |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
-| [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
 | [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
 | [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
-| [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
@@ -118,6 +103,7 @@ Numbers are not consecutive. All testers were models.
 | [85](085-woken-writer-voids-array.md) | 1 | A paused writer made an acknowledged large array read as absent |
 | [86](086-barrier-counts-old-job.md) | 1 | After a restore a barrier counted the old job's arrivals |
 | [87](087-finish-true-for-nobody.md) | 1 | `finish` told a task's only claim that it had lost |
+| [88](088-members-resume-apart.md) | 1 | One restart's processes resumed from different steps, and `member.f90` ended with a wrong result |
 | [89](089-rewritten-step-is-mixed.md) | 1 | Saving a whole step again left it mixed after one kill |
 | [90](090-copied-large-array-is-lost.md) | 1 | `store[a] = store[b]` copied only a large array's head, so a rename lost it |
 | [91](091-reset-leaves-lost-data-whole.md) | 1 | After `--reset-lost`, `latest` named a step that was gone, and a ledger was complete with results missing |
@@ -159,7 +145,9 @@ Numbers are not consecutive. All testers were models.
 | [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
 | [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
 | [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
+| [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order |
 | [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
+| [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole |
 | [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives |
 | [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
 | [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed |
@@ -194,6 +182,8 @@ Numbers are not consecutive. All testers were models.
 | [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
 | [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
 | [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
+| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled |
+| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended |
 | [424](424-simulated-steps-are-mixed.md) | 1 | A restarted rank that was slow to call `latest` completed the step of the old life |
 | [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
 | [440](440-second-look-drops-a-step.md) | 1 | All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled |
@@ -202,6 +192,7 @@ Numbers are not consecutive. All testers were models.
 | [444](444-retire-forgets-a-finish.md) | 1 | `progress` of a ledger that was retired beside its workers missed a finish |
 | [447](447-failed-put-skipped-in-next-life.md) | 1 | A put after `resume` could be skipped, as the repeat of one that had failed in the last life |
 | [449](449-ledger-header-of-another-size.md) | 1 | A ledger gave other tasks' results after a job of another size lost its header |
+| [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step |
 | [452](452-new-handle-mixes-first-step.md) | 1 | A restart in the first step mixed it, if one survivor kept its handle and another opened a new one |
 | [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
 | [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
@@ -232,10 +223,13 @@ Numbers are not consecutive. All testers were models.
 | [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
 | [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
 | [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
+| [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded |
+| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
 | [683](683-array-write-denies-itself.md) | 1 | An array's erase or put ended `Full` or `Closed`, though it had taken effect |
 | [684](684-erase-prefix-tears-array.md) | 1 | An `erase_prefix` beside a large `put_array` left an acknowledged array `Lost` for good |
 | [686](686-rejected-writer-loses-array.md) | 1 | A large `put_array` succeeded and stored nothing, if its rank was taken for dead just before the commit |
 | [687](687-failed-put-drops-saved-part.md) | 1 | A second put of a part that ended `Full` had discarded the first, so the step never became whole |
+| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told |
 | [693](693-caretaker-voids-committed-upload.md) | 1 | A large `put_array` took effect twice, and undid a later `put_if` |
 | [694](694-overlapped-rollback-mixes-step.md) | 1 | Without `resume`, a part from before a rollback completed a step while its writer was putting it again |
 | [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
@@ -325,7 +319,9 @@ Numbers are not consecutive. All testers were models.
 | [182](182-suspended-rank-never-ends-put.md) | 2 | A suspended rank's `put_array` of over 10 s began again for ever |
 | [183](183-barrier-never-opens-after-reset.md) | 2 | After `--reset-lost`, a barrier that ranks were waiting in never opened |
 | [187](187-get-array-starves.md) | 2 | `get_array` neither returned nor failed while the array kept being replaced |
+| [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` |
 | [195](195-one-shot-monitor-voids-first-step.md) | 2 | A monitor that was a new process at each poll kept a model from ever saving |
+| [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step |
 | [201](201-slow-readers-pin-old-values.md) | 2 | Each slow reader of a key that kept changing held another old value in its primary's memory |
 | [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
 | [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
@@ -339,6 +335,7 @@ Numbers are not consecutive. All testers were models.
 | [270](270-foreign-abstract-socket-is-trusted.md) | 2 | `launch` trusted abstract sockets of any user |
 | [291](291-empty-word-names-rank-0.md) | 2 | `recover --dead-ranks ""` declared rank 0 dead |
 | [293](293-unfinished-drain-beside-crashed-rank.md) | 2 | A drain that outlasted its command never moved a node's ranks, if one of them had crashed |
+| [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart |
 | [323](323-polling-guests-taken-for-dead.md) | 2 | Guests that poll got `Conflict` if one had exited, or its gateway had failed |
 | [350](350-chain-hides-a-cut-from-blocks.md) | 2 | With one link cut that a range's chain does not use, its large puts failed for good |
 | [351](351-slow-reader-fails-other-readers.md) | 2 | One reader on a slow link made other ranks' gets of the same block fail |
@@ -373,6 +370,7 @@ Numbers are not consecutive. All testers were models.
 | [685](685-suspended-rank-hangs-in-barrier.md) | 2 | A suspended rank never passed a barrier once all others had called `close` |
 | [690](690-survivor-of-polling-writer-is-refused.md) | 2 | A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put |
 | [692](692-handler-finish-deadlocks.md) | 2 | A signal handler's `finish` hung its process for good, if another thread was finishing a task |
+| [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
 | [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
 | [703](703-handler-close-hangs-in-retire.md) | 2 | A Python signal handler's `close` hung if it had interrupted `retire` |
 | [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
@@ -400,6 +398,7 @@ Numbers are not consecutive. All testers were models.
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
+| [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -452,6 +451,7 @@ Numbers are not consecutive. All testers were models.
 | [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
 | [445](445-killed-guests-part-fills-store.md) | 3 | The chunks of a part that a killed guest was putting kept its restarts from saving |
 | [448](448-late-part-is-never-freed.md) | 3 | A part that a replaced writer stored just before it died was never freed |
+| [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed |
 | [453](453-drained-rank-costs-a-step.md) | 3 | After a drain, one writer's call of `latest` cost the step that the drained rank had put |
 | [463](463-nohup-does-not-protect.md) | 3 | Under `nohup`, a hang-up still ended `run` and `serve` |
 | [464](464-stop-during-start.md) | 3 | `serve --stop` exited with 0 and stopped nothing while the servers gathered |
@@ -496,6 +496,7 @@ Numbers are not consecutive. All testers were models.
 | [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s |
 | [787](787-guest-wait-gives-up-early.md) | 3 | A guest's wait for a large value ended `Unavailable` with most of its timeout left |
 | [788](788-busy-guests-never-move.md) | 3 | Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job |
+| [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
 | [830](830-paused-guest-drops-answer.md) | 3 | A guest that was paused across a wait's timeout ended `Unavailable`, though the value had come in time |
 | [831](831-restart-in-open-changes-network.md) | 3 | A rank that was restarted during `open` moved the whole job to a worse network |
 | [836](836-lost-batch-node-drops-later-stages.md) | 3 | If the batch node was lost in a script's first stage, the rest never ran, and the events gave exit code 0 |

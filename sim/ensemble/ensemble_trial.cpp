@@ -103,6 +103,8 @@ class Ensemble : Observer {
   void work(Program& self) {
     const Instant opened = cluster_.now();
     const auto saved = surely([&] { return open_checkpoints(self); });
+    if (self.process().member().incarnation.value > 0) ++life_;
+    join_life(*saved);
     for (int cycle = 0; cycle < kCycles; ++cycle) {
       work_off_ledger(self, cycle);
       if (self.dice().chance(0.25)) use_array(self);
@@ -224,6 +226,18 @@ class Ensemble : Observer {
     return std::make_unique<Checkpoints>(self, "c", cluster_.layout().size(), 2);
   }
 
+  // Each restarted rank begins a life, which the others join once a put is refused.
+  void join_life(Checkpoints& saved) const {
+    const int64_t life = life_;
+    try {
+      surely([&] { return saved.resume(life); });
+    } catch (const CallFailed& failed) {
+      if (failed.outcome.status != Status::kConflict) throw;
+      require(life != life_, "checkpoint", "the newest life was refused");
+      join_life(saved);
+    }
+  }
+
   void save(Program& self, Checkpoints& saved, int step, Instant opened) {
     const uint64_t stamp = self.random();
     Part& part = parts_[stamp] = {opened, self.process().member().incarnation.value > 0};
@@ -235,9 +249,9 @@ class Ensemble : Observer {
       part.saved = cluster_.now();
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
-      require(deaths_ > 0 || !ever_down_.empty(), "checkpoint", "a healthy model was refused");
+      require(life_ > 0, "checkpoint", "a healthy model was refused");
       ++counts_["checkpoint_refused"];
-      surely([&] { return saved.latest(); });
+      join_life(saved);
     }
   }
 
@@ -308,6 +322,7 @@ class Ensemble : Observer {
   Version array_version_ = 0;  // The highest that any call has returned.
   std::map<uint64_t, Part> parts_;
   std::optional<int64_t> latest_step_;
+  int64_t life_ = 0;
   std::set<uint32_t> launched_;
   Program::CrewByEpoch crews_;
   std::list<Program> programs_;

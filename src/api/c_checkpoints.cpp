@@ -1,4 +1,8 @@
 // The C API: checkpoints.
+#include <absl/strings/numbers.h>
+
+#include <cstdlib>
+
 #include "api/boundary.h"
 #include "api/c_arrays.h"
 #include "api/translate.h"
@@ -16,6 +20,62 @@ namespace {
 holdfast_result found_step(std::optional<int64_t> step) {
   return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
 }
+
+holdfast_result resumed_from(StepId base) {
+  return found_step(base.save != 0 ? std::optional(base.number) : std::nullopt);
+}
+
+// What each process of a group tells the others as they resume.
+struct ResumeNote {
+  int64_t status = HOLDFAST_OK;
+  uint64_t id = 0;  // First a hash of the name and the number of parts, and then the life.
+  StepId base;
+};
+
+class ResumingGroup {
+ public:
+  explicit ResumingGroup(const holdfast_group& group) : group_(group) {
+    if (group.all_gather == nullptr || group.rank < 0 || group.rank >= group.size) {
+      throw std::invalid_argument("a group needs an all_gather, and a rank from 0 below its size");
+    }
+  }
+
+  // Runs `work` in every process, and returns the first one's note. If any fails, all throw.
+  ResumeNote share(absl::FunctionRef<ResumeNote()> work, bool must_agree) const {
+    std::vector<ResumeNote> all(group_.size);
+    ResumeNote own;
+    std::string message;
+    try {
+      own = work();
+    } catch (const std::exception&) {
+      const holdfast_result failed = result_of_exception();
+      own.status = failed.status;
+      message = failed.message;
+    }
+    if (group_.all_gather(group_.context, &own, all.data(), sizeof own) != 0) {
+      throw Failure(HOLDFAST_FAILED, "the all-gather of the processes that resume has failed");
+    }
+    if (own.status != HOLDFAST_OK) throw Failure(static_cast<holdfast_status>(own.status), message);
+    for (size_t rank = 0; rank < all.size(); ++rank) {
+      const auto status = static_cast<holdfast_status>(all[rank].status);
+      if (status != HOLDFAST_OK) {
+        // Only the process that was interrupted has a signal to report.
+        throw Failure(status == HOLDFAST_INTERRUPTED ? HOLDFAST_UNAVAILABLE : status,
+                      fmt::format("process {} of the group could not resume, and has the cause: {}",
+                                  rank, name_of(status)));
+      }
+      if (must_agree && all[rank].id != all[0].id) {
+        throw std::invalid_argument(fmt::format(
+            "processes 0 and {} of the group resume checkpoints of different names or parts",
+            rank));
+      }
+    }
+    return all[0];
+  }
+
+ private:
+  const holdfast_group& group_;
+};
 
 }  // namespace
 
@@ -37,7 +97,63 @@ holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints, int6
 }
 
 holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints, int64_t life) {
-  return guarded([&] { return found_step(usable(checkpoints).checkpoints.resume(life)); });
+  return guarded([&] { return resumed_from(usable(checkpoints).checkpoints.resume(life).base); });
+}
+
+holdfast_result holdfast_checkpoints_resume_alone(holdfast_checkpoints* checkpoints) {
+  return guarded([&] { return resumed_from(usable(checkpoints).checkpoints.resume_alone().base); });
+}
+
+holdfast_result holdfast_checkpoints_resume_all(holdfast_checkpoints* checkpoints, double timeout) {
+  return guarded([&] {
+    const Time deadline = usable(checkpoints).session->client().now() + checked_timeout(timeout);
+    const std::optional<ModelLife> life = checkpoints->checkpoints.resume_all(deadline);
+    return life ? resumed_from(life->base) : result_of(HOLDFAST_TIMEOUT);
+  });
+}
+
+holdfast_result holdfast_checkpoints_ranks(holdfast_checkpoints* checkpoints, int* ranks,
+                                           size_t capacity) {
+  return guarded([&] {
+    return listed(usable(checkpoints).checkpoints.ranks(),
+                  required(ranks, capacity, "the array of ranks"));
+  });
+}
+
+holdfast_result holdfast_checkpoints_resume_member(holdfast_checkpoints* checkpoints) {
+  return guarded([&] {
+    const char* text = secure_getenv("HOLDFAST_LIFE");
+    int64_t life = 0;
+    if (text == nullptr || !absl::SimpleAtoi(text, &life)) {
+      throw std::invalid_argument(
+          "resume_member() needs the number that `holdfast launch --members` puts in "
+          "HOLDFAST_LIFE; "
+          "elsewhere call resume_mpi(), resume_all() or resume_alone()");
+    }
+    return resumed_from(usable(checkpoints).checkpoints.resume_once(life).base);
+  });
+}
+
+// The first exchange is also a barrier, so the last life goes on saving until this one can run.
+holdfast_result holdfast_checkpoints_resume_group(holdfast_checkpoints* checkpoints,
+                                                  const holdfast_group* group) {
+  return guarded([&] {
+    const ResumingGroup processes(required(group, "the group"));
+    const auto describe = [&] {
+      const Checkpoints& saved = usable(checkpoints).checkpoints;
+      saved.check_may_write();
+      return ResumeNote{.id = hash_of(saved.series().name()) + saved.series().parts()};
+    };
+    const auto begin = [&] {
+      if (group->rank != 0) return ResumeNote{};
+      const ModelLife life = checkpoints->checkpoints.begin_private_life();
+      return ResumeNote{.id = life.id, .base = life.base};
+    };
+    processes.share(describe, /*must_agree=*/true);
+    const ResumeNote life = processes.share(begin, /*must_agree=*/false);
+    checkpoints->checkpoints.join(life.id);
+    return resumed_from(life.base);
+  });
 }
 
 holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
@@ -54,11 +170,4 @@ holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int6
   });
 }
 
-void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) {
-  if (checkpoints != nullptr && !checkpoints->session->forked()) {
-    const CallerState caller;
-    SessionClient once(*checkpoints->session, SessionClient::Caller::kLibrary);
-    checkpoints->checkpoints.note_freed(once);
-  }
-  destroy(checkpoints);
-}
+void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints) { destroy(checkpoints); }

@@ -9,7 +9,6 @@
 #include "api/translate.h"
 #include "config/options.h"
 #include "holdfast/binding.h"
-#include "recipes/checkpoints.h"
 #include "snapshot/saved_store.h"
 
 using namespace holdfast::core;
@@ -74,22 +73,7 @@ holdfast_result(holdfast_attach)(const holdfast_options* options, holdfast_store
 }
 
 holdfast_result holdfast_close(holdfast_store* store, double timeout) {
-  return guarded([&] {
-    Session& session = *session_of(store);
-    Duration limit = checked_timeout(timeout);
-    if (session.client().is_guest()) {
-      const auto deadline = Clock::now() + limit;
-      // After a failure checkpoints take this process for dead, which is safe.
-      guarded([&] {
-        session.check_not_forked();
-        SessionClient once(session, SessionClient::Caller::kLibrary);
-        once.hurry_from(deadline);
-        note_closing(once, session.client());
-      });
-      limit = std::max(time_until(deadline), std::min(limit, Session::kSlice));
-    }
-    session.close(limit);
-  });
+  return guarded([&] { session_of(store)->close(checked_timeout(timeout)); });
 }
 
 void holdfast_close_implicitly(holdfast_store* store) {

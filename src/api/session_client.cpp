@@ -34,6 +34,8 @@ class SessionFlight final : public Client::Flight {
       has_waits_ = true;
       work.reset();
     }
+    // Only one rank can answer it, and close would wait for the retries if that has died.
+    if (calls.front().op == Op::kStats) retry_for_ = {};
     for (Call& call : calls) {
       call.retry_for = retry_for_;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;

@@ -36,11 +36,16 @@ bool has_arrived(const Outcome& counter, Rank rank) {
   return has_arrived(bits, rank);
 }
 
+// It names the job, as a snapshot brings the barriers of the job that saved it.
+std::string attendance_key(Client& client, const std::string& name) {
+  return hidden_key(name, fmt::format("barrier/{}/", client.crew()->job().value));
+}
+
 class Barrier {
  public:
   Barrier(Client& client, const std::string& name, Rank self)
       : client_(client),
-        prefix_(hidden_key(name, fmt::format("barrier/{}/", client.crew()->job().value))),
+        prefix_(attendance_key(client, name)),
         self_(self),
         attendance_(client, prefix_) {}
 
@@ -58,7 +63,6 @@ class Barrier {
       if (!std::ranges::binary_search(attendance_->absent, rank)) arrived.push_back(rank);
     }
     clean_up();
-    client_.note_barrier(prefix_, std::ranges::binary_search(arrived, self_));
     return arrived;
   }
 
@@ -226,7 +230,6 @@ class Barrier {
   }
 
   Client& client_;
-  // It names the job, as a snapshot brings the barriers of the job that saved it.
   const std::string prefix_;
   Rank self_;
   SharedRecord<Attendance> attendance_;
@@ -241,9 +244,19 @@ class Barrier {
 
 std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name, Time deadline) {
   check_name(name, "a barrier");
-  const std::optional<Member> self = client.member();
-  if (!self) throw std::invalid_argument("a barrier is for ranks, and this process is a guest");
-  return Barrier(client, name, self->rank).pass(deadline);
+  if (!client.member()) {
+    throw std::invalid_argument("a barrier is for ranks, and this process is a guest");
+  }
+  return pass_barrier(client, name, deadline);
+}
+
+std::optional<std::vector<Rank>> pass_barrier(Client& client, const std::string& name,
+                                              Time deadline) {
+  return Barrier(client, name, client.member().value().rank).pass(deadline);
+}
+
+bool has_barrier_opened(Client& client, const std::string& name) {
+  return client.get(attendance_key(client, name)).status == Status::kOk;
 }
 
 }  // namespace holdfast::core

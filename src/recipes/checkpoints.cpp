@@ -1,12 +1,15 @@
-// Opening, resuming and reading checkpoints. checkpoints_put.cpp has the writing.
 #include "recipes/checkpoints.h"
 
 #include <algorithm>
 
+#include "recipes/barrier.h"
 #include "recipes/hidden_keys.h"
 
 namespace holdfast::core {
 namespace {
+
+// How often a rank in resume_all checks that it still waits for the present life.
+constexpr Duration kLifeCheckPeriod = std::chrono::seconds(5);
 
 uint32_t in_range(int64_t number, uint32_t least, uint32_t most, std::string_view what) {
   if (number >= least && number <= most) return static_cast<uint32_t>(number);
@@ -17,158 +20,225 @@ uint32_t in_range(int64_t number, uint32_t least, uint32_t most, std::string_vie
 
 Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep)
     : client_(client),
-      name_(std::move(name)),
-      parts_(in_range(parts, 1, kMostParts, "parts")),
-      keep_(in_range(keep, 0, kMostParts, "keep")) {
-  check_name(name_, "checkpoints");
-  const Record record = read();
-  if (may_write()) note_opened(record);
-}
-
-Checkpoints::~Checkpoints() {
-  if (may_write()) client_.idle_looks().note_gone(name_);
-  if (!has_joined_ && !is_refused_) client_.idle_looks().leave(name_, idle_);
-}
-
-bool Checkpoints::unless_full(absl::FunctionRef<void()> write) {
-  try {
-    write();
-    return true;
-  } catch (const CallFailed& failed) {
-    if (failed.outcome.status != Status::kFull) throw;
-    return false;
-  }
+      series_(client, std::move(name), in_range(parts, 1, kMostParts, "parts")),
+      keep_(in_range(keep, 0, kMostKept, "keep")) {
+  check_name(series_.name(), "checkpoints");
+  std::ignore = series_.read();  // Checks the number of parts.
 }
 
 void Checkpoints::check_may_write() const {
-  if (may_write()) return;
+  if (keep_ > 0 && !client_.is_snapshot()) return;
   throw std::invalid_argument(
       "checkpoints that are opened with keep 0, or in a snapshot, can only be read");
 }
 
-Checkpoints::Record Checkpoints::read() {
-  Record record(client_, hidden_key(name_, "steps"));
-  if (const uint32_t parts = record.read().parts; parts != 0 && parts != parts_) {
-    throw std::invalid_argument(
-        fmt::format("the checkpoints {:?} have {} parts, not {}", name_, parts, parts_));
-  }
-  return record;
-}
-
 uint32_t Checkpoints::checked(int64_t part) const {
-  if (part >= 0 && part < parts_) return static_cast<uint32_t>(part);
-  throw std::invalid_argument(fmt::format("the part is {}; give 0 to {}", part, parts_ - 1));
+  return in_range(part, 0, series_.parts() - 1, "the part");
 }
 
-std::string Checkpoints::key_of(StepId id, uint32_t part) const {
-  return hidden_key(name_, fmt::format("part/{}/{}/{}", id.save, id.number, part));
+ModelLife Checkpoints::new_life(Kind kind) {
+  check_may_write();
+  const CrewPtr crew = client_.crew();
+  return {kind, client_.random(), crew->job(), crew->losses()};
 }
 
 // One write ends the earlier lives and fixes the step. So no put of theirs can come between the
 // calls of two of this life's processes.
-std::optional<int64_t> Checkpoints::resume(int64_t life) {
-  check_may_write();
-  if (life < 0) throw std::invalid_argument(fmt::format("the life is {}; give 0 or more", life));
-  const std::scoped_lock lock(mutex_);
-  Record record = read();
-  drop_broken_steps(record);
-  const NamedLife next{life, client_.crew()->job(), client_.random() | 1};
-  record.update([&](CheckpointRecord& state) {
-    if (state.is_named_in(next.job) && state.life->number >= life) return false;
+Checkpoints::Record Checkpoints::begin(const ModelLife& next,
+                                       absl::FunctionRef<bool(const ModelLife&)> stays) {
+  Record record = series_.read();
+  series_.drop_broken_steps(record);
+  series_.change(record, [&](CheckpointRecord& state) {
+    if (state.life.job == next.job && stays(state.life)) return false;
     state.begin(next);
     return true;
   });
-  const NamedLife present = *record->life;
-  if (present.number != life || (present.base.save != 0 && record->find(present.base) == nullptr)) {
-    throw CallFailed({Status::kConflict},
-                     fmt::format("the checkpoints {:?} cannot resume life {}, as life {} has gone "
-                                 "further; give each start of the model a higher number",
-                                 name_, life, present.number));
+  Record later = record;
+  series_.erase_dropped(later);
+  return record;
+}
+
+ModelLife Checkpoints::enter(const CheckpointRecord& state) {
+  const ModelLife& life = state.life;
+  if (life.base.save != 0 && state.find(life.base) == nullptr) {
+    throw CallFailed(
+        {Status::kConflict},
+        fmt::format("this life of the checkpoints {:?} began from step {}, which is no "
+                    "longer kept; start the model again, in a new life",
+                    series_.name(), life.base.number));
   }
-  if (std::exchange(life_, present.id) != present.id) resume_as({}, nullptr);
-  is_refused_ = false;
-  erase_dropped(record);
-  return present.base.save != 0 ? std::optional(present.base.number) : std::nullopt;
+  write_in(life.id, /*is_alone=*/false);
+  return life;
+}
+
+void Checkpoints::write_in(uint64_t life, bool is_alone) {
+  if (!writer_ || writer_->life() != life) {
+    writer_ = std::make_shared<CheckpointWriter>(series_, keep_, life, is_alone);
+  }
+  has_resumed_ = true;
+  awaited_life_ = 0;
+  ranks_.clear();
+}
+
+ModelLife Checkpoints::resume(int64_t number) {
+  if (number < 0)
+    throw std::invalid_argument(fmt::format("the life is {}; give 0 or more", number));
+  const std::scoped_lock lock(mutex_);
+  ModelLife next = new_life(Kind::kNumbered);
+  next.number = number;
+  const Record record = begin(next, [&](const ModelLife& life) { return life.number >= number; });
+  if (record->life.number != number || record->life.kind != Kind::kNumbered) {
+    throw CallFailed({Status::kConflict},
+                     fmt::format("life {} of the checkpoints {:?} is over, as a later one has "
+                                 "begun; a new start of the model needs a number above {}",
+                                 number, series_.name(), record->life.number));
+  }
+  return enter(*record);
+}
+
+ModelLife Checkpoints::resume_once(int64_t number) {
+  if (has_resumed_once_) {
+    throw std::invalid_argument(
+        "resume_member() names one life for each start of the member, and this handle has used it; "
+        "to go back, exit with an error so that the member is restarted, or use resume_mpi()");
+  }
+  const ModelLife life = resume(number);
+  has_resumed_once_ = true;
+  return life;
+}
+
+ModelLife Checkpoints::begin_private_life() {
+  return begin(new_life(Kind::kPrivate), [](const ModelLife&) { return false; })->life;
+}
+
+ModelLife Checkpoints::resume_alone() {
+  const std::scoped_lock lock(mutex_);
+  const ModelLife life = begin_private_life();
+  write_in(life.id, /*is_alone=*/true);
+  return life;
+}
+
+void Checkpoints::join(uint64_t life) {
+  const std::scoped_lock lock(mutex_);
+  write_in(life, /*is_alone=*/false);
+}
+
+// The first rank to call begins a life, which tells the others by their puts. Its ranks are those
+// that meet at its barrier. One that finds the barrier open, or is left out, begins the next life.
+std::optional<ModelLife> Checkpoints::resume_all(Time deadline) {
+  check_may_write();
+  const std::optional<Member> self = client_.member();
+  if (!self) {
+    throw std::invalid_argument(
+        "resume_all() is for ranks, and this process is a guest; call resume_member(), "
+        "resume_mpi() or resume_alone()");
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto barrier_of = [&](const ModelLife& life) {
+    return hidden_key(series_.name(), fmt::format("life/{}", life.id));
+  };
+  while (true) {
+    const auto is_gathering = [&](const ModelLife& life) {
+      // A reset may have taken the key that shows the barrier to be open.
+      if (life.kind != Kind::kAllRanks || life.losses != client_.crew()->losses()) return false;
+      return life.id == awaited_life_ || !has_barrier_opened(client_, barrier_of(life));
+    };
+    const Record record = begin(new_life(Kind::kAllRanks), is_gathering);
+    awaited_life_ = record->life.id;
+    auto met = pass_barrier(client_, barrier_of(record->life),
+                            std::min(deadline, client_.now() + kLifeCheckPeriod));
+    if (met) awaited_life_ = 0;
+    if (met && std::ranges::binary_search(*met, self->rank)) {
+      const ModelLife life = enter(*record);
+      ranks_ = std::move(*met);
+      return life;
+    }
+    if (client_.now() >= deadline) return std::nullopt;
+  }
+}
+
+std::vector<Rank> Checkpoints::ranks() {
+  const std::scoped_lock lock(mutex_);
+  return ranks_;
+}
+
+void Checkpoints::put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements) {
+  const uint32_t index = checked(part);
+  check_may_write();
+  std::unique_lock lock(mutex_);
+  if (!writer_) begin_by_put();
+  const std::shared_ptr<CheckpointWriter> writer = writer_;
+  lock.unlock();
+  writer->put(step, index, shape, elements);
+}
+
+// A step of one part cannot mix two lives, so its writer need not resume.
+void Checkpoints::begin_by_put() {
+  Record record = series_.read();
+  ModelLife next = new_life(Kind::kFirstPut);
+  if (own_life_ == 0) own_life_ = next.id;
+  next.id = own_life_;
+  series_.change(record, [&](CheckpointRecord& state) {
+    if (state.life.id == next.id) return false;
+    if (state.life.job == next.job && state.life.kind != Kind::kFirstPut) {
+      refuse_part(series_, "the model has resumed without this handle; resume before a put");
+    }
+    if (series_.parts() > 1) {
+      throw std::invalid_argument(fmt::format(
+          "the checkpoints {:?} have several parts, so each writer must resume before it puts. In "
+          "place of latest(), call resume_all() in every rank, resume_mpi() over a communicator, "
+          "resume_member() under `holdfast launch`, or resume_alone() in the only writer",
+          series_.name()));
+    }
+    if (seen_life_.value_or(state.life.id) != state.life.id) {
+      refuse_part(series_,
+                  "another writer has begun since this one called latest(); go on from the step "
+                  "that latest() gives now");
+    }
+    state.begin(next);
+    return true;
+  });
+  writer_ = std::make_shared<CheckpointWriter>(series_, keep_, std::exchange(own_life_, 0),
+                                               /*is_alone=*/true);
 }
 
 std::optional<int64_t> Checkpoints::latest() {
-  const std::scoped_lock lock(mutex_);
-  Record record = read();
-  const StepId base = newest_intact(record);
-  if (may_write() && life_ == 0 && !record->is_named_in(client_.crew()->job())) look(record, base);
-  return base.save != 0 ? std::optional(base.number) : std::nullopt;
-}
-
-// A reset may have taken parts and left the record. A snapshot does not say if there was one.
-StepId Checkpoints::newest_intact(Record& record) {
-  if (!client_.is_snapshot()) drop_broken_steps(record);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (series_.parts() == 1) lock.lock();
+  Record record = series_.read();
+  if (!client_.is_snapshot()) series_.drop_broken_steps(record);
+  if (lock && !has_resumed_) {
+    // The handle's next put takes over from this life, and from no later one.
+    seen_life_ = record->life.id;
+    if (writer_ && writer_->life() != seen_life_) writer_.reset();
+  }
+  // A reset may have taken parts and left the record. A snapshot does not say if there was one.
   CheckpointRecord state = *record;
   while (const SavedStep* step = state.newest_whole()) {
-    if (!client_.is_snapshot() || has_all_parts(*step)) return step->id;
+    if (!client_.is_snapshot() || series_.has_all_parts(*step)) return step->id.number;
     state.drop(step->id);
   }
-  return {};
-}
-
-void Checkpoints::drop_broken_steps(Record& record) {
-  const uint64_t losses = *(losses_ = client_.crew()->losses());
-  std::vector<StepId> checked;
-  while (true) {
-    const auto next = std::ranges::find_if(record->steps, [&](const SavedStep& step) {
-      return step.is_whole && step.losses != losses && std::ranges::count(checked, step.id) == 0;
-    });
-    if (next == record->steps.end()) return;
-    const StepId id = checked.emplace_back(next->id);
-    const bool is_intact = has_all_parts(*next);
-    const auto note = [&] {
-      record.update([&](CheckpointRecord& state) {
-        SavedStep* step = state.find(id);
-        if (step == nullptr || (is_intact && step->losses == losses)) return false;
-        if (is_intact) step->losses = losses;
-        if (!is_intact) state.drop(id);
-        return true;
-      });
-    };
-    is_intact ? void(unless_full(note)) : note();
-  }
-}
-
-bool Checkpoints::has_all_parts(const SavedStep& step) {
-  for (uint32_t part = 0; part < parts_; ++part) {
-    if (!is_intact(client_, key_of({step.id.number, step.save_of(part)}, part))) return false;
-  }
-  return true;
-}
-
-void Checkpoints::resume_as(const ResumeLook& look, Client::NextBarrier next_barrier) {
-  look_ = look;
-  next_barrier_ = std::move(next_barrier);
-  handle_ = client_.random();
-  has_joined_ = is_refused_ = follows_look_ = false;
-  read_parts_.clear();
-  revisit_.reset();
-  highest_put_.clear();
+  return std::nullopt;
 }
 
 Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
   const uint32_t index = checked(part);
   // The step may be dropped, or saved again, between the two reads.
   for (StepId tried;;) {
-    Record record = read();
-    if (record->whole(step) == nullptr) return 0;
-    const SavedStep found = *record->whole(step);
-    if (found.id == tried) {
-      throw_missing(fmt::format("part {} of step {} of the checkpoints {:?}", part, step, name_));
+    const Record record = series_.read();
+    const SavedStep* found = record->whole(step);
+    if (found == nullptr) return 0;
+    if (found->id == tried) {
+      throw_missing(
+          fmt::format("part {} of step {} of the checkpoints {:?}", part, step, series_.name()));
     }
-    tried = found.id;
+    tried = found->id;
     try {
       const Version version =
-          get_array(client_, key_of({step, found.save_of(index)}, index), array);
-      if (version == 0) continue;
-      note_read(record, found, index);
-      return version;
+          get_array(client_, series_.key_of(found->key_of(index), index), array);
+      if (version != 0) return version;
     } catch (const CallFailed& failed) {
-      if (!failed.outcome.is_lost || read()->find(tried) != nullptr) throw;
+      if (!failed.outcome.is_lost || series_.read()->find(tried) != nullptr) throw;
     }
   }
 }

@@ -30,12 +30,6 @@ Crew::Crew(const View& view)
   if (youngest.value >= kLeastGenerationOfReset) losses_ = (uint64_t{job_.value} << 40) + births;
 }
 
-uint64_t Crew::restarts() const {
-  uint64_t sum = 0;
-  for (const Member member : restarted_) sum += member.incarnation.value;
-  return sum;
-}
-
 bool Crew::works(Rank rank) const {
   return !std::ranges::binary_search(down_, rank) && !std::ranges::binary_search(finished_, rank);
 }

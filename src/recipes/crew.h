@@ -34,7 +34,8 @@ class Crew {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] Generation job() const { return job_; }
   [[nodiscard]] uint32_t size() const { return size_; }
-  [[nodiscard]] uint64_t restarts() const;  // Rises with each.
+  [[nodiscard]] uint32_t copies() const { return layout_->copies(); }
+  [[nodiscard]] uint32_t ranks_up() const { return size_ - static_cast<uint32_t>(down_.size()); }
   // Whether the rank is up, and has called neither close nor leave.
   [[nodiscard]] bool works(Rank rank) const;
   // Whether it is down, replaced or of another job. Nothing is known of this job's guests.

@@ -46,7 +46,8 @@ TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   std::atomic<int> finished = 0;
   on_all_ranks([&](Store& store) {
     Checkpoints saved = store.checkpoints("model", store.size()).value();
-    EXPECT_EQ(saved.resume(1).status(), Status::kNotFound);
+    EXPECT_EQ(saved.resume_all().status(), Status::kNotFound);
+    EXPECT_THAT(saved.ranks().value(), ElementsAre(0, 1, 2, 3));
     Ledger ledger = store.ledger("tasks", 500).value();
     for (Claim& task : ledger) finished += task.finish(std::to_string(task.index())).value();
     const std::array part{store.rank()};

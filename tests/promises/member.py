@@ -107,8 +107,11 @@ class Member:
         """One part of a model, until another run takes over. Each part says which run put it."""
         saved: list[holdfast.Checkpoints] = []
 
-        def latest() -> Fields:
+        def resume() -> Fields:
             saved[:] = saved or [self.store.checkpoints("model", parts, keep=2)]
+            return {"number": saved[0].resume(run) or 0}
+
+        def latest() -> Fields:
             return {"number": saved[0].latest() or 0}
 
         def put(step: int) -> Fields:
@@ -121,7 +124,8 @@ class Member:
             texts = ["" if each is None else each.tobytes().decode().strip() for each in arrays]
             return {"keys": texts[:-1] if texts[0] == texts[-1] else []}
 
-        first = self._insist("latest", "model", latest)["number"] + 1
+        # The step that a life resumes from is held to the promise of `latest`.
+        first = self._insist("latest", "model", resume)["number"] + 1
         for step in itertools.count(first):
             ask = {"sent": f"{run} {step} {part}", "amount": parts}
             if self._insist("put_part", "model", partial(put, step), **ask)["status"] != "ok":

@@ -22,10 +22,9 @@ struct Cast {
   int steps = 1;  // That each life puts.
   int polls = 0;  // Of one more process, through a new handle each time.
   bool are_ranks = false;
-  bool has_start = true;  // Whether the first life begins with a whole step of its own.
-  bool reopens = false;   // Whether a survivor resumes through a new handle.
-  // The rest depart from the recipe that starts with `latest`.
-  bool names_lives = false;
+  bool has_start = true;    // Whether the first life begins with a whole step of its own.
+  bool reopens = false;     // Whether a survivor resumes through a new handle.
+  bool names_lives = true;  // Otherwise a model of one part starts with `latest`.
   bool has_barrier = true;
   bool are_killed = false;   // Else a process that is replaced may go on.
   bool turns_order = false;  // Every other life puts its parts in reverse.
@@ -241,8 +240,6 @@ class Play {
       if (role.life != last_to_look_) continue;
       if (!role.has_looked || role.is_refused || actors_busy_.contains(role.actor)) return;
       steps = std::min(steps, role.puts / role.parts.size());
-      // Bug 88: a survivor's look may then pass for a poll, and nobody sees that they are apart.
-      if (role.base != bases_[role.life] && cast_.reads != Reads::kOwnParts) return;
       base = std::max(base, role.base);
     }
     if (steps == 0 || steps == SIZE_MAX) return;
@@ -319,8 +316,11 @@ TEST(CheckpointLives, TwoLivesNeverMix) {
     for (const bool has_start : {false, true}) {
       for (const Cast& shape : {Cast{{{0}, {1}}, 2, 2}, Cast{{{0, 1}, {2, 3}}, 1, 1},
                                 Cast{{{0, 0, 1}, {2, 2, 3}}, 1, 0}}) {
-        EXPECT_GT(play_every_order({shape.lives, shape.steps, shape.polls, are_ranks, has_start}),
-                  50);
+        Cast cast{shape.lives, shape.steps, shape.polls, are_ranks, has_start};
+        EXPECT_GT(play_every_order(cast), 50);
+        if (shape.lives[0].size() > 1) continue;
+        cast.names_lives = false;
+        EXPECT_GT(play_every_order(cast), 50);
       }
     }
   }
@@ -353,7 +353,7 @@ TEST(CheckpointLives, NamedLivesNeedNoBarrierAndNoOrder) {
     for (const bool has_start : {false, true}) {
       Cast cast = shape;
       cast.has_start = has_start;
-      cast.names_lives = cast.turns_order = true;
+      cast.turns_order = true;
       cast.has_barrier = false;
       cast.reads = Reads::kNothing;
       EXPECT_GT(play_every_order(cast), 50);
@@ -425,7 +425,6 @@ TEST(CheckpointLives, RandomOrdersOfThreeLivesNeverMix) {
 
 TEST(CheckpointLives, NamedLivesKeepEveryPromiseWhateverTheProgramDoes) {
   play_random_orders([](Cast& cast, std::mt19937& dice) {
-    cast.names_lives = true;
     cast.has_barrier = dice() % 2 == 0;
     cast.are_killed = dice() % 2 == 0;
     cast.turns_order = dice() % 2 == 0;
@@ -434,38 +433,15 @@ TEST(CheckpointLives, NamedLivesKeepEveryPromiseWhateverTheProgramDoes) {
   });
 }
 
-// Lives that have no name. journal/checkpoint-lives.md shows why no rule passes the combinations
-// that are left out.
-TEST(CheckpointLives, LivesNeverMixWhateverTheyRead) {
-  play_random_orders([](Cast& cast, std::mt19937& dice) {
-    cast.are_killed = dice() % 2 == 0;
-    cast.turns_order = cast.are_killed && dice() % 2 == 0;
-    vary_reads(cast, dice);
-  });
-}
-
-TEST(CheckpointLives, LivesWhoseWritersPollNeverMix) {
-  play_random_orders([](Cast& cast, std::mt19937& dice) {
-    cast.are_killed = dice() % 2 == 0;
-    cast.poller_keeps_handle = dice() % 2 == 0;
-    cast.writers_poll = dice() % 2 == 0 ? Reads::kNothing : Reads::kAll;
-    if (cast.are_killed) vary_polls(cast, dice);
-  });
-}
-
-TEST(CheckpointLives, GuestsThatAreAllKilledNeverMixWithoutABarrier) {
-  play_random_orders([](Cast& cast, std::mt19937& dice) {
-    uint32_t first_actor = 0;
-    for (std::vector<uint32_t>& writers : cast.lives) {
-      for (uint32_t& actor : writers) actor += first_actor;
-      first_actor = std::ranges::max(writers) + 1;
-    }
-    cast.are_ranks = cast.has_barrier = false;
-    cast.are_killed = true;
-    cast.turns_order = dice() % 2 == 0;
-    vary_reads(cast, dice);
-    vary_polls(cast, dice);
-  });
+TEST(CheckpointLives, AModelOfOnePartNeedNotResume) {
+  play_random_orders(
+      [](Cast& cast, std::mt19937& dice) {
+        cast.names_lives = false;
+        cast.are_killed = dice() % 2 == 0;
+        vary_reads(cast, dice);
+        vary_polls(cast, dice);
+      },
+      1);
 }
 
 }  // namespace

@@ -13,13 +13,11 @@ using testing::IsEmpty;
 
 class SavedModel : public testing::Test {
  protected:
-  // Two processes that have looked, as guests or as the ranks from `first` on.
-  std::deque<ModelProcess> start(std::optional<uint32_t> first = {}) {
+  // Two guests that have joined the next life.
+  std::deque<ModelProcess> start() {
     std::deque<ModelProcess> model;
-    for (uint32_t part = 0; part < 2; ++part) {
-      model.emplace_back(job_, 2, first ? std::optional(Member{{*first + part}}) : std::nullopt)
-          .latest();
-    }
+    ++life_;
+    for (uint32_t part = 0; part < 2; ++part) model.emplace_back(job_, 2).resume(life_);
     return model;
   }
   static void save(std::deque<ModelProcess>& model, int64_t step, int64_t life) {
@@ -28,82 +26,9 @@ class SavedModel : public testing::Test {
   }
 
   FakeJob job_;
+  int64_t life_ = 0;
   ModelProcess reader_{job_, 2, {}, 0};
 };
-
-TEST_F(SavedModel, ASuspendedWriterAndASlowStarterAreNoRestart) {
-  ModelProcess early(job_, 2, Member{{0}});
-  early.latest();
-  EXPECT_EQ(early.put(1, 0, {1}), Status::kOk);
-  job_.change_view({.silent = {Member{{0}}}});
-  ModelProcess late(job_, 2, Member{{1}});
-  late.latest();
-  EXPECT_EQ(late.put(1, 1, {1}), Status::kOk);
-  EXPECT_EQ(reader_.latest(), 1);
-}
-
-TEST_F(SavedModel, ADeadWriterIsNotJoinedByOneThatLookedAfterItsPut) {
-  ModelProcess early(job_, 2, Member{{0}});
-  early.latest();
-  early.put(1, 0, {1});
-  job_.change_view({.dead = {Member{{0}}}});
-  ModelProcess late(job_, 2, Member{{1}});
-  late.latest();
-  late.put(1, 1, {2});
-  EXPECT_EQ(reader_.latest(), 0);
-}
-
-TEST_F(SavedModel, ARestartedRankThatLooksLateDoesNotJoinThoseWhoHavePut) {
-  ModelProcess survivor(job_, 3, Member{{0}});
-  survivor.latest();
-  job_.restart({1});
-  survivor.put(1, 0, {1});
-  ModelProcess successor(job_, 3, Member{{1}, {1}});
-  ModelProcess slow(job_, 3, Member{{2}});
-  successor.put(successor.latest() + 1, 1, {2});
-  slow.put(slow.latest() + 1, 2, {2});
-  EXPECT_EQ(slow.latest(), 0);
-}
-
-TEST_F(SavedModel, ARankThatRestartedBeforeTheModelBeganMayBeASlowStarter) {
-  job_.restart({1});
-  ModelProcess early(job_, 2, Member{{0}});
-  early.put(early.latest() + 1, 0, {1});
-  ModelProcess late(job_, 2, Member{{1}, {1}});
-  late.put(late.latest() + 1, 1, {1});
-  EXPECT_EQ(reader_.latest(), 1);
-}
-
-TEST_F(SavedModel, RanksThatLookAndNeverPutDisturbNobodyWhoHasMetAtTheStoresBarrier) {
-  for (const bool is_in_time : {false, true}) {
-    job_.table.clear();
-    const auto before = start(0);
-    auto model = start(2);
-    const auto after = start(4);
-    model[0].process.note_barrier("resumed", is_in_time);
-    model[1].process.note_barrier("resumed", true);
-    EXPECT_EQ(model[0].put(1, 0, {1}), Status::kOk);
-    EXPECT_EQ(model[1].put(1, 1, {1}), is_in_time ? Status::kOk : Status::kConflict);
-    EXPECT_EQ(reader_.latest(), is_in_time ? 1 : 0);
-  }
-}
-
-TEST_F(SavedModel, AWriterThatPollsIsDisturbedOnlyByAProcessThatCouldPut) {
-  auto model = start();
-  save(model, 1, 1);
-  ModelProcess monitor(job_, 2);
-  for (int64_t step = 2; step < 6; ++step) {
-    monitor.latest();
-    monitor.free_handle();
-    model[0].get(model[0].latest(), 0);
-    save(model, step, 1);
-  }
-  monitor.saved();
-  model[0].latest();
-  EXPECT_EQ(model[1].put(6, 1, {1}), Status::kOk);
-  EXPECT_EQ(model[0].put(6, 0, {2}), Status::kConflict);
-  EXPECT_EQ(reader_.latest(), 5);
-}
 
 TEST_F(SavedModel, WritersMayCallLatestAtAnyTime) {
   for (uint32_t seed = 0; seed < 2000; ++seed) {
@@ -111,7 +36,7 @@ TEST_F(SavedModel, WritersMayCallLatestAtAnyTime) {
     std::mt19937 dice(seed);
     const uint32_t parts = 2 + seed % 3;
     std::deque<ModelProcess> model;
-    for (uint32_t part = 0; part < parts; ++part) model.emplace_back(job_, parts).latest();
+    for (uint32_t part = 0; part < parts; ++part) model.emplace_back(job_, parts).resume(1);
     std::vector<int64_t> done(parts);
     while (std::ranges::min(done) < 3) {
       const uint32_t part = dice() % parts;
@@ -124,207 +49,6 @@ TEST_F(SavedModel, WritersMayCallLatestAtAnyTime) {
           << "seed " << seed;
     }
   }
-}
-
-TEST_F(SavedModel, ARestartInTheFirstStepShowsInANewHandleWheneverThatLooks) {
-  for (const bool reopens_early : {false, true}) {
-    job_.table.clear();
-    auto model = start();
-    const auto reopen = [&] {
-      model[1].free_handle();
-      model[1].latest();
-    };
-    if (reopens_early) reopen();
-    ASSERT_EQ(model[0].put(1, 0, {1}), Status::kOk);
-    if (!reopens_early) reopen();
-    model[0].latest();
-    EXPECT_EQ(model[1].put(1, 1, {2}), Status::kConflict);
-    EXPECT_EQ(reader_.latest(), 0);
-
-    for (ModelProcess& process : model) process.latest();
-    for (const uint32_t part : {1, 0}) EXPECT_EQ(model[part].put(1, part, {3}), Status::kOk);
-    EXPECT_THAT(reader_.lives_in(1), testing::ElementsAre(3, 3));
-  }
-}
-
-TEST_F(SavedModel, WritersThatAllLookThroughTwoHandlesAsTheyStartMayPoll) {
-  auto model = start();
-  for (ModelProcess& process : model) {
-    process.free_handle();
-    process.latest();
-  }
-  for (const uint32_t part : {0, 1}) {
-    EXPECT_EQ(model[part].put(1, part, {1}), Status::kOk);
-    EXPECT_EQ(model[part].latest(), part);
-  }
-}
-
-TEST_F(SavedModel, ADrainedRanksPartCountsUnlessAllOthersMayHaveGoneBack) {
-  for (const bool do_all_look : {false, true}) {
-    FakeJob job;
-    std::deque<ModelProcess> model;
-    for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job, 3, Member{{part}}).latest();
-    for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
-    for (const uint32_t part : {1, 2}) ASSERT_EQ(model[part].put(2, part, {1}), Status::kOk);
-    job.change_view({.drains = {{.members = {Member{{2}}}}}});
-    job.change_view({.dead = {Member{{2}}}});
-    model[0].latest();
-    if (do_all_look) model[1].latest();
-    EXPECT_EQ(model[0].put(2, 0, {1}), do_all_look ? Status::kConflict : Status::kOk);
-    EXPECT_EQ(ModelProcess(job, 3, {}, 0).latest(), do_all_look ? 1 : 2);
-  }
-}
-
-TEST_F(SavedModel, AReadBackAfterAWriterHasEndedDiscardsNoStepInSilence) {
-  for (const bool is_drained : {false, true}) {
-    for (const bool is_restart : {false, true}) {
-      FakeJob job;
-      std::deque<ModelProcess> model;
-      for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job, 3, Member{{part}}).latest();
-      for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
-      for (const uint32_t part : {1, 2}) ASSERT_EQ(model[part].put(2, part, {1}), Status::kOk);
-      if (is_drained) job.change_view({.drains = {{.members = {Member{{2}}}}}});
-      job.change_view({.dead = {Member{{2}}}});
-      const auto go_back = [&](uint32_t part) { model[part].get(model[part].latest(), part); };
-      go_back(0);
-      if (!is_restart) {
-        EXPECT_EQ(model[0].put(2, 0, {1}), Status::kConflict);
-        go_back(0);
-      }
-      go_back(1);
-      model[1].get(1, 2);
-      EXPECT_EQ(model[0].put(2, 0, {2}), Status::kOk);
-      for (const uint32_t part : {1, 2}) EXPECT_EQ(model[1].put(2, part, {2}), Status::kOk);
-      EXPECT_THAT(ModelProcess(job, 3, {}, 0).lives_in(2), ElementsAre(2, 2, 2));
-    }
-  }
-}
-
-TEST_F(SavedModel, ASuccessorIsToldIfALatePutHasDiscardedASurvivorsPart) {
-  auto model = start();
-  save(model, 1, 1);
-  ModelProcess successor(job_, 2);
-  successor.latest();
-  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {2}), Status::kOk);
-  ASSERT_EQ(model[1].put(2, 1, {1}), Status::kConflict);
-  EXPECT_EQ(successor.put(2, 1, {2}), Status::kConflict);
-  for (ModelProcess* process : {&successor, &model[0]}) process->latest();
-  EXPECT_EQ(successor.put(2, 1, {3}), Status::kOk);
-  EXPECT_EQ(model[0].put(2, 0, {3}), Status::kOk);
-  EXPECT_THAT(reader_.lives_in(2), ElementsAre(3, 3));
-}
-
-// No ticket lies between the two survivors' looks, so their order is unknown.
-TEST_F(SavedModel, ASuccessorIsToldIfItDiscardsASurvivorThatLookedBesideItsRival) {
-  std::deque<ModelProcess> model;
-  for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job_, 3).latest();
-  for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
-  const auto go_back = [](ModelProcess& each, uint32_t part) { each.get(each.latest(), part); };
-  ModelProcess& second = model.emplace_back(job_, 3);
-  ModelProcess& third = model.emplace_back(job_, 3);
-  go_back(second, 2);
-  go_back(model[1], 1);
-  go_back(model[0], 0);
-  ASSERT_EQ(model[1].put(2, 1, {2}), Status::kOk);
-  go_back(third, 1);
-  ASSERT_EQ(model[0].put(2, 0, {3}), Status::kOk);
-  EXPECT_EQ(third.put(2, 1, {3}), Status::kConflict);
-}
-
-// The first survivor reads nothing, so its look passes for a poll.
-TEST_F(SavedModel, ASuccessorIsToldIfOneSurvivorDiscardsAnothersPart) {
-  for (const bool polls : {false, true}) {
-    job_.table.clear();
-    std::deque<ModelProcess> model;
-    for (uint32_t part = 0; part < 3; ++part) model.emplace_back(job_, 3).latest();
-    for (const uint32_t part : {0, 1, 2}) ASSERT_EQ(model[part].put(1, part, {1}), Status::kOk);
-    model[2].process.die();
-    ModelProcess successor(job_, 3);
-    const std::array life{&model[0], &model[1], &successor};
-    successor.latest();
-    if (polls) model[1].latest();
-    ASSERT_EQ(model[1].put(2, 1, {1}), Status::kOk);
-    for (const uint32_t part : {0, 1}) model[part].latest();
-    for (const uint32_t part : {0, 1}) ASSERT_EQ(model[part].put(2, part, {2}), Status::kOk);
-    EXPECT_EQ(successor.put(2, 2, {2}), Status::kConflict) << polls;
-    for (ModelProcess* process : life) process->latest();
-    for (const uint32_t part : {0, 1, 2}) EXPECT_EQ(life[part]->put(2, part, {3}), Status::kOk);
-    EXPECT_THAT(ModelProcess(job_, 3, {}, 0).lives_in(2), ElementsAre(3, 3, 3));
-  }
-}
-
-TEST_F(SavedModel, ASuccessorIsToldIfOneOfAnEarlierRestartDiscardsASurvivorsPart) {
-  auto model = start();
-  save(model, 1, 1);
-  auto successors = start();
-  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {3}), Status::kOk);
-  ASSERT_EQ(successors[0].put(2, 1, {2}), Status::kConflict);
-  EXPECT_EQ(successors[1].put(2, 1, {3}), Status::kConflict);
-}
-
-// The first life's last writer is replaced after a put of the second has been refused.
-TEST_F(SavedModel, TheLookOfARefusedLifeIsNotCountedAsOneOfTheLifeBefore) {
-  std::deque<ModelProcess> model;
-  for (int process = 0; process < 5; ++process) model.emplace_back(job_, 3);
-  const auto look = [&](std::initializer_list<int> processes) {
-    for (const int process : processes) model[process].free_handle(), model[process].latest();
-  };
-  look({2, 1, 0, 0});
-  model[1].put(1, 1, {1});
-  look({1, 3});
-  model[2].put(1, 2, {1});
-  ASSERT_EQ(model[0].put(1, 0, {2}), Status::kConflict);
-  look({0});
-  model[3].put(1, 2, {2});
-  look({3});
-  model[1].put(1, 1, {2});
-  look({4});
-  model[0].put(1, 0, {3});
-  EXPECT_THAT(ModelProcess(job_, 3, {}, 0).lives_in(1), IsEmpty());
-}
-
-TEST_F(SavedModel, AModelWhoseWritersPollSavesAgainAfterOneConflictAtMost) {
-  // Each bit picks where the model is killed, who polls, or what they read.
-  for (uint32_t way = 0; way < 128; ++way) {
-    job_.table.clear();
-    const auto work = [&](int puts) {
-      auto model = start();
-      const int64_t base = reader_.latest();
-      bool is_refused = false;
-      for (int put = 0; put < puts && !is_refused; ++put) {
-        const uint32_t part = (put + way / 4) % 2;
-        is_refused = model[part].put(base + 1 + put / 2, part, {1}) != Status::kOk;
-        if (is_refused || (put % 2 == 1 && (way & 8) != 0)) continue;
-        const int64_t step = model[part].latest();
-        if ((way & 16) != 0) model[part].lives_in(step);
-      }
-      for (ModelProcess& process : model) process.process.die();
-      return !is_refused && reader_.latest() == base + puts / 2;
-    };
-    if ((way & 32) != 0) work(4);
-    if ((way & 64) != 0) work(1);
-    work(static_cast<int>(way % 4));
-    EXPECT_TRUE(work(6) || work(6)) << "way " << way;
-  }
-}
-
-TEST_F(SavedModel, AGuestThatClosedAndOneThatIsStillToPutShowTwoLives) {
-  auto old = start();
-  note_closing(old[0].process, old[0].process);
-  auto model = start();
-  old[1].put(1, 1, {1});
-  model[0].put(1, 0, {2});
-  EXPECT_EQ(reader_.latest(), 0);
-}
-
-TEST_F(SavedModel, AGuestThatClosedAfterItsPutHasNotDied) {
-  for (uint32_t part = 0; part < 2; ++part) {
-    ModelProcess guest(job_, 2);
-    EXPECT_EQ(guest.put(guest.latest() + 1, part, {1}), Status::kOk);
-    note_closing(guest.process, guest.process);
-    guest.process.die();
-  }
-  EXPECT_EQ(reader_.latest(), 1);
 }
 
 TEST_F(SavedModel, ANamedLifeHasOneWriterForEachPartAndNoOthers) {
@@ -352,13 +76,13 @@ TEST_F(SavedModel, ANamedLifeRewritesLittleForEachWriter) {
     model.emplace_back(job_, kParts).resume(1);
     EXPECT_EQ(model.back().put(1, part, {1}), Status::kOk);
   }
-  EXPECT_LT(job_.table.at(job_.keys_with("steps").at(0)).value.size(), 12 * kParts);
+  EXPECT_LT(job_.table.at(job_.keys_with("steps").at(0)).value.size(), kParts);
 }
 
 TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreButNotAfterAReset) {
   for (int64_t step = 1; step < 5; ++step) {
     ModelProcess process(job_, 2);
-    EXPECT_EQ(step == 4 ? process.latest() : process.resume(1), step - 1);
+    EXPECT_EQ(step == 4 ? process.saved().resume_alone().base.number : process.resume(1), step - 1);
     for (const uint32_t part : {1, 0}) EXPECT_EQ(process.put(step, part, {step}), Status::kOk);
     EXPECT_THAT(reader_.lives_in(step), ElementsAre(step, step));
     process.put(step + 1, 0, {step});
@@ -369,10 +93,9 @@ TEST_F(SavedModel, LivesAreNumberedAfreshAfterARestoreButNotAfterAReset) {
 }
 
 TEST_F(SavedModel, ANamedLifeBeginsInAStoreThatUnfinishedStepsHaveFilled) {
-  job_.room = 4000;
   ModelProcess old(job_, 2);
   old.resume(1);
-  for (int64_t step = 1; old.put(step, 0, {1}) == Status::kOk;) ++step;
+  for (int64_t step = 1; job_.bytes() < 3900; ++step) ASSERT_EQ(old.put(step, 0, {1}), Status::kOk);
   job_.room = job_.bytes() - 100;
   ModelProcess next(job_, 2);
   EXPECT_EQ(next.resume(INT64_MAX), 0);
@@ -402,58 +125,6 @@ TEST_F(SavedModel, ReadersThatOpenWithKeep0DisturbNobody) {
   EXPECT_THROW(reader_.put(2, 0, {}), std::invalid_argument);
 }
 
-TEST_F(SavedModel, AProcessThatHasReadAnothersPartSucceedsIt) {
-  auto first = start();
-  save(first, 1, 1);
-  for (const int64_t life : {2, 3}) {
-    ModelProcess alone(job_, 2);
-    alone.lives_in(alone.latest());
-    alone.put(2, life % 2, {life});  // Each begins with another part, and is killed.
-  }
-  EXPECT_EQ(reader_.latest(), 1);
-}
-
-TEST_F(SavedModel, AFirstStepIsTakenBackOnceItsWriterShowsThatItWasARestart) {
-  ModelProcess killed(job_, 2);
-  killed.latest();
-  killed.put(1, 0, {1});
-  ModelProcess restarted(job_, 2);
-  restarted.latest();
-  restarted.put(1, 1, {2});
-  EXPECT_EQ(restarted.put(1, 0, {2}), Status::kOk);
-  EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 2));
-}
-
-TEST_F(SavedModel, ASlowStarterThatResumedFromALaterStepIsTold) {
-  auto old = start();
-  save(old, 1, 1);
-  ModelProcess early(job_, 2);
-  early.latest();
-  save(old, 2, 1);
-  EXPECT_EQ(early.put(3, 0, {2}), Status::kOk);
-  ModelProcess late(job_, 2);
-  late.latest();
-  EXPECT_EQ(late.put(3, 1, {2}), Status::kConflict);
-}
-
-TEST_F(SavedModel, ALifeWithNoBarrierDoesNotFillTheGapsOfOneThatResumedApart) {
-  ModelProcess reader(job_, 3, {}, 0);
-  ModelProcess old(job_, 3);
-  ModelProcess early(job_, 3);
-  old.latest();
-  early.latest();
-  for (uint32_t part = 0; part < 3; ++part) old.put(1, part, {1});
-  early.put(1, 0, {2});
-  const auto start_and_put = [&](uint32_t part, int64_t life) {
-    ModelProcess process(job_, 3);
-    return process.put(process.latest() + 1, part, {life});
-  };
-  EXPECT_EQ(start_and_put(1, 2), Status::kConflict);
-  EXPECT_EQ(start_and_put(2, 2), Status::kConflict);
-  for (uint32_t part = 0; part < 3; ++part) EXPECT_EQ(start_and_put(part, 3), Status::kOk);
-  EXPECT_THAT(reader.lives_in(2), ElementsAre(3, 3, 3));
-}
-
 TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
   auto model = start();
   save(model, 1, 1);
@@ -462,18 +133,6 @@ TEST_F(SavedModel, ASecondSaveOfAStepAppearsAllAtOnce) {
   model[1].put(1, 1, {2});
   EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 2));
   EXPECT_EQ(job_.keys_with("part/").size(), 2);
-}
-
-TEST_F(SavedModel, TheRepeatOfAPutThatDiscardedAFellowsPartIsRefusedToo) {
-  auto model = start();
-  save(model, 1, 1);
-  ModelProcess successor(job_, 2);
-  successor.latest();
-  ASSERT_EQ(model[0].put(model[0].latest() + 1, 0, {2}), Status::kOk);
-  successor.process.at([](const Call& call) { return call.op == Op::kPutIf; },
-                       [] { return FakeProcess::Fault::kUnknownButDone; });
-  EXPECT_EQ(successor.put(2, 1, {2}), Status::kUnknown);
-  EXPECT_EQ(successor.put(2, 1, {2}), Status::kConflict);
 }
 
 TEST_F(SavedModel, APartStaysUntilTheOneThatTakesItsPlaceIsStored) {
@@ -578,31 +237,14 @@ TEST_F(SavedModel, APartThatAKilledWriterStoredTooLateIsFreedByTheNextLife) {
   EXPECT_EQ(job_.keys_with("part/").size(), 2);
 }
 
-TEST_F(SavedModel, ProcessesThatResumedApartAreRefusedAndGetOnAfterResumingAgain) {
-  for (const uint32_t first : {0, 1}) {
-    auto old = start();
-    const int64_t step = old[0].latest() + 2;
-    save(old, step - 1, 1);
-    old[0].put(step, 0, {1});
-    std::deque<ModelProcess> model;
-    EXPECT_EQ(model.emplace_back(job_, 2).latest(), step - 1);
-    old[1].put(step, 1, {1});
-    EXPECT_EQ(model.emplace_back(job_, 2).latest(), step);
-    EXPECT_EQ(model[first].put(step + first, first, {2}), Status::kOk);
-    EXPECT_EQ(model[1 - first].put(step + 1 - first, 1 - first, {2}), Status::kConflict);
-    for (const uint32_t part : {0, 1}) EXPECT_TRUE(model[part].get(model[part].latest(), part));
-    save(model, step + 1, 3);
-    EXPECT_THAT(reader_.lives_in(step + 1), ElementsAre(3, 3));
-  }
-}
-
 TEST_F(SavedModel, ARestartSavesInAStoreThatUnfinishedStepsHaveFilled) {
   for (const bool was_established : {false, true}) {
     job_.table.clear();
-    job_.room = 4000;
+    job_.room = SIZE_MAX;
     auto old = start();
     if (was_established) save(old, 1, 1);
-    for (int64_t step = 2; old[0].put(step, 0, {1}) == Status::kOk;) ++step;
+    for (int64_t step = 2; job_.bytes() < 3900; ++step)
+      ASSERT_EQ(old[0].put(step, 0, {1}), Status::kOk);
     job_.room = job_.bytes() - 100;
     auto model = start();
     EXPECT_EQ(model[1].put(2, 1, {2}), Status::kOk);
@@ -625,13 +267,184 @@ TEST_F(SavedModel, AStepThatLostAPartIsNotWholeAlsoAfterARestore) {
   }
 }
 
-TEST_F(SavedModel, ARestartWorksAfterTheTicketsAreLost) {
-  for (int64_t life = 1; life < 4; ++life) {
-    auto model = start();
-    save(model, life, life);
-    job_.reset([](const std::string& key) { return key.ends_with("looks"); });
+TEST_F(SavedModel, SeveralPartsAreNotPutBeforeAResume) {
+  ModelProcess process(job_, 2);
+  process.latest();
+  EXPECT_THAT([&] { process.put(1, 0, {1}); },
+              testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("resume_all()")));
+  EXPECT_THAT(job_.table, IsEmpty());
+}
+
+TEST_F(SavedModel, AWriterThatResumesAloneSharesItsLifeWithNobody) {
+  auto model = start();
+  save(model, 1, 1);
+  model[0].put(2, 0, {1});
+  ModelProcess alone(job_, 2);
+  EXPECT_EQ(alone.saved().resume_alone().base.number, 1);
+  EXPECT_EQ(status_of([&] { model[1].resume(life_); }), Status::kConflict);
+  EXPECT_EQ(alone.put(2, 1, {2}), Status::kOk);
+  EXPECT_EQ(alone.saved().resume_alone().base.number, 1);
+  EXPECT_EQ(alone.put(2, 0, {3}), Status::kOk);
+  EXPECT_EQ(model[1].put(2, 1, {1}), Status::kConflict);
+  EXPECT_EQ(reader_.latest(), 1);
+  start();
+  EXPECT_EQ(alone.put(2, 1, {3}), Status::kConflict);
+}
+
+TEST_F(SavedModel, AMemberResumesOnceInEachStart) {
+  ModelProcess process(job_, 2);
+  process.process.at([](const Call& call) { return is_write(call.op); },
+                     [] { return FakeProcess::Fault::kUnknownButDone; });
+  EXPECT_THROW(process.saved().resume_once(5), CallFailed);
+  process.saved().resume_once(5);
+  EXPECT_THROW(process.saved().resume_once(5), std::invalid_argument);
+}
+
+TEST_F(SavedModel, AllRanksMeetInOneLifeAndARestartedRankBeginsTheNext) {
+  std::deque<ModelProcess> ranks;
+  for (uint32_t rank = 0; rank < FakeJob::kRanks; ++rank)
+    ranks.emplace_back(job_, 2, Member{{rank}});
+  // Each gives up at once, and then repeats its call.
+  const auto meet = [&] {
+    std::set<uint64_t> lives;
+    std::vector<bool> has_met(ranks.size());
+    for (size_t turn = 0; turn < 2 * ranks.size(); ++turn) {
+      if (has_met[turn % ranks.size()]) continue;
+      const auto life = ranks[turn % ranks.size()].saved().resume_all(job_.time);
+      EXPECT_EQ(life.has_value(), turn + 1 >= ranks.size());
+      has_met[turn % ranks.size()] = life.has_value();
+      if (life) lives.insert(life->id);
+    }
+    EXPECT_EQ(lives.size(), 1);
+    EXPECT_EQ(ranks[0].saved().ranks().size(), ranks.size());
+  };
+  meet();
+  save(ranks, 1, 1);
+  EXPECT_EQ(ranks[0].put(2, 0, {1}), Status::kOk);
+  ranks.pop_back();
+  job_.restart({5});
+  EXPECT_FALSE(ranks.emplace_front(job_, 2, Member{{5}, {1}}).saved().resume_all(job_.time));
+  EXPECT_EQ(ranks[2].put(2, 1, {1}), Status::kConflict);
+  meet();
+  save(ranks, 2, 2);
+  EXPECT_THAT(reader_.lives_in(2), ElementsAre(2, 2));
+  ranks.back().process.die();
+  ranks.pop_back();
+  meet();
+  EXPECT_THROW(ModelProcess(job_, 2).saved().resume_all(job_.time), std::invalid_argument);
+}
+
+TEST_F(SavedModel, AStepOfManyPartsTakesAFewCallsForEachAndFewWritesOfAnyKey) {
+  constexpr uint32_t kParts = 16'000;
+  std::deque<ModelProcess> model;
+  std::map<std::string, int> turns;
+  size_t calls = 0;
+  for (uint32_t part = 0; part < kParts; ++part) {
+    model.emplace_back(job_, kParts, std::nullopt, 1).process.before_call = [&](const Call& call) {
+      ++calls;
+      if (call.op == Op::kPutIf) ++turns[call.key];
+      return FakeProcess::Fault::kNone;
+    };
+    model.back().resume(1);
   }
-  EXPECT_EQ(reader_.latest(), 3);
+  for (const int64_t step : {1, 2}) {
+    calls = 0;
+    for (uint32_t part = 0; part < kParts; ++part) {
+      ASSERT_TRUE(part + 1 < kParts || model[0].latest() == step - 1);
+      ASSERT_EQ(model[part].put(step, part * 7 % kParts, {1}), Status::kOk);
+    }
+    EXPECT_EQ(model[0].latest(), step);
+    EXPECT_LT(calls, 8 * kParts);
+  }
+  for (const auto& [key, count] : turns) ASSERT_LT(count, 10) << key;
+  EXPECT_EQ(job_.keys_with("part/").size(), kParts);
+}
+
+// Each put fails once, at any of its plain calls and in any way.
+TEST_F(SavedModel, ARepeatedPutIsCountedOnce) {
+  constexpr uint32_t kParts = 30;
+  for (int way = 0; way < 3 * 14; ++way) {
+    FakeJob job;
+    ModelProcess process(job, kParts);
+    process.resume(1);
+    for (uint32_t part = 0; part < kParts; ++part) {
+      ASSERT_EQ(process.latest(), 0) << way;
+      int calls = 0;
+      process.process.at([&](const Call&) { return calls++ == way / 3; },
+                         [&] { return static_cast<FakeProcess::Fault>(1 + way % 3); });
+      ASSERT_TRUE(process.put(1, part, {1}) == Status::kOk ||
+                  process.put(1, part, {1}) == Status::kOk);
+      process.process.before_call = nullptr;
+    }
+    EXPECT_EQ(process.lives_in(1).size(), kParts) << way;
+    EXPECT_EQ(job.keys_with("part/").size(), kParts) << way;
+  }
+}
+
+// The fast writers take all the room that they are given, before each put of the slow one.
+void race_slow_writer(uint64_t slow_bytes, int keep, int spare_steps) {
+  constexpr uint32_t kParts = 4;
+  constexpr uint64_t kBytes = 20'000;
+  const std::string state(20 * kBytes, 'x');
+  FakeJob job;
+  job.room = (keep + 1 + spare_steps) * (3 * kBytes + slow_bytes + 1000);
+  std::deque<ModelProcess> model;
+  std::vector<int64_t> done(kParts);
+  const auto put = [&](uint32_t part) {
+    const ArrayShape shape{"u1", false, {part == 0 ? slow_bytes : kBytes}};
+    const Status status =
+        status_of([&] { model[part].saved().put(done[part] + 1, part, shape, state.data()); });
+    done[part] += status == Status::kOk ? 1 : 0;
+    return status;
+  };
+  while (model.size() < kParts) model.emplace_back(job, kParts, std::nullopt, keep).resume(1);
+  for (int64_t step = 1; step < 20; ++step) {
+    for (uint32_t part = 1; part < kParts; ++part) {
+      while (put(part) == Status::kOk) continue;
+    }
+    ASSERT_EQ(put(0), Status::kOk) << slow_bytes << " " << keep << " " << spare_steps;
+    ASSERT_EQ(model[0].latest(), step);
+  }
+}
+
+TEST_F(SavedModel, TheOldestUnfinishedStepCanAlwaysBeFinished) {
+  for (const uint64_t slow_bytes : {2'000, 20'000, 400'000}) {
+    for (const int keep : {1, 2, 5}) {
+      for (const int spare_steps : {0, 1, 3, 10}) {
+        race_slow_writer(slow_bytes, keep, spare_steps);
+      }
+    }
+  }
+}
+
+TEST_F(SavedModel, AStepThatAWriterSkipsHoldsNobodyBack) {
+  auto model = start();
+  model[0].put(1, 0, {1});
+  job_.room = job_.bytes() + 1000;
+  EXPECT_EQ(model[0].put(2, 0, {1}), Status::kFull);
+  for (int64_t step = 2; step < 6; ++step) {
+    for (const uint32_t part : {1, 0}) ASSERT_EQ(model[part].put(step, part, {1}), Status::kOk);
+  }
+  EXPECT_EQ(job_.keys_with("part/").size(), 4);
+}
+
+TEST_F(SavedModel, AFailedPutThatIsNotRepeatedHoldsNobodyBack) {
+  auto model = start();
+  model[0].put(1, 0, {1});
+  model[1].process.at([](const Call& call) { return call.op == Op::kAdd; },
+                      [] { return FakeProcess::Fault::kUnavailable; });
+  EXPECT_EQ(model[1].put(1, 1, {1}), Status::kUnavailable);
+  job_.room = job_.bytes() + 1000;
+  for (const uint32_t part : {1, 0}) EXPECT_EQ(model[part].put(2, part, {1}), Status::kOk);
+}
+
+TEST_F(SavedModel, AWriterThatCannotLearnTheFreeMemoryIsNotToldFull) {
+  auto model = start();
+  model[0].put(1, 0, {1});
+  model[0].process.before_call = [](const Call& call) {
+    return call.op == Op::kStats ? FakeProcess::Fault::kUnavailable : FakeProcess::Fault::kNone;
+  };
+  EXPECT_EQ(model[0].put(2, 0, {1}), Status::kUnavailable);
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "tests/recipes/fake_job.h"
 
 #include "base/guard.h"
+#include "kademlia/capacity.h"
 #include "membership/view/reset.h"
 #include "replication/decide.h"
+#include "wire/codec.h"
+#include "wire/stats.h"
 
 namespace holdfast::core {
 
@@ -47,6 +50,12 @@ void FakeJob::reset(const std::function<bool(const std::string&)>& is_lost) {
 void FakeJob::restore(uint32_t ranks) { launch(view_->range({0}).generation.next(), ranks); }
 
 Outcome FakeJob::apply(const Call& call) {
+  if (call.op == Op::kStats) {
+    Stats stats{.memory_budget = uint64_t{1} << 50};
+    const uint64_t free = std::min<uint64_t>(room - std::min(room, bytes()), uint64_t{1} << 40);
+    stats.memory_bytes = for_user_data(stats.memory_budget) - free * crew->copies() / crew->size();
+    return {.value = encode_value(stats)};
+  }
   const auto found = table.find(call.key);
   Outcome stored = found != table.end() ? found->second : Outcome{Status::kNotFound};
   if (call.op == Op::kGet) return stored;

@@ -22,11 +22,8 @@ class ModelProcess {
     if (!saved_) saved_.emplace(process, "model", parts_, keep_);
     return *saved_;
   }
-  void free_handle() {
-    if (saved_) saved_->note_freed(process);
-    saved_.reset();
-  }
-  int64_t resume(int64_t life) { return saved().resume(life).value_or(0); }
+  void free_handle() { saved_.reset(); }
+  int64_t resume(int64_t life) { return saved().resume(life).base.number; }
   int64_t latest() { return saved().latest().value_or(0); }
 
   Status put(int64_t step, uint32_t part, Provenance origin) {

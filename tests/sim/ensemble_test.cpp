@@ -28,9 +28,10 @@ TEST_F(Ensemble, ItsCallsKeepTheirPromisesThroughFaults) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     EXPECT_NO_THROW(try_ensemble(seed, counts)) << "seed " << seed;
   }
-  for (const char* path : {"finish_lost", "ledger_retired", "barrier_without_a_rank",
-                           "array_in_chunks", "death_in_upload", "checkpoint_refused",
-                           "checkpoint_read", "life_named", "life_refused", "life_step_read"}) {
+  for (const char* path :
+       {"finish_lost", "ledger_retired", "barrier_without_a_rank", "array_in_chunks",
+        "death_in_upload", "checkpoint_refused", "checkpoint_read", "life_named",
+        "life_of_all_ranks", "life_refused", "life_step_read"}) {
     EXPECT_GT(counts[path], 0) << path;
   }
 }

@@ -46,6 +46,12 @@ program fortran_ensemble
   if (got%status /= HOLDFAST_CONFLICT) error stop "an earlier life resumed"
   call holdfast_check(saved%get(7, 0, corner, start=[1, 1]))
   if (any(nint(corner) /= nint(grid(:2, :2)))) error stop "wrong checkpoint"
+  got = saved%resume_alone()
+  if (got%number /= 7) error stop "wrong step to resume from alone"
+  call refused(saved%resume_all(timeout=1))
+  call refused(holdfast_checkpoints_resume_member(saved))
+  call holdfast_check(saved%ranks(ranks))
+  if (size(ranks) /= 0) error stop "a guest has met ranks"
   call saved%free()
   got = store%status()
   if (index(got%value, '"ranges"') == 0) error stop "wrong status"

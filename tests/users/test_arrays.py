@@ -21,7 +21,7 @@ SAVES_PARTS = """
 import holdfast, numpy, sys
 store = holdfast.attach()
 saved = store.checkpoints("model", parts=2)
-saved.latest()
+saved.resume_member()
 print("ready")
 for line in sys.stdin:
     saved.put(*map(int, line.split()), numpy.zeros(1))
@@ -175,9 +175,9 @@ class Arrays(ArrayTest):
 
 
 class Checkpoints(ArrayTest):
-    def start_model(self):
+    def start_model(self, life=1):
         handles = [self.store.checkpoints("model", parts=2) for _ in range(2)]
-        return handles, [handle.latest() for handle in handles][0]
+        return handles, [handle.resume(life) for handle in handles][0]
 
     def test_only_whole_steps_are_seen_and_only_the_newest_are_kept(self):
         self.open()
@@ -197,24 +197,27 @@ class Checkpoints(ArrayTest):
         old, _ = self.start_model()
         for step, part in (1, 0), (1, 1), (2, 0):
             old[part].put(step, part, [0])
-        new, latest = self.start_model()
+        new, latest = self.start_model(2)
         new[1].put(2, 1, [1])
-        self.assertRaisesRegex(holdfast.Conflict, "restarted", old[0].put, 2, 0, [0])
+        self.assertRaisesRegex(holdfast.Conflict, "is over", old[0].put, 2, 0, [0])
         self.assertEqual((latest, new[0].latest()), (1, 1))
         new[0].put(2, 0, [1])
         self.assertEqual([old[0].get(old[0].latest(), part) for part in (0, 1)], [[1], [1]])
 
     def test_a_slow_starter_is_no_restart(self):
         store = self.open()
-        store.checkpoints("model", parts=2).put(1, 0, [0])
-        late = store.checkpoints("model", parts=2)
-        self.assertIsNone(late.latest())
+        early, late = (store.checkpoints("model", parts=2) for _ in range(2))
+        early.resume(1)
+        early.put(1, 0, [0])
+        self.assertRaisesRegex(holdfast.InvalidArgument, "HOLDFAST_LIFE", late.resume_member)
+        self.assertIsNone(late.resume(1))
         late.put(1, 1, [0])
         self.assertEqual(late.latest(), 1)
 
     def test_guests_that_die_in_their_first_step_are_seen_to_restart(self):
-        def start():
-            guests = [self.start_program(SAVES_PARTS, stdin=-1) for _ in range(2)]
+        def start(life):
+            program = f"import os; os.environ['HOLDFAST_LIFE'] = '{life}'{SAVES_PARTS}"
+            guests = [self.start_program(program, stdin=-1) for _ in range(2)]
             self.assertEqual([guest.stdout.readline() for guest in guests], ["ready\n"] * 2)
             return guests
 
@@ -223,8 +226,8 @@ class Checkpoints(ArrayTest):
             self.assertEqual(guests[part].stdout.readline(), "saved\n")
 
         saved = self.open().checkpoints("model", parts=2)
-        save(start(), 0)
-        again = start()
+        save(start(1), 0)
+        again = start(2)
         save(again, 1)
         self.assertIsNone(saved.latest())
         save(again, 0)

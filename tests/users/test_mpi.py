@@ -21,6 +21,40 @@ int main() {
   MPI_Finalize();
 }
 """
+RESUMES_IN_CPP = r"""
+#include <holdfast/mpi.h>
+#include <cstdio>
+int main() {
+  MPI_Init(nullptr, nullptr);
+  holdfast::Store store = holdfast::open_mpi(MPI_COMM_WORLD).value();
+  holdfast::Checkpoints saved = store.checkpoints("model", store.size()).value();
+  const std::vector<int> part{store.rank()};
+  for (int life = 0; life < 3; ++life) {
+    const auto step = holdfast::resume_mpi(saved, MPI_COMM_WORLD).number();
+    if (life == 2) std::printf("resumed from %d\n", static_cast<int>(step));
+    saved.put(step + 1, store.rank(), holdfast::ArrayView(part)).check();
+  }
+  store.close().check();
+  MPI_Finalize();
+}
+"""
+RESUMES_IN_PYTHON = """
+import holdfast
+from mpi4py import MPI
+with holdfast.open(comm=MPI.COMM_WORLD) as store:
+    for odd in {"keep": 0}, {"name": "other"}, {}:
+        own = odd if store.rank == 4 else {}
+        saved = store.checkpoints(**{"name": "model", "parts": 6, **own})
+        try:
+            saved.resume_mpi(MPI.COMM_WORLD)
+        except holdfast.InvalidArgument as error:
+            print(error)
+    saved.put(7, store.rank, [0])
+    for half in 0, 1:  # Neither life has all the parts of step 8.
+        if store.rank % 2 == half:
+            saved.put(8, store.rank, [half])
+        print(f"resumed from {saved.resume_mpi(MPI.COMM_WORLD)}")
+"""
 # Rank 3 dies with the launcher's daemon for its node. The others go on once the launcher has gone.
 LOSES_A_NODE = """
 import os, time, holdfast
@@ -98,6 +132,16 @@ class Mpi(Test):
         )
         output = self.launch("openmpi", "/usr/bin/python3", "-c", program)
         self.assertEqual(output.count("[0, 1, 2, 3, 4, 5]"), 6, output)
+
+    def test_cpp_resumes_checkpoints(self):
+        (self.scratch / "resumes.cpp").write_text(RESUMES_IN_CPP)
+        output = self.build_and_launch("mpicxx", "mpich", "-std=c++20", "resumes.cpp")
+        self.assertEqual(output.count("resumed from 2"), 6, output)
+
+    def test_python_resumes_checkpoints_in_all_processes_or_in_none(self):
+        output = self.launch("openmpi", "/usr/bin/python3", "-c", RESUMES_IN_PYTHON)
+        texts = ("keep 0", "process 4 of the group", "different names", "resumed from 7")
+        self.assertEqual([output.count(text) for text in texts], [1, 5, 6, 12], output)
 
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)

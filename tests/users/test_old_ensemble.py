@@ -1,5 +1,6 @@
 """The arrays, checkpoints, barriers and ledgers of an earlier release's snapshot carry on."""
 
+import itertools
 import tarfile
 from pathlib import Path
 
@@ -15,14 +16,26 @@ with holdfast.open() as store:
 """
 
 
-class FirstFormat(JobTest):
+class OldSample(JobTest):
     size = 3
 
     def setUp(self):
         super().setUp()
-        with tarfile.open(Path(__file__).with_name("ensemble-format-1.tar.xz")) as archive:
+        with tarfile.open(Path(__file__).with_name(self.archive)) as archive:
             archive.extractall(self.scratch)
         self.sample = self.scratch / "sample"
+
+    def restore(self):
+        for rank in 1, 2:
+            self.start_rank(rank, RESUMES, RESTORE=self.sample)
+        place = {"rank": 0, "size": 3, "node": "node0", "address": "127.0.0.1", "log": "off"}
+        store = holdfast.open(self.scratch, restore=self.sample, retry_for=60, **place)
+        self.addCleanup(store.close)
+        return store
+
+
+class FirstFormat(OldSample):
+    archive = "ensemble-format-1.tar.xz"
 
     def assert_reads(self, store):
         self.assertEqual(store.get_array("small").tolist(), [[0, 1, 2], [3, 4, 5]])
@@ -39,16 +52,12 @@ class FirstFormat(JobTest):
         self.assert_reads(holdfast.open_snapshot(self.sample))
 
     def test_a_job_resumes_from_it(self):
-        for rank in 1, 2:
-            self.start_rank(rank, RESUMES, RESTORE=self.sample)
-        place = {"rank": 0, "size": 3, "node": "node0", "address": "127.0.0.1", "log": "off"}
-        store = holdfast.open(self.scratch, restore=self.sample, retry_for=60, **place)
-        self.addCleanup(store.close)
+        store = self.restore()
         self.assert_reads(store)
         self.assertEqual(store.barrier("resumed"), [0, 1, 2])
 
         saved = store.checkpoints("model", parts=2)
-        saved.put(saved.latest() + 1, 1, [3])
+        saved.put(saved.resume_alone() + 1, 1, [3])
         self.assertEqual(saved.latest(), 3)
         saved.put(4, 0, [3])
         self.assertEqual([saved.get(4, 0), saved.get(2, 0)], [[3], None])
@@ -63,4 +72,34 @@ class FirstFormat(JobTest):
         self.assertEqual((list(retired), retired.progress()), ([], 1))
 
         del store["large"]
+        eventually(lambda: store.status()["data"]["bytes"] < 1 << 20)
+
+
+class SecondFormatOfCheckpoints(OldSample):
+    archive = "checkpoints-format-2.tar.xz"
+
+    def assert_reads(self, store):
+        for mode in "named", "inferred":
+            saved = store.checkpoints(mode, parts=3, keep=0)
+            self.assertEqual([saved.latest(), saved.get(1, 1), saved.get(4, 1)], [3, None, None])
+            for step, part in itertools.product((2, 3), range(3)):
+                self.assertEqual(saved.get(step, part).tolist(), [step - 1, step, part])
+        self.assertEqual(store.checkpoints("single").get(7, 0).tobytes(), b"\7" * (9 << 20))
+
+    def test_it_is_read_with_no_job(self):
+        self.assert_reads(holdfast.open_snapshot(self.sample))
+
+    def test_a_job_resumes_from_it(self):
+        store = self.restore()
+        self.assert_reads(store)
+        for mode in "named", "inferred":
+            saved = store.checkpoints(mode, parts=3)
+            self.assertEqual(saved.resume(1), 3)
+            for part in 0, 2, 1:
+                self.assertEqual(saved.latest(), 3)
+                saved.put(4, part, [part])
+            self.assertEqual([saved.get(4, 1), saved.get(2, 1)], [[1], None])
+            self.assertEqual(saved.get(3, 2).tolist(), [2, 3, 2])
+        single = store.checkpoints("single", keep=1)
+        single.put(single.latest() + 1, 0, [8])
         eventually(lambda: store.status()["data"]["bytes"] < 1 << 20)

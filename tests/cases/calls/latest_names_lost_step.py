@@ -13,7 +13,7 @@ def scenario(job):
     guest = job.guest()
     guest.must(f"""
 for model in range({MODELS}):
-    saved = store.checkpoints(f'model/{{model}}', {PARTS}, keep=2); saved.latest()
+    saved = store.checkpoints(f'model/{{model}}', {PARTS}, keep=2); saved.resume_alone()
     for step in (1, 2):
         for part in range({PARTS}): saved.put(step, part, numpy.full(4, step))
 ledger = store.ledger('cycle', 2000)

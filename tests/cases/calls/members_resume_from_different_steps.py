@@ -14,7 +14,7 @@ def put(step, part, cycle=0):
 def scenario(job):
     job.ranks(5)
     old = [job.guest(), job.guest()]
-    assert together(old, OPEN + "; saved.latest()") == [None, None]
+    assert together(old, OPEN + "; saved.resume(1)") == [None, None]
     for part in (0, 1):
         old[part].must(put(1, part))
     old[0].must(put(2, 0))
@@ -22,11 +22,11 @@ def scenario(job):
     old[1].start(put(2, 1))  # Its node stalls. The member is ended, and started again.
     old[0].kill()
     new = [job.guest(), job.guest()]
-    steps = [new[0](OPEN + "; saved.latest()")]
+    steps = [new[0](OPEN + "; saved.resume(2)")]
     if not CONTROL:
         old[1].resume()
         print("the woken process's put:", old[1].answer() or "acknowledged")
-    steps.append(new[1](OPEN + "; saved.latest()"))
+    steps.append(new[1](OPEN + "; saved.resume(2)"))
     if CONTROL:
         old[1].resume()
         old[1].answer()

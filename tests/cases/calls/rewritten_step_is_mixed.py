@@ -15,7 +15,7 @@ def put(step, state):
 
 def scenario(job):
     ranks = job.ranks(SIZE)
-    together(ranks, OPEN + "; saved.latest(); store.barrier('resumed-1')")
+    together(ranks, OPEN + "; saved.resume_all()")
     for step in (1, 2):
         assert together(ranks, put(step, 10 * step)) == [None] * SIZE
     # The model corrects step 2 and saves it again. Rank 4 is killed before its put.
@@ -23,7 +23,7 @@ def scenario(job):
     ranks[4].kill()
     (ranks[4],) = job.ranks(SIZE, [4])
     resumed = together(
-        ranks, OPEN + "; step = saved.latest(); step, int(saved.get(step, store.rank)[0])"
+        ranks, OPEN + "; step = saved.resume_all(); step, int(saved.get(step, store.rank)[0])"
     )
     print("(step, state) that each rank resumes from:", resumed)
     return (

@@ -19,6 +19,7 @@ def scenario(job):
         [
             "mpifort.mpich",
             "examples/slurm/member.f90",
+            f"-J{job.root}",
             "-o",
             program,
             f"-I{BUILD}/fortran",

@@ -17,7 +17,7 @@ models = [store.checkpoints(f'model/{{m}}', 2) for m in range({MODELS})]
 def put(saved, step, part):
     try: saved.put(step, part, numpy.full(1, {life})); return 'saved'
     except holdfast.Conflict: return 'Conflict'
-for saved in models: saved.latest(); put(saved, {life}, 0); put(saved, {life}, 1)""")
+for saved in models: saved.resume_alone(); put(saved, {life}, 0); put(saved, {life}, 1)""")
     assert set(old("[put(saved, 2, 0) for saved in models]")) == {"Conflict"}
     dead = job.holders("key")[: 2 if CONTROL else 3]
     lose_and_reset(job, ranks, dead)

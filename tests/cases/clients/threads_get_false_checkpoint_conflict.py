@@ -24,7 +24,7 @@ def put(part):
         got = together(
             ranks,
             f"""
-saved = store.checkpoints('model/{model}', 12); saved.latest(); store.barrier('resumed/{model}')
+saved = store.checkpoints('model/{model}', 12); saved.resume_all()
 list(pool.map(put, range(4 * store.rank, 4 * store.rank + 4)))""",
         )
         latest = ranks[0](f"store.checkpoints('model/{model}', 12).latest()")

@@ -11,7 +11,7 @@ from procs import CONTROL, run, together
 
 def scenario(job):
     ranks = job.ranks(5)
-    start = "saved = store.checkpoints('model', 5); saved.latest(); store.barrier('resumed')"
+    start = "saved = store.checkpoints('model', 5); saved.resume_all()"
     together(ranks, start)
     for rank in ranks:
         rank.must("saved.put(1, store.rank, [1])")

@@ -10,12 +10,12 @@ PARTS = 4
 PUT = "saved.put({}, part, numpy.full(125_000, 1.))"  # 1 MB a part.
 
 
-def start_model(job):
-    model = [job.guest() for _ in range(PARTS)]
+def start_model(job, life):
+    model = [job.guest(retry_for=0) for _ in range(PARTS)]
     for part, process in enumerate(model):
         process.must(f"part = {part}")
     return model, together(
-        model, f"saved = store.checkpoints('model', {PARTS}, keep=2); saved.latest()"
+        model, f"saved = store.checkpoints('model', {PARTS}, keep=2); saved.resume({life})"
     )
 
 
@@ -27,18 +27,20 @@ def scenario(job):
             "s = store.status(); s['data']['bytes'] >> 20, round(s['memory']['fullest_rank_ratio'], 2)"
         )
 
-    model, _ = start_model(job)
+    model, _ = start_model(job, 0)
     for step in range(1, 21):
         assert together(model, PUT.format(step)) == [None] * PARTS
     print("after 20 calm steps (MiB stored, share of the fullest rank's budget):", used())
     model.pop().kill()
     for step in range(21, 23 if CONTROL else 100):
         got = together(model, PUT.format(step))
+        if got == ["Full"] * len(model):
+            break
     print(f"the survivors stop at step {step}: {got}", used())
     for restart in range(3):
         for process in model:
             process.kill()
-        model, latest = start_model(job)
+        model, latest = start_model(job, restart + 1)
         for _ in range(10):
             got = together(model, PUT.format(21))
             if got == [None] * PARTS:

@@ -15,7 +15,7 @@ def scenario(job):
     writer = job.guest()
     writer.must("""
 models = [store.checkpoints(f'model/{m}', 2, keep=1) for m in range(200)]
-for saved in models: saved.latest(); saved.put(1, 0, [1]); saved.put(1, 1, [1]); saved.put(2, 0, [2])
+for saved in models: saved.resume_alone(); saved.put(1, 0, [1]); saved.put(1, 1, [1]); saved.put(2, 0, [2])
 def is_intact(saved, step):
     try: return step is not None and all(saved.get(step, part) is not None for part in (0, 1))
     except holdfast.Error: return False""")

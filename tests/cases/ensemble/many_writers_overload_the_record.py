@@ -1,11 +1,10 @@
-"""In a calm job, a step of 4,096 writers that do not call `resume` takes over 20 s, or their puts
-fail. Only 128 put at a time. With --control they call `resume`.
+"""In a calm job, a step of 16,000 writers takes over 20 s, or their puts fail. Only 128 put at a
+time. With --control there are 128 writers.
 """
-
-# Expected to fail in some runs: bug 450.
 
 from procs import CONTROL, run, together
 
+PARTS = 128 if CONTROL else 16_000
 START = f"""
 from concurrent.futures import ThreadPoolExecutor
 errors = []
@@ -16,18 +15,15 @@ def surely(call, end):
         except (holdfast.Unavailable, holdfast.Unknown) as error:
             errors.append(error)
 def start(part):
-    saved = surely(lambda: store.checkpoints('model', 4096), numpy.inf)
-    surely(lambda: saved.{"resume(1)" if CONTROL else "latest()"}, numpy.inf)
+    saved = surely(lambda: store.checkpoints('model', {PARTS}), numpy.inf)
+    surely(lambda: saved.resume(1), numpy.inf)
     return saved
-handles = {{part: start(part) for part in range(store.rank, 4096, 4)}}
+handles = {{part: start(part) for part in range(store.rank, {PARTS}, 4)}}
 """
 STEP = """
 errors, began = [], time.time()
 def put(part):
-    try:
-        surely(lambda: handles[part].put(1, part, [part]), began + 20)
-    except holdfast.Conflict as error:  # A `latest` that was repeated may leave a doubt.
-        errors.append(error)
+    surely(lambda: handles[part].put(1, part, [part]), began + 20)
 with ThreadPoolExecutor(32) as pool:
     list(pool.map(put, handles))
 len(errors), round(time.time() - began, 1)
@@ -36,9 +32,12 @@ len(errors), round(time.time() - began, 1)
 
 def scenario(job):
     ranks = job.ranks(4, retry_for=0)
-    assert together(ranks, START, timeout=120) == [None] * 4
+    if (started := together(ranks, START, timeout=120)) != [None] * 4:
+        return f"the writers cannot start: {started}"
     errors, seconds = zip(*together(ranks, STEP, timeout=120))
     print("errors:", errors, "seconds:", seconds)
+    if ranks[0]("handles[0].latest()") != 1:
+        return "the step is not whole"
     return (sum(errors) or max(seconds) >= 20) and f"{sum(errors)} puts failed in {max(seconds)} s"
 
 

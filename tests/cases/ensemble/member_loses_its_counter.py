@@ -1,5 +1,5 @@
-"""The shipped member.f90 cannot start again once the key that counts its lives is gone, as after a
-reset. With --control the key stays.
+"""The shipped member.f90 cannot start again once all but its checkpoints is gone, as after a reset.
+With --control nothing is erased.
 """
 
 import subprocess
@@ -17,7 +17,8 @@ def scenario(job):
         if subprocess.run(command, env=job.env(member=1), timeout=60).returncode != 0:
             assert cycles > 1
             return f"start {cycles} failed"
-        assert CONTROL or rank("store.erase('member/1/lives')")
+        if not CONTROL:
+            rank.must("for key in list(store.scan('')): store.erase(key)")
     assert rank("store.checkpoints('member/1', 2, keep=0).latest()") == 3
     return None
 

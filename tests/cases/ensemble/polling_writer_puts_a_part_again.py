@@ -7,7 +7,7 @@ from procs import CONTROL, run, together
 
 def scenario(job):
     a, b = job.ranks(3)[:2]
-    together([a, b], "saved = store.checkpoints('model', 2); saved.latest()")
+    together([a, b], "saved = store.checkpoints('model', 2); saved.resume(1)")
     assert together([a, b], "saved.put(1, store.rank, [1])") == [None] * 2
     a.must("saved.put(2, 0, [1])")
     assert CONTROL or a("saved.latest()") == 1

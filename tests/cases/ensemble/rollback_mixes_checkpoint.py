@@ -18,7 +18,7 @@ OPEN = "saved = store.checkpoints('model', parts=store.size, keep=2)"
 
 def scenario(job):
     ranks = job.ranks(SIZE)
-    together(ranks, OPEN + "; saved.latest(); store.barrier('resumed-1')")
+    together(ranks, OPEN + "; saved.resume_all()")
     assert together(ranks, put(1, life=1)) == [None] * SIZE
     if not CONTROL:
         ranks[4].must(put(2, life=1))
@@ -26,8 +26,11 @@ def scenario(job):
     (ranks[4],) = job.ranks(SIZE, [4])
     ranks[4].must(OPEN)
     time.sleep(1)
-    assert together(ranks, "step = saved.latest(); saved.get(step, store.rank); step") == [1] * SIZE
-    assert together(ranks, "store.barrier('resumed-2')") == [list(range(SIZE))] * SIZE
+    assert (
+        together(ranks, "step = saved.resume_all(); saved.get(step, store.rank); step")
+        == [1] * SIZE
+    )
+    assert together(ranks, "saved.ranks()") == [list(range(SIZE))] * SIZE
     print("the puts of step 2 after the restart:", [rank(put(2, life=2)) for rank in ranks])
     latest = ranks[0]("saved.latest()")
     lives = ranks[0](f"[int(saved.get({latest}, part)[0]) for part in range(store.size)]")

@@ -15,7 +15,7 @@ def scenario(job):
     ranks = job.ranks(3)
     together(
         ranks,
-        "saved = store.checkpoints('model', store.size); saved.latest(); store.barrier('resumed')",
+        "saved = store.checkpoints('model', store.size); saved.resume_all()",
     )
     if not CONTROL:
         ranks[0].must(put(10))

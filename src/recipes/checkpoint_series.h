@@ -1,0 +1,50 @@
+#pragma once
+
+#include "recipes/arrays.h"
+#include "recipes/checkpoint_record.h"
+#include "recipes/shared_record.h"
+
+namespace holdfast::core {
+
+// The keys of one model's checkpoints: the record, and the parts that it lists. It keeps no state.
+class CheckpointSeries {
+ public:
+  using Record = SharedRecord<CheckpointRecord>;
+  enum class Room : uint8_t { kSame, kMore };
+
+  CheckpointSeries(Client& client, std::string name, uint32_t parts)
+      : client_(client), name_(std::move(name)), parts_(parts) {}
+
+  [[nodiscard]] Client& client() const { return client_; }
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] uint32_t parts() const { return parts_; }
+  [[nodiscard]] std::string key_of(StepId id, uint32_t part) const;
+
+  [[nodiscard]] Record read() const;
+  // Like Record::update. With kSame the change uses the record's padding, and so fits a full store.
+  void change(Record& record, absl::FunctionRef<bool(CheckpointRecord&)> edit,
+              Room room = Room::kSame) const;
+  // Waits for another process to change the record. Returns false at the deadline.
+  bool await_change(Record& record, Time deadline) const;
+
+  // Erases the keys of dropped saves, or waits for a process that is doing so.
+  void erase_dropped(Record& record) const;
+  // Erases what a writer of the part stored for those saves after they had been erased. Returns
+  // whether there was anything.
+  bool erase_late_part(const CheckpointRecord& state, std::span<const SavedStep> saves,
+                       uint32_t part) const;
+  // After a reset, drops the whole steps that have lost a part.
+  void drop_broken_steps(Record& record) const;
+  [[nodiscard]] bool has_all_parts(const SavedStep& step) const;
+
+ private:
+  void check_parts(const CheckpointRecord& state) const;
+  // For work on every part of a step. Returns false if another process has done it.
+  bool take_on(Record& record, absl::FunctionRef<bool()> is_left) const;
+
+  Client& client_;
+  std::string name_;
+  uint32_t parts_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,308 @@
+#include "recipes/checkpoint_writer.h"
+
+#include <algorithm>
+
+#include "recipes/checkpoint_room.h"
+#include "recipes/checkpoint_tally.h"
+#include "recipes/hidden_keys.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kLeastFailedPutsKept = 8192;
+
+struct PartClaim {
+  uint64_t life = 0;
+  uint64_t handle = 0;
+  HOLDFAST_FIELDS(life, handle)
+};
+
+}  // namespace
+
+void refuse_part(const CheckpointSeries& series, std::string_view cause) {
+  throw CallFailed(
+      {Status::kConflict},
+      fmt::format("this part of the checkpoints {:?} was not saved, as {}", series.name(), cause));
+}
+
+size_t CheckpointWriter::Put::hash() const {
+  const std::hash<std::string_view> hash;
+  return hash({elements, shape.bytes()}) + 31 * hash(encode_value(shape).bytes());
+}
+
+void CheckpointWriter::put(int64_t step, uint32_t part, const ArrayShape& shape,
+                           const char* elements) {
+  const std::shared_ptr<CallMutex> turn = mutex_for({step, part});
+  turn->lock_first();
+  const std::scoped_lock turn_lock(std::adopt_lock, *turn);
+  const Put put{step, part, shape, elements};
+  try {
+    attempt(put);
+  } catch (const CallFailed& failed) {
+    if (failed.outcome.status != Status::kFull || !make_room(part)) throw;
+    attempt(put);
+  }
+}
+
+void CheckpointWriter::attempt(Put put) {
+  try {
+    save(put);
+  } catch (const std::exception&) {
+    if (put.key.save == 0) throw;
+    const FailedPut failed{put.key, put.is_stored ? std::optional(put.hash()) : std::nullopt};
+    const std::scoped_lock lock(mutex_);
+    if (failed_.size() >= kLeastFailedPutsKept + series_.parts()) failed_.erase(failed_.begin());
+    failed_[{put.step, put.part}] = failed;
+    throw;
+  }
+  const std::scoped_lock lock(mutex_);
+  failed_.erase({put.step, put.part});
+}
+
+// Threads that put the same part of the same step go one after the other.
+std::shared_ptr<CallMutex> CheckpointWriter::mutex_for(Place place) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(under_way_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<CallMutex> mutex = under_way_[place].lock();
+  if (!mutex) under_way_[place] = mutex = std::make_shared<CallMutex>();
+  return mutex;
+}
+
+void CheckpointWriter::save(Put& put) {
+  if (finish_failed_put(put)) return;
+  // Before the record is read, as another thread may forget a save that has become whole since.
+  const std::set<uint64_t> own = saves_with(put.part);
+  Record record = claim(put.part);
+  const SavedStep save = find_or_begin_save(record, put, own);
+  if (own.contains(save.id.save) || save.key_of(put.part) != save.id) {
+    return store_again(record, put);
+  }
+  store(put, save.id);
+  note_stored(record, save.id, put.part);
+  finish(record, save, put, /*is_again=*/false);
+}
+
+CheckpointWriter::Record CheckpointWriter::read() const {
+  Record record = series_.read();
+  check_life(*record);
+  return record;
+}
+
+void CheckpointWriter::check_life(const CheckpointRecord& state) const {
+  if (state.life.id == life_) return;
+  refuse_part(series_,
+              state.life.kind == ModelLife::Kind::kFirstPut
+                  ? "another writer has taken over; to take over again, go on from latest()"
+                  : "this handle's life of the model is over; to join the next, resume again");
+}
+
+// Returns the record, which it has read meanwhile.
+CheckpointWriter::Record CheckpointWriter::claim(uint32_t part) {
+  std::unique_lock lock(mutex_);
+  const bool is_claimed = claimed_.contains(part);
+  lock.unlock();
+  if (is_claimed) return read();
+  SharedRecord<PartClaim> claim(client_,
+                                hidden_key(series_.name(), fmt::format("writer/{}", part)));
+  while (true) {
+    const PartClaim last = is_alone_ ? PartClaim{} : claim.read();
+    // The life is checked after the claim was read, so that none overwrites a later one's.
+    Record record = read();
+    if (last.life == life_ && last.handle != handle_) {
+      refuse_part(series_, fmt::format("another handle puts part {} in this life; each start of "
+                                       "the model needs a life of its own",
+                                       part));
+    }
+    // The part's last writer may have stored it after its life had ended, and then died.
+    for (const SavedStep& save : record->given_up) {
+      if (save.life == (is_alone_ ? record->given_up.back().life : last.life) &&
+          save.only_part.value_or(part) == part &&
+          client_.get(series_.key_of(save.id, part)).status == Status::kOk) {
+        series_.erase_late_part(*record, {&save, 1}, part);
+      }
+    }
+    if (!is_alone_ && last.handle != handle_ && !claim.replace({life_, handle_})) continue;
+    lock.lock();
+    claimed_.insert(part);
+    return record;
+  }
+}
+
+// The repeat of a put that failed after storing its part must not begin a second save.
+bool CheckpointWriter::finish_failed_put(const Put& put) {
+  FailedPut failed;
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto found = failed_.find({put.step, put.part});
+    if (found == failed_.end()) return false;
+    failed = found->second;
+  }
+  Record record = series_.read();
+  if (record->find(failed.key) == nullptr) {
+    const SavedStep gone{.id = failed.key, .parts = series_.parts()};
+    series_.erase_late_part(*record, {&gone, 1}, put.part);
+  }
+  check_life(*record);
+  const SavedStep* holder = record->holder_of(failed.key, put.part);
+  if (holder == nullptr || failed.hash != put.hash()) return false;
+  finish(record, SavedStep(*holder), put, /*is_again=*/true);
+  return true;
+}
+
+// A save is listed before any part of it is stored, so that it can be erased whoever dies.
+// A writer that is ahead must leave the others room, or no step could be finished, and none erased.
+SavedStep CheckpointWriter::find_or_begin_save(Record& record, const Put& put,
+                                               const std::set<uint64_t>& own) {
+  const Time deadline = client_.now() + client_.patience();
+  while (true) {
+    const auto begin = [&](CheckpointRecord& state) {
+      check_life(state);
+      if (state.unfinished(put.step) != nullptr) return false;
+      const SavedStep next = new_save(put.step);
+      if (next.parts > 1 && is_ahead(state, put.part, own) &&
+          !has_room_to_run_ahead(client_, state, keep_, put.shape.bytes())) {
+        return false;
+      }
+      state.parts = next.parts;
+      state.steps.push_back(next);
+      return true;
+    };
+    series_.change(record, begin, CheckpointSeries::Room::kMore);
+    if (const SavedStep* save = record->unfinished(put.step)) return *save;
+    if (client_.now() >= deadline) {
+      throw CallFailed(
+          {Status::kFull},
+          fmt::format("the store's free memory is kept for unfinished steps of the checkpoints "
+                      "{:?}; repeat the put of step {} once the slower writers have caught up, or "
+                      "resume again if one has died",
+                      series_.name(), put.step));
+    }
+    series_.await_change(record, deadline);
+  }
+}
+
+// Whether a save has this part and waits for others. One from before a reset may wait for ever, and
+// so may one whose put has failed, so those do not count.
+bool CheckpointWriter::is_ahead(const CheckpointRecord& state, uint32_t part,
+                                const std::set<uint64_t>& own) {
+  const uint64_t losses = client_.crew()->losses();
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(state.steps, [&](const SavedStep& save) {
+    return save.is_unfinished() && own.contains(save.id.save) && save.losses == losses &&
+           !failed_.contains({save.id.number, part});
+  });
+}
+
+SavedStep CheckpointWriter::new_save(int64_t step) const {
+  return {.id = {step, client_.random()},
+          .life = life_,
+          .parts = series_.parts(),
+          .losses = client_.crew()->losses()};
+}
+
+void CheckpointWriter::store(Put& put, StepId key) {
+  put.key = key;
+  put.is_stored = false;
+  put_array(client_, series_.key_of(key, put.part), put.shape, put.elements);
+  put.is_stored = true;
+}
+
+// The save has the part already, and may become whole at any moment. So the new array gets another
+// key, and a write of the record decides which save it belongs to.
+void CheckpointWriter::store_again(Record& record, Put& put) {
+  SavedStep spare = new_save(put.step);
+  spare.only_part = put.part;
+  const auto list = [&](CheckpointRecord& state) {
+    check_life(state);
+    state.drop_if([&](const SavedStep& of_failed_put) {
+      return of_failed_put.id.number == put.step && of_failed_put.only_part == put.part;
+    });
+    state.steps.push_back(spare);
+    return true;
+  };
+  series_.change(record, list, CheckpointSeries::Room::kMore);
+  store(put, spare.id);
+  series_.change(record, [&](CheckpointRecord& state) {
+    if (state.find(spare.id) == nullptr) return false;
+    state.replace_part(spare.id, client_.random());
+    return true;
+  });
+  if (const SavedStep* holder = record->holder_of(spare.id, put.part)) {
+    try {
+      return finish(record, SavedStep(*holder), put, /*is_again=*/true);
+    } catch (const CallFailed& failed) {
+      if (failed.outcome.status == Status::kConflict) throw;
+      throw_after_write(failed);
+    }
+  }
+  series_.erase_late_part(*record, {&spare, 1}, put.part);
+  check_life(*record);
+}
+
+// Counts a part that is stored, and does what follows if it was the last.
+void CheckpointWriter::finish(Record& record, const SavedStep& save, const Put& put,
+                              bool is_again) {
+  const std::optional<uint64_t> bytes =
+      save.is_whole
+          ? std::nullopt
+          : PartTally(client_, series_.name(), save).mark(put.part, put.shape.bytes(), is_again);
+  try {
+    record.read();
+    if (bytes) make_whole(record, save.id, *bytes);
+    if (bytes || is_again) series_.erase_dropped(record);
+  } catch (const CallFailed& failed) {
+    throw_after_write(failed);
+  }
+  if (record->find(save.id) != nullptr) return;
+  // The life is over, or enough later steps are whole. The save may have been erased before this
+  // part was stored.
+  series_.erase_late_part(*record, {&save, 1}, put.part);
+  check_life(*record);
+}
+
+void CheckpointWriter::make_whole(Record& record, StepId id, uint64_t bytes) {
+  series_.change(record, [&](CheckpointRecord& state) {
+    SavedStep* save = state.find(id);
+    if (save == nullptr || save->is_whole) return false;
+    const uint64_t losses = client_.crew()->losses();
+    save->bytes = bytes;
+    // Made whole, a step that a reset has broken would push out one that can be read.
+    const bool is_intact =
+        std::exchange(save->losses, losses) == losses || series_.has_all_parts(*save);
+    is_intact ? state.make_whole(id, keep_) : state.drop(id);
+    return true;
+  });
+}
+
+// Saves that can never be whole may be what fills the store. Returns whether there were any.
+bool CheckpointWriter::make_room(uint32_t part) const {
+  Record record = series_.read();
+  const bool had_late_parts = series_.erase_late_part(*record, record->given_up, part);
+  if (record->dropped.empty()) return had_late_parts;
+  series_.erase_dropped(record);
+  return true;
+}
+
+std::set<uint64_t> CheckpointWriter::saves_with(uint32_t part) {
+  const std::scoped_lock lock(mutex_);
+  std::set<uint64_t> saves;
+  for (const auto& [save, own] : stored_) {
+    if (own.parts.contains(part)) saves.insert(save);
+  }
+  return saves;
+}
+
+// Also forgets the saves that the record shows to have ended.
+void CheckpointWriter::note_stored(const Record& record, StepId id, uint32_t part) {
+  std::set<uint64_t> unfinished;
+  for (const SavedStep& save : record->steps) {
+    if (save.is_unfinished()) unfinished.insert(save.id.save);
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(stored_, [&](const auto& entry) {
+    return entry.second.listed_at < record.version() && !unfinished.contains(entry.first);
+  });
+  stored_.try_emplace(id.save, OwnParts{record.version()}).first->second.parts.insert(part);
+}
+
+}  // namespace holdfast::core
