@@ -79,14 +79,13 @@ size_t ranges_left(const core::Drain& drain, const core::View& view) {
   const size_t copies = std::min(view.layout().copies(), view.left_without(drain.members).nodes);
   size_t count = 0;
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    const core::Members& holders = view.range(range).holders;
-    const auto is_drained = [&](core::Member who) {
-      return std::ranges::binary_search(drain.members, who);
-    };
-    // A suspended holder is no copy. But no wait brings back a range whose holders are all dead.
-    const bool is_short =
-        holders.size() < copies || (!view.serves(range) && !view.has_only_dead_holders(range));
-    count += is_short || std::ranges::any_of(holders, is_drained) ? 1 : 0;
+    const core::RangeState& state = view.range(range);
+    const auto is_needed = [&](core::Member who) { return state.counts_on(who); };
+    // Neither a suspended member nor one that is being filled is a copy. But no wait brings back a
+    // range whose holders are all dead.
+    const bool is_short = state.list().size() < copies || view.is_filling(range) ||
+                          (!view.serves_all(range) && !view.has_only_dead_holders(range));
+    count += is_short || std::ranges::any_of(drain.members, is_needed) ? 1 : 0;
   }
   return count;
 }

@@ -30,7 +30,7 @@ Json describe(core::Endpoint& job, const std::string& key) {
   const core::RangeId range = layout.range_of(key);
   const core::RangeState& state = view->range(range);
   std::vector<core::Call> calls{{.op = core::Op::kLocate, .key = key}};
-  for (const core::Member holder : state.holders) {
+  for (const core::Member holder : state.list()) {
     if (view->is_up(holder)) calls.push_back({.op = core::Op::kStats, .target = holder.rank.value});
   }
   std::vector<core::Outcome> outcomes(calls.size());
@@ -38,9 +38,9 @@ Json describe(core::Endpoint& job, const std::string& key) {
 
   const auto id_of = [&](auto what) { return fmt::format("{:016x}", layout.id_of(what).value); };
   Json holders = Json::array();
-  bool available = true;
+  bool available = !state.holders.empty();
   auto answer = outcomes.begin() + 1;
-  for (const core::Member holder : state.holders) {
+  for (const core::Member holder : state.list()) {
     const bool answers = view->is_up(holder) && answer++->status == core::Status::kOk;
     available = available && answers;
     holders.push_back({{"rank", holder.rank.value},
@@ -49,6 +49,7 @@ Json describe(core::Endpoint& job, const std::string& key) {
                        {"domain", layout.name_of(layout.domain_of(holder.rank))},
                        {"state", !view->is_up(holder)             ? "down"
                                  : !answers                       ? "silent"
+                                 : !core::contains(state.holders, holder) ? "filling"
                                  : view->primary(range) == holder ? "primary"
                                                                   : "up"}});
   }

@@ -141,7 +141,8 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
   const core::Outage outage = core::outage_of(after);
   size_t reset = 0;
   for (uint32_t index = 0; index < after.layout().size(); ++index) {
-    if (after.range({index}).born != before.range({index}).born) ++reset;
+    const core::RangeState& range = after.range({index});
+    if (range.born != before.range({index}).born || range.given_up_before > 0) ++reset;
   }
   if (arguments.guest.json) {
     Json numbers = Json::array();

@@ -117,6 +117,16 @@ std::string describe(const Message& message) {
 std::string describe(const Call& call) { return text_of(call); }
 std::string describe(const Outcome& outcome) { return text_of(outcome); }
 std::string describe(const Members& members) { return text_of(members); }
+std::string describe(const RangeState& range) {
+  std::string text = describe(range.holders);
+  for (const auto& [who, first] : range.fillers) {
+    text += fmt::format(", filler {} from {}", describe(who), first);
+  }
+  for (const auto& [who, first, last] : range.reserves) {
+    text += fmt::format(", reserve {} from {} to {}", describe(who), first, last);
+  }
+  return text;
+}
 std::string describe(Epoch epoch) {
   return std::to_string(epoch.value) + std::string(epoch.era.count, '\'');
 }

@@ -15,6 +15,7 @@ std::string describe(const Message& message);
 std::string describe(const Call& call);
 std::string describe(const Outcome& outcome);
 std::string describe(const Members& members);
+std::string describe(const RangeState& range);  // Its holders, fillers and reserves.
 std::string describe(Member member);
 std::string describe(Epoch epoch);  // With a prime for each era.
 

@@ -85,7 +85,7 @@ void Trace::print_changes(const View& view) {
     if (shown_ && shown_->ranges[index] == range) continue;
     if (filter_.range && *filter_.range != index) continue;
     print(who, fmt::format("range {} generation {} holders {}{}", index, range.generation.value,
-                           describe(range.holders), view.serves({index}) ? "" : " unavailable"));
+                           describe(range), view.serves({index}) ? "" : " unavailable"));
   }
   if (!shown_ || shown_->council != image.council || shown_->floor != image.floor) {
     print(who, fmt::format("council {}, floor of {} nodes in {} domains",

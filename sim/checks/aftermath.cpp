@@ -6,6 +6,7 @@
 #include <set>
 
 #include "kademlia/placement.h"
+#include "replication/replica.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -57,8 +58,18 @@ void Aftermath::stop_if_ended() const {
 }
 
 bool Aftermath::is_lost(RangeId range) {
-  return std::ranges::none_of(cluster_.view().range(range).holders,
-                              [&](Member holder) { return cluster_.find(holder) != nullptr; });
+  const auto runs = [&](Member who) { return cluster_.find(who) != nullptr; };
+  return cluster_.view().range(range).first_among(runs) != kWholeLog;
+}
+
+// Durability checks that a filler knows every key that it should.
+bool Aftermath::is_key_lost(const std::string& key) {
+  const RangeId range = cluster_.layout().range_of(key);
+  return is_lost(range) &&
+         std::ranges::none_of(cluster_.view().range(range).fillers, [&](const Filler& filler) {
+           const Process* process = cluster_.find(filler.member);
+           return process != nullptr && process->peer().replica(range)->knows(key, filler.first);
+         });
 }
 
 bool Aftermath::any_lost() {
@@ -230,7 +241,7 @@ void Aftermath::demand_usable() {
     for (RangeId id; id.value < usable->size(); id = id.next()) {
       if ((*usable)[id.value] || is_lost(id)) continue;
       return fmt::format("range {} with holders {} does not serve", id.value,
-                         describe(cluster_.view().range(id).holders));
+                         describe(cluster_.view().range(id)));
     }
     return "";
   });
@@ -268,7 +279,7 @@ void Aftermath::demand_full_copies() {
     for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
       if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
       return fmt::format("range {} has holders {}", id.value,
-                         describe(cluster_.view().range(id).holders));
+                         describe(cluster_.view().range(id)));
     }
     return "";
   });
@@ -295,7 +306,7 @@ void Aftermath::demand_settled() {
 }
 
 void Aftermath::audit_key(const std::string& key, const std::shared_ptr<size_t>& left) {
-  const bool lost = is_lost(cluster_.layout().range_of(key));
+  const bool lost = is_key_lost(key);
   Process& reader = any_survivor();
   const Answer answer = [=, this, &reader](std::optional<Outcome> outcome) {
     // Where a rank cannot leave, the audit begins while others still may.
@@ -347,7 +358,7 @@ void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
   };
   std::map<std::string, Version> expected;
   for (const std::string& key : keys) {
-    expected[key] = is_lost(cluster_.layout().range_of(key)) ? 0 : read(key).version;
+    expected[key] = is_key_lost(key) ? 0 : read(key).version;
   }
   recover(true);
   demand("reset", kPromisedRecovery, [&] { return any_lost() ? "a range is still lost" : ""; });

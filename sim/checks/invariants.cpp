@@ -14,12 +14,13 @@
 namespace holdfast::sim {
 namespace {
 
-bool holds(const Peer& peer, RangeId range, const std::string& key, Version version,
+// `first` is where the view says that the peer's part of the log begins.
+bool holds(const Peer& peer, RangeId range, Sequence first, const std::string& key, Version version,
            bool erasable) {
   const Replica* replica = peer.replica(range);
   if (replica == nullptr) return erasable;
   const std::optional<Row> row = replica->table.find(key);
-  if (row ? row->version() >= version : erasable) return true;
+  if (replica->knows(key, first) && (row ? row->version() >= version : erasable)) return true;
   return std::ranges::any_of(replica->tail(), [&](const Entry& entry) {
     bool changes_key = false;
     for_each_key(entry, [&](const std::string& each) { changes_key |= each == key; });
@@ -106,26 +107,26 @@ void ListRules::on_view(const Process& /*process*/) {
     const RangeState& before = last_->range(id);
     const auto fail = [&](std::string_view property) {
       throw Violation(property, fmt::format("view {} takes range {} from {} in generation {} to {}",
-                                            view.epoch().value, id.value, describe(before.holders),
-                                            before.generation.value, describe(now.holders)));
+                                            view.epoch().value, id.value, describe(before),
+                                            before.generation.value, describe(now)));
     };
-    const bool lost_only_the_dead = std::ranges::all_of(before.holders, [&](Member who) {
-      return view.is_dead(who) || std::ranges::count(now.holders, who) > 0;
+    const bool lost_only_the_dead = std::ranges::all_of(before.list(), [&](Member who) {
+      return view.is_dead(who) || now.lists(who);
     });
     const auto is_below = [&](Floor least) {
-      return lower_of(spanned_by(now.holders, view), least) != least;
+      return lower_of(spanned_by(now.list(), view), least) != least;
     };
-    const bool lost_none_that_is_up = std::ranges::all_of(before.holders, [&](Member who) {
-      return !view.is_up(who) || std::ranges::count(now.holders, who) > 0;
+    const bool lost_none_that_is_up = std::ranges::all_of(before.list(), [&](Member who) {
+      return !view.is_up(who) || now.lists(who);
     });
     // The last snapshot may also do without the silent.
     const bool may_be_thin = lost_only_the_dead ||
                              (last_->awaits_last_save() && view.serves(id) && lost_none_that_is_up);
-    if (now.holders != before.holders && !(now.thin && may_be_thin) && is_below(floor)) {
+    if (now.list() != before.list() && !(now.thin && may_be_thin) && is_below(floor)) {
       fail("floor");
     }
     if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");
-    const bool same = now.holders == before.holders && view.primary(id) == last_->primary(id);
+    const bool same = now.holders == before.holders && now.fillers == before.fillers && view.primary(id) == last_->primary(id);
     if (now.generation < before.generation || (now.generation == before.generation && !same)) {
       fail("generation");
     }
@@ -197,12 +198,14 @@ void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome*
 void Durability::on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) {
   const auto* append = std::get_if<Append>(&envelope.message);
   if (append == nullptr) return;
+  Sequence place = append->first;
   for (const Entry& entry : append->entries) {
-    if (entry.effect != Effect::kErase && entry.effect != Effect::kEraseAll) continue;
     for_each_key(entry, [&](const std::string& key) {
-      Version& erased = keys_[key].erased;
-      erased = std::max(erased, entry.result.version);
+      Written& written = keys_[key];
+      written.places[entry.result.version] = place;
+      if (!stores(entry.effect)) written.erased = std::max(written.erased, entry.result.version);
     });
+    ++place;
   }
 }
 
@@ -214,7 +217,7 @@ void Durability::on_view(const Process& /*process*/) {
 
 void Durability::note_lone_holders() {
   for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
-    const Members& holders = cluster_.view().range(id).holders;
+    const Members holders = cluster_.view().range(id).list();
     const auto is_up = [&](Member who) { return cluster_.view().is_up(who); };
     if (cluster_.view().serves(id) && std::ranges::count_if(holders, is_up) == 1)
       ran_alone_.insert(id);
@@ -227,14 +230,28 @@ void Durability::check(const std::string& key, const Written& written) {
   if (out_of_date_ || generation_of(written.acknowledged) < state.born) return;
   const bool may_be_absent = written.erased > written.acknowledged ||
                              (written.open_erases > 0 && ran_alone_.contains(range));
-  for (const Member holder : state.holders) {
-    const Process* process = cluster_.find(holder);
-    if (process == nullptr) continue;
-    if (holds(process->peer(), range, key, written.acknowledged, may_be_absent)) continue;
+  const auto require = [&](Member who, Sequence first) {
+    const Process* process = cluster_.find(who);
+    if (process == nullptr ||
+        holds(process->peer(), range, first, key, written.acknowledged, may_be_absent)) {
+      return;
+    }
     throw Violation("durability",
                     fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
-                                describe(holder), range.value, cluster_.view().epoch().value,
+                                describe(who), range.value, cluster_.view().epoch().value,
                                 describe(Outcome{.version = written.acknowledged}), key));
+  };
+  for (const Member holder : state.holders) require(holder, kWholeLog);
+  const auto found = written.places.find(written.acknowledged);
+  if (found == written.places.end()) return;
+  const Sequence place = found->second;
+  for (const auto& [who, first] : state.fillers) {
+    if (first <= place) require(who, first);
+  }
+  // A copy that was given up may have left a reserve without a key that was written again.
+  if (std::next(found) != written.places.end()) return;
+  for (const auto& [who, first, last] : state.reserves) {
+    if (first <= place && place <= last) require(who, first);
   }
 }
 

@@ -58,7 +58,8 @@ class ProcessRules final : public Observer {
 };
 
 // Every acknowledged write is on every listed holder that still has its memory, unless a primary
-// has ordered a later erase.
+// has ordered a later erase. So it is on every filler and reserve whose part of the log includes it,
+// and those know that they have it.
 class Durability final : public Observer {
  public:
   explicit Durability(Cluster& cluster) : cluster_(cluster) { note_lone_holders(); }
@@ -71,6 +72,7 @@ class Durability final : public Observer {
  private:
   struct Written {
     Version acknowledged = 0;
+    std::map<Version, Sequence> places;  // In the log, of the writes that were sent to a follower.
     Version erased = 0;        // The latest erase that was answered, or sent to a follower.
     uint32_t open_erases = 0;  // Under way, or of unknown outcome.
   };

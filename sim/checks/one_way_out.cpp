@@ -74,8 +74,9 @@ void OneWayOut::on_way_out(const Process& process) {
   if (view.is_seated(self)) fail("with a seat");
   for (const RangeId id : view.ranges_of(self)) {
     if (!process.failed()) fail(fmt::format("with a copy of range {}", id.value));
-    const auto is_gone = [&](Member holder) { return let_go_.contains(holder); };
-    if (std::ranges::all_of(view.range(id).holders, is_gone)) {
+    const auto stays = [&](Member who) { return !let_go_.contains(who); };
+    const auto had_stayed = [&](Member who) { return who == self || stays(who); };
+    if (view.range(id).first_among(stays) > view.range(id).first_among(had_stayed)) {
       fail(fmt::format("with the last copy of range {}", id.value));
     }
   }

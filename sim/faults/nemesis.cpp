@@ -9,6 +9,7 @@ namespace holdfast::sim {
 namespace {
 
 constexpr uint32_t kMostBursts = 80;
+constexpr uint32_t kMostFillStrikes = 12;
 constexpr size_t kMostCallsInFlight = 300;
 
 Ranks ranks_in(std::span<const Member> members) {
@@ -28,6 +29,7 @@ Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departu
       plan_(plan),
       dice_(seed),
       bursts_left_(kMostBursts),
+      fill_strikes_left_(kMostFillStrikes),
       view_(cluster.shared_view()),
       busy_(cluster.layout().range_of(clients.workload_of(cluster.process({})).key(0))) {
   cluster.watch(*this);
@@ -97,7 +99,26 @@ void Nemesis::on_view(const Process& /*process*/) {
       strike(dice_.one_of({Trouble::kDeafen, Trouble::kPartition, Trouble::kPause}), deposed);
     });
   }
+  if (plan_.fill_strike_chance > 0 && !plan_.troubles.empty()) strike_a_fill();
   burst();
+}
+
+// The delay ranges from before the members have the view to after a long fill has ended.
+void Nemesis::strike_a_fill() {
+  std::vector<RangeId> filling;
+  for (RangeId id; id.value < view_->layout().size(); id = id.next()) {
+    if (!view_->range(id).fillers.empty()) filling.push_back(id);
+  }
+  if (filling.empty() || fill_strikes_left_ == 0 || !dice_.chance(plan_.fill_strike_chance)) return;
+  --fill_strikes_left_;
+  const bool is_busy = std::ranges::count(filling, busy_) > 0;
+  const RangeState& range = view_->range(is_busy ? busy_ : dice_.pick(filling));
+  const Ranks victims = !range.holders.empty() && dice_.chance(0.6)
+                            ? ranks_in(range.holders)
+                            : some_of(ranks_in(range.list()));
+  const Span latency = cluster_.model().latency;
+  cluster_.agenda().after(dice_.magnitude(latency / 2, 300 * latency),
+                          [this, victims] { strike(victims); });
 }
 
 void Nemesis::on_fault(std::string_view /*text*/) { burst(); }
@@ -293,7 +314,7 @@ bool Nemesis::can_spare(const Ranks& victims) {
   if (plan_.spares_council && seats * 2 <= view.council().size()) return false;
   bool anyone_left = false;
   for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
-    if (plan_.spares_data && std::ranges::none_of(view.range(id).holders, survives)) return false;
+    if (plan_.spares_data && view.range(id).first_among(survives) != kWholeLog) return false;
     anyone_left = anyone_left || survives(view.member({id.value}));
   }
   return anyone_left;

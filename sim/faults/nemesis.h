@@ -7,7 +7,7 @@
 namespace holdfast::sim {
 
 // Makes a plan's storm: calls, faults at random moments, and faults aimed at the ranks that are
-// in the middle of a failover, a copy or a ballot. Calls bunch around each change, where races are.
+// in the middle of a failover, a copy, a fill or a ballot. Calls bunch around each change, where races are.
 class Nemesis final : public Observer {
  public:
   Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departures& departures,
@@ -24,6 +24,7 @@ class Nemesis final : public Observer {
   void burst();
   void strike(const Ranks& victims) { strike(dice_.pick(plan_.troubles), victims); }
   void strike(Trouble trouble, const Ranks& victims);
+  void strike_a_fill();
   void destroy(Trouble trouble, const Ranks& victims, Span length);
   [[nodiscard]] Ranks outside_a_majority();
   void lose_views(const Ranks& victims, Span length);
@@ -43,6 +44,7 @@ class Nemesis final : public Observer {
   bool stopped_ = false;
   std::string_view aim_;  // The kind of message that the next aimed fault waits for.
   uint32_t bursts_left_;
+  uint32_t fill_strikes_left_;
   ViewPtr view_;
   RangeId busy_;                      // The range of the hottest key.
   std::vector<Process*> overlooked_;  // They run, though a recovery has declared them dead.

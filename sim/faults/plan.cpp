@@ -188,6 +188,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice retrying(seed ^ hash_of("retry_for"));
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
   plan.retry_for = retrying.one_of<Duration>({3s, 15s});
+  plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
   return plan;
 }
 

@@ -58,10 +58,12 @@ struct Plan {
   std::vector<std::string_view> aims;
   // The chance that a view which suspends running ranks draws a fault on them, before they hear.
   double ambush_chance = 0;
+  // The chance that a view with fillers draws a fault on the members of such a range.
+  double fill_strike_chance = 0;
   std::vector<Site> other_sites;  // Where ranks may be restarted: spares, and the job's own nodes.
   double move_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
-  bool spares_data = true;     // Deaths leave each range a holder.
+  bool spares_data = true;     // Deaths leave a copy of each key.
   bool strikes_again = false;  // Once the job has recovered, within what is promised.
   bool programs_fail = false;  // Ranks that leave do so after an error.
   bool drains = false;         // Ranks are drained instead, all at once.

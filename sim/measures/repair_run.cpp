@@ -107,7 +107,7 @@ class RepairRun {
     const Instant began = cluster_.now();
     const Tally before = flood_.tally();
     light_.take_experience();
-    report_["keys_back_s"] = 0.0;
+    report_["keys_back_s"] = report_["on_floor_s"] = 0.0;
     double seconds = 0;
     std::vector<double> megabytes;
     uint64_t copied = 0;
@@ -121,6 +121,7 @@ class RepairRun {
       full = true;
       for (RangeId id; id.value < size_; id = id.next()) {
         if (!cluster_.view().serves(id)) report_["keys_back_s"] = seconds;
+        if (!cluster_.view().serves(id) || cluster_.view().is_filling(id)) report_["on_floor_s"] = seconds;
         full = full && is_full(id);
       }
       if (full) report_["full_copies_s"] = seconds;

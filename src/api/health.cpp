@@ -110,6 +110,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   uint32_t short_of_copies = 0;
   uint32_t in_one_domain = 0;
   uint32_t unavailable = 0;
+  uint32_t filling = 0;
   uint32_t lost = 0;
   uint32_t refusing_values = 0;
   size_t missing = 0;
@@ -122,7 +123,7 @@ void assess_ranges(const Reading& now, HealthReport& health) {
     // Only holders that have just answered count: a job with no majority cannot update its view.
     std::set<NodeId> nodes;
     std::set<DomainId> domains;
-    bool serves = view.serves(range) && !view.restoring();
+    bool serves = view.serves_all(range) && !view.restoring();
     for (const Member holder : view.range(range).holders) {
       if (view.is_up(holder) && now.ranks[holder.rank.value]) {
         nodes.insert(layout.node_of(holder.rank));
@@ -131,7 +132,12 @@ void assess_ranges(const Reading& now, HealthReport& health) {
         serves = false;
       }
     }
-    lost += view.is_lost(range) ? 1 : 0;
+    // A filler is no copy of the older keys, but every call waits for it.
+    for (const Filler& filler : view.range(range).fillers) {
+      serves = serves && now.ranks[filler.member.rank.value];
+    }
+    filling += view.is_filling(range) ? 1 : 0;
+    lost += view.has_lost_keys(range) ? 1 : 0;
     refusing_values += view.stores_values(range) ? 0 : 1;
     unavailable += serves ? 0 : 1;
     short_of_copies += nodes.size() < layout.copies() ? 1 : 0;
@@ -146,11 +152,12 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   double chance = 0;
   for (const auto& set : replica_sets) chance += chance_of_hits(node_count, set.size(), set.size());
 
-  health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain);
+  health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain + filling);
   health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},
                       {"unavailable", unavailable},         {"lost", lost},
                       {"refusing_values", refusing_values}, {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
+  health["ranges"]["filling"] = filling;
   health["ranges"]["in_doubt"] = outage_of(view).in_doubt;
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
                         {"any_domain", domains_known(layout) && fewest_domains >= 2},

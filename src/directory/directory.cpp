@@ -111,13 +111,15 @@ std::vector<Rank> ranks_of_other_nodes(const View& view, std::span<const Contact
   return {first.begin(), first.end()};
 }
 
-// By rank, whether some range lists it as a holder.
+// By rank, whether some range counts on it.
 std::vector<bool> ranks_with_copies(const View& view) {
   std::vector<bool> holds(view.layout().size());
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
-    for (const Member holder : view.range(id).holders) {
-      if (!view.is_gone(holder)) holds[holder.rank.value] = true;
-    }
+    const auto note = [&](Member who) {
+      if (!view.is_gone(who)) holds[who.rank.value] = true;
+    };
+    std::ranges::for_each(view.range(id).list(), note);
+    std::ranges::for_each(view.range(id).reserves, note, &Reserve::member);
   }
   return holds;
 }

@@ -369,11 +369,12 @@ void Origin::on(Reply&& reply) {
     gate_.on_read(pending.permit, pending.key_kind, outcome.value.size());
   }
   if (op == Op::kWait && outcome.status == Status::kTimeout) return on_not_yet(number, pending);
+  if (op == Op::kSettle && outcome.is_lost) outcome = {Status::kCancelled};
   // The primary has given up on the write, for good.
   if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
   // A guest's write has its number from the guest, which repeats it.
   if (outcome.status == Status::kUnavailable && is_patient(pending.call.retry_for) &&
-      !pending.call.author) {
+      !pending.call.author && !outcome.is_lost) {
     return is_write(op) ? start_over(number) : note_setback(pending);
   }
   // The caller may keep its values for ever, and the reserve is for what cannot be refused.

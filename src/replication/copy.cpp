@@ -17,7 +17,7 @@ constexpr size_t kMostChanges = size_t{1} << 14;
 }  // namespace
 
 Copy::Copy(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
-           Member learner, uint32_t number, bool is_urgent)
+           Member learner, uint32_t number, bool is_urgent, Sequence first)
     : services_(services),
       replica_(replica),
       pipeline_(pipeline),
@@ -25,10 +25,10 @@ Copy::Copy(const Services& services, const Replica& replica, Pipeline& pipeline,
       learner_(learner),
       number_(number),
       is_urgent_(is_urgent),
-      source_(replica) {
+      source_(replica, first) {
   services_.context.count("copy_started");
-  // A range that does not serve has no calls to hold up.
-  services_.context.view->serves(term.range) ? start() : join_pipeline();
+  const bool walks_first = first == kWholeLog && pipeline.find(learner) == nullptr;
+  walks_first ? start() : follow_log();
 }
 
 Copy::~Copy() { services_.repair.pages.abandon(page_); }
@@ -36,17 +36,19 @@ Copy::~Copy() { services_.repair.pages.abandon(page_); }
 void Copy::start() {
   const Context& context = services_.context;
   context.send(learner_,
-               CopyStart{term_, number_, replica_.memory_bytes(), is_urgent_, follows_after_});
+               CopyStart{term_, number_, replica_.memory_bytes(), is_urgent_, follows_after_, first()});
   start_again_at_ = context.now + context.backstop();
   silent_since_ = std::min(silent_since_, context.now);
 }
 
 // From here on nothing commits without the learner, so it needs no entry that is gone.
-void Copy::join_pipeline() {
+void Copy::follow_log() {
+  const bool is_new = pipeline_.find(learner_) == nullptr;
   follows_after_ = replica_.committed();
-  source_.follow_log(services_.context.view->version_at(term_.generation, 0));
+  source_.follow_log(services_.context.view->version_at(term_.generation, 0), is_new);
+  has_joined_ = !is_new;
   start();
-  pipeline_.add_learner(learner_, number_);
+  if (is_new) pipeline_.add_learner(learner_, number_);
 }
 
 bool Copy::is_complete() const {
@@ -95,7 +97,7 @@ void Copy::on(CopyAsk&& ask) {
 Time Copy::tick() {
   const Context& context = services_.context;
   if (!follows_after_ && (step_ > CopyStep::kRows || source_.changes() > kMostChanges)) {
-    join_pipeline();
+    follow_log();
   }
   if (follows_after_ && !has_joined_ && pipeline_.find(learner_)->round > 0) {
     has_joined_ = true;
@@ -123,11 +125,7 @@ Time Copy::tick() {
     has_waited_for_rate_ = false;
     return std::min({room_at, review_at, start_again_at_});
   }
-  // Urgent copies use a smoothed page size, so that they end together. The window's own swings
-  // would favour one, whose range would then draw calls onto the link that the others still need.
-  size_t& steady = services_.repair.page_bytes;
-  steady = limit > 4 * steady || 4 * limit < steady ? limit : (7 * steady + limit) / 8;
-  send_page(is_urgent_ ? steady : limit);
+  send_page(limit);
   return start_again_at_;
 }
 

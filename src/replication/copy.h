@@ -9,12 +9,13 @@ namespace holdfast::core {
 
 // The sending end of one copy: answers each of a learner's asks with a page, as fast as the network
 // carries it and the rank's repair rate allows. The learner joins the pipeline, and so can hold up
-// calls, only once it has been sent the whole table.
+// calls, only once it has been sent the table. A filler is in the pipeline already.
 class Copy {
  public:
-  // An urgent copy goes before calls and other copies, and keeps to no rate.
+  // An urgent copy goes before calls and other copies, and keeps to no rate. `first` is as in
+  // CopyStart.
   Copy(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
-       Member learner, uint32_t number, bool is_urgent);
+       Member learner, uint32_t number, bool is_urgent, Sequence first = kWholeLog);
   Copy(const Copy&) = delete;
   Copy& operator=(const Copy&) = delete;
   ~Copy();
@@ -22,7 +23,8 @@ class Copy {
   [[nodiscard]] Member learner() const { return learner_; }
   [[nodiscard]] uint32_t number() const { return number_; }
   [[nodiscard]] bool done() const { return step_ == CopyStep::kDone; }
-  // Whether the learner has all that a holder has, in its table or its tail.
+  [[nodiscard]] Sequence first() const { return source_.first(); }
+  // Whether the learner has every write from first() on, in its table or its tail.
   [[nodiscard]] bool is_complete() const;
   // Since when the learner has not answered a CopyStart, or one page has been lost again and again.
   // Otherwise kNever.
@@ -37,7 +39,7 @@ class Copy {
 
  private:
   void start();
-  void join_pipeline();
+  void follow_log();
   [[nodiscard]] Time may_send_at();
   void send_page(size_t byte_limit);
 

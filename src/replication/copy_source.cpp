@@ -10,9 +10,9 @@ constexpr size_t kPageInlineBytes = size_t{1} << 20;
 }  // namespace
 
 // Keeps a page within its limits.
-class CopySource::Filler {
+class CopySource::PageBuilder {
  public:
-  Filler(CopyPage& filled, size_t byte_limit) : page(filled), byte_limit_(byte_limit) {}
+  PageBuilder(CopyPage& filled, size_t byte_limit) : page(filled), byte_limit_(byte_limit) {}
 
   // Whether one more row may be looked at. The first always may.
   bool has_room() {
@@ -51,11 +51,14 @@ void CopySource::note(const std::string& key) {
   if (walk_ended_ || Cursor::at(key) < Cursor::at(walked_to_)) written_.insert(key);
 }
 
-void CopySource::follow_log(Version base) {
+void CopySource::follow_log(Version base, bool needs_records) {
   followed_from_ = base + replica_.committed();
   changes_.assign(written_.begin(), written_.end());
   written_.clear();
-  records_ = replica_.records.image();
+  if (first_ != kWholeLog && first_ <= replica_.committed() && replica_.recent) {
+    changes_ = replica_.recent->from(first_);
+  }
+  if (needs_records) records_ = replica_.records.image();
 }
 
 bool CopySource::relies_on_log(Version base) const {
@@ -68,13 +71,13 @@ bool CopySource::comes_by_log(const Row& row) const {
 
 CopyPage CopySource::page_for(const CopyAsk& ask, size_t byte_limit) {
   CopyPage page{.term = ask.term, .copy = ask.copy, .step = ask.step};
-  Filler filler(page, byte_limit);
-  ask.step == CopyStep::kRows ? add_rows(filler, ask) : add_changes(filler, ask);
+  PageBuilder builder(page, byte_limit);
+  ask.step == CopyStep::kRows ? add_rows(builder, ask) : add_changes(builder, ask);
   return page;
 }
 
-void CopySource::add_rows(Filler& filler, const CopyAsk& ask) {
-  CopyPage& page = filler.page;
+void CopySource::add_rows(PageBuilder& builder, const CopyAsk& ask) {
+  CopyPage& page = builder.page;
   page.from = ask.from;
   page.to = ask.to;
   auto known = ask.manifest.begin();
@@ -88,7 +91,7 @@ void CopySource::add_rows(Filler& filler, const CopyAsk& ask) {
   const Cursor end = Cursor::at(ask.to);
   replica_.table.walk(Cursor::at(ask.from), [&](uint64_t position, const Row& row) {
     if (!ask.to.empty() && Cursor{position, row.key()} >= end) return false;
-    if (!filler.has_room()) {
+    if (!builder.has_room()) {
       page.to = row.key();
       return false;
     }
@@ -98,7 +101,7 @@ void CopySource::add_rows(Filler& filler, const CopyAsk& ask) {
       if (same_key.version == row.version()) return true;
       page.drop.push_back(same_key);
     }
-    if (!comes_by_log(row)) filler.add(row);
+    if (!comes_by_log(row)) builder.add(row);
     return true;
   });
   drop_before(page.to);
@@ -106,19 +109,19 @@ void CopySource::add_rows(Filler& filler, const CopyAsk& ask) {
   if (Cursor::at(page.to) > Cursor::at(walked_to_)) walked_to_ = page.to;
 }
 
-void CopySource::add_changes(Filler& filler, const CopyAsk& ask) const {
+void CopySource::add_changes(PageBuilder& builder, const CopyAsk& ask) const {
   const size_t count = changes_.size() + records_.size();
-  size_t place = filler.page.first = ask.first;
-  for (; place < count && filler.has_room(); ++place) {
+  size_t place = builder.page.first = ask.first;
+  for (; place < count && builder.has_room(); ++place) {
     if (place >= changes_.size()) {
-      filler.add(records_[place - changes_.size()]);
+      builder.add(records_[place - changes_.size()]);
     } else if (const std::optional<Row> row = replica_.table.find(changes_[place]); !row) {
-      filler.add_erased(changes_[place]);
+      builder.add_erased(changes_[place]);
     } else if (!comes_by_log(*row)) {
-      filler.add(*row);
+      builder.add(*row);
     }
   }
-  filler.page.next = place < count ? place : 0;
+  builder.page.next = place < count ? place : 0;
 }
 
 }  // namespace holdfast::core

@@ -14,15 +14,20 @@ namespace holdfast::core {
 //   2. A key that is written after the walk has passed it, and before the learner follows the log,
 //      is noted. Those changes are sent after the walk, and then the exactly-once records.
 //   3. The log brings every later write, so the pages leave those out.
+//
+// A copy of only the keys that were written from some place on has no walk. They are its changes.
 class CopySource {
  public:
-  explicit CopySource(const Replica& replica) : replica_(replica) {}
+  // `first` is as in CopyStart.
+  CopySource(const Replica& replica, Sequence first) : replica_(replica), first_(first) {}
+
+  [[nodiscard]] Sequence first() const { return first_; }
 
   void on_commit(const Entry& entry);  // Of each entry, until follow_log.
   [[nodiscard]] size_t changes() const { return written_.size(); }
   // The learner gets every write from the log that is not yet committed.
   // `base` is the version that sequence 0 would have in this generation.
-  void follow_log(Version base);
+  void follow_log(Version base, bool needs_records);
   [[nodiscard]] bool follows_log() const { return followed_from_.has_value(); }
   // Whether the pages may have left out a write.
   [[nodiscard]] bool relies_on_log(Version base) const;
@@ -31,14 +36,15 @@ class CopySource {
   [[nodiscard]] CopyPage page_for(const CopyAsk& ask, size_t byte_limit);
 
  private:
-  class Filler;
+  class PageBuilder;
 
   void note(const std::string& key);
-  void add_rows(Filler& filler, const CopyAsk& ask);
-  void add_changes(Filler& filler, const CopyAsk& ask) const;
+  void add_rows(PageBuilder& builder, const CopyAsk& ask);
+  void add_changes(PageBuilder& builder, const CopyAsk& ask) const;
   [[nodiscard]] bool comes_by_log(const Row& row) const;
 
   const Replica& replica_;
+  Sequence first_;
   // The furthest that any page has reached. An older page may be the one that arrives.
   std::string walked_to_;
   bool walk_ended_ = false;

@@ -35,7 +35,8 @@ Follower::Follower(const Services& services, Replica& replica, Term term, Member
 Follower::Follower(const Services& services, Replica& replica, Member primary,
                    const CopyStart& start)
     : Follower(services, replica, start.term, primary) {
-  follows_log_ = false;
+  is_listed_ = follows_log_ = false;
+  if (start.first != kWholeLog && !replica_.recent) replica_.recent.emplace();
   replica_.truncate_after(replica_.committed());
   learner_.emplace(services, replica, primary, start);
   on(start);
@@ -54,7 +55,7 @@ void Follower::on(Append&& append) {
   for (const Entry& entry : append.entries) bytes += entry.value.size();
   const Duration rest = services_.context.precedence.charge(bytes, services_.context.now);
   // Whatever is committed is on every listed holder already. A learner has no such past.
-  if (!learner_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
+  if (is_listed_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   std::optional<Append> chained;  // A copy, as take() moves the entries out.
   if (append.chain && !append.chain->onward.empty()) chained = append;
   const Lack lack = take(append);
@@ -75,7 +76,7 @@ void Follower::on(Append&& append) {
   absl::erase_if(staged_, [&](const auto& each) { return replica_.records.is_stale(each.first); });
   const Room room = can_give_up() ? Room{UINT64_MAX, UINT64_MAX} : services_.room();
   const Appended own{.term = term_,
-                     .copy = learner_ ? learner_->copy() : 0,
+                     .copy = is_listed_ ? 0 : learner_->copy(),
                      .round = append.round,
                      .matched = matched_,
                      .lack = lack,

@@ -11,13 +11,19 @@ namespace holdfast::core {
 // Sends a staged value to the first of the followers that are to get it from this rank.
 void pass_on(const Services& services, Stage stage);
 
-// The receiving end of a range's log for one generation, at a holder or a learner.
+// The receiving end of a range's log for one generation, at a member of its list or a learner.
 class Follower {
  public:
-  // A holder.
+  // A holder or a filler.
   Follower(const Services& services, Replica& replica, Term term, Member primary);
   // A learner.
   Follower(const Services& services, Replica& replica, Member primary, const CopyStart& start);
+
+  // A filler is sent older rows as a learner is, and follows the log whatever becomes of that copy.
+  void begin_fill(const CopyStart& start) {
+    learner_.emplace(services_, replica_, primary_, start);
+  }
+  void stop_fill() { learner_.reset(); }
 
   void on(const CopyStart& start);  // Of the same copy.
   void on(Append&& append);
@@ -39,12 +45,13 @@ class Follower {
   void continue_chain(Append&& append, const Appended& own);
   void end_chain(const Append& append, Appended answer);
   // A learner that lacks room gives up its copy, instead of making writes end as full.
-  [[nodiscard]] bool can_give_up() const { return learner_ && !learner_->done(); }
+  [[nodiscard]] bool can_give_up() const { return !is_listed_ && !learner_->done(); }
 
   const Services& services_;
   Replica& replica_;
   Term term_;
   Member primary_;
+  bool is_listed_ = true;
   bool follows_log_ = true;
   Sequence matched_;  // The log is known to equal this primary's up to here.
   absl::btree_map<WriteId, StagedValue> staged_;

@@ -45,11 +45,13 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
       whole_bytes_(start.memory_bytes),
       had_bytes_(replica.memory_bytes()),
       is_home_(is_home_of(*services.context.view, start.term.range, services.context.self.rank)),
-      ask_{start.term, start.copy},
+      first_(start.first),
+      own_first_(services.own_first(start.term.range)),
+      ask_{start.term, start.copy, first_ == kWholeLog ? CopyStep::kRows : CopyStep::kChanges},
       ask_at_(services.context.now),
       is_urgent_(start.is_urgent),
       contends_from_(services.context.now) {
-  prepare_ask({});
+  if (ask_.step == CopyStep::kRows) prepare_ask({});
   services_.repair.learners.push_back(this);
   give_up_if_over();
 }
@@ -77,7 +79,8 @@ void Learner::prepare_ask(std::string from) {
 }
 
 uint64_t Learner::bytes_to_come() const {
-  if (ask_.step != CopyStep::kRows) return 0;
+  // A rank that joins without the rows will be sent them next.
+  if (first_ == kWholeLog ? ask_.step != CopyStep::kRows : has_given_up()) return 0;
   return whole_bytes_ - std::min(whole_bytes_, replica_.memory_bytes());
 }
 
@@ -91,10 +94,11 @@ void Learner::give_up_if_over() {
   uint64_t needed = used;
   for (const Learner* learner : services_.repair.learners) needed += learner->bytes_to_come();
   // A range that cannot serve cannot be erased from either, so no room would ever come free. Its
-  // copy may overdraw the budget: an outage for good is worse.
+  // new members may overdraw the budget: an outage for good is worse.
   const Context& context = services_.context;
-  const uint64_t budget =
-      context.settings.memory_budget * (context.view->serves(ask_.term.range) ? 1 : kOverdraft);
+  const bool may_overdraw =
+      !context.view->serves(ask_.term.range) || context.view->is_filling(ask_.term.range);
+  const uint64_t budget = context.settings.memory_budget * (may_overdraw ? kOverdraft : 1);
   const uint64_t most = services_.obtainable(budget, used);
   // A copy that the floor does not need stops where writes would be refused. But a full store has
   // overshot that, and a rank must be able to take back its own part of it.
@@ -121,12 +125,13 @@ void Learner::on(CopyPage&& page) {
   const Context& context = services_.context;
   for (const Fingerprint& fingerprint : page.drop) drop(fingerprint);
   for (const Item& item : page.items) {
-    if (written_.contains(item.key)) {
+    if (log_decides(item.key)) {
       context.count("copy_overtaken_by_log");
     } else {
       replica_.table.store(item.key, item.version, item.value);
     }
   }
+  if (first_ != kWholeLog) note_recent(page);
   for (const OriginImage& record : page.records) replica_.records.add_earlier(record);
 
   const uint64_t bytes = repair_bytes(page);
@@ -149,11 +154,21 @@ void Learner::on(CopyPage&& page) {
   give_up_if_over();
 }
 
+bool Learner::log_decides(const std::string& key) const {
+  return written_.contains(key) || (replica_.recent && replica_.recent->has(key, own_first_));
+}
+
+void Learner::note_recent(const CopyPage& page) {
+  if (!replica_.recent) return;
+  for (const Fingerprint& erased : page.drop) replica_.recent->note(erased.key, first_);
+  for (const Item& item : page.items) replica_.recent->note(item.key, first_);
+}
+
 void Learner::drop(const Fingerprint& fingerprint) {
   const auto& [key, version] = fingerprint;
   const std::optional<Row> row = replica_.table.find(key);
   const bool is_meant = row && (version == Fingerprint::kAnyVersion || row->version() == version);
-  if (is_meant && !written_.contains(key)) replica_.table.erase(key);
+  if (is_meant && !log_decides(key)) replica_.table.erase(key);
 }
 
 void Learner::on_commit(const Entry& entry) {

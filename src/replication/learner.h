@@ -34,6 +34,8 @@ class Learner {
  private:
   [[nodiscard]] bool is_copying() const { return ask_.step < CopyStep::kDone; }
   void prepare_ask(std::string from);
+  [[nodiscard]] bool log_decides(const std::string& key) const;
+  void note_recent(const CopyPage& page);
   void drop(const Fingerprint& fingerprint);
   [[nodiscard]] uint64_t bytes_to_come() const;
 
@@ -43,6 +45,8 @@ class Learner {
   uint64_t whole_bytes_;  // What the range took at the primary.
   uint64_t had_bytes_;    // And here, when the copy began.
   bool is_home_;          // The range is here when all ranks are up.
+  Sequence first_;  // As in CopyStart.
+  Sequence own_first_;  // From where the view says that this rank has every write already.
   CopyAsk ask_;
   Time ask_at_;
   uint32_t asks_ = 0;   // For this page.

@@ -7,6 +7,8 @@ constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
 constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr size_t kMaxUnconfirmedIfCritical = 1024;
 constexpr Duration kRoomRetry = milliseconds(10);
+// A write that needs a missing key is cancelled only after this, as its caller may repeat it at once.
+constexpr Duration kAwaitMissingKey = milliseconds(100);
 constexpr uint64_t kLeastBlockRoom = uint64_t{32} << 20;
 
 size_t queued_bytes_of(const Request& request) {
@@ -115,7 +117,11 @@ void Primary::order(Request&& request) {
     request.cancel();
     if (request.path.hops.empty()) services_.replier.pass_back({request.path, Verdict::kDropped});
   }
-  if (!writes_.order(request, /*room_is_fresh=*/false)) {
+  if (writes_.needs_missing_key(request) && !services_.missing_keys_are_lost(request.range)) {
+    request.expires = std::min(request.expires, services_.context.now + kAwaitMissingKey);
+    services_.context.count("write_of_missing_key");
+    postpone(std::move(request));
+  } else if (!writes_.order(request, /*room_is_fresh=*/false)) {
     await_round(short_of_room_, pipeline_.want_round(), std::move(request));
   }
 }
@@ -174,14 +180,18 @@ void Primary::advance() {
     Request& request = short_of_room_.front().request;
     if (!writes_.admit(request) || writes_.order(request, /*room_is_fresh=*/true)) continue;
     services_.context.count("write_awaited_room");
-    awaiting_room_.push_back(std::move(request));
-    retry_at_ = std::min(retry_at_, services_.context.now + kRoomRetry);
+    postpone(std::move(request));
   }
 }
 
-void Primary::retry_awaiting_room() {
+void Primary::postpone(Request&& request) {
+  postponed_.push_back(std::move(request));
+  retry_at_ = std::min(retry_at_, services_.context.now + kRoomRetry);
+}
+
+void Primary::retry_postponed() {
   retry_at_ = kNever;
-  for (Request& request : std::exchange(awaiting_room_, {})) {
+  for (Request& request : std::exchange(postponed_, {})) {
     if (services_.context.now >= request.expires) request.cancel();
     if (writes_.admit(request)) order(std::move(request));
   }
@@ -189,7 +199,7 @@ void Primary::retry_awaiting_room() {
 
 Time Primary::flush(Time leases_end) {
   if (services_.context.now < leases_end) return std::min(leases_end, pipeline_.flush());
-  if (services_.context.now >= retry_at_) retry_awaiting_room();
+  if (services_.context.now >= retry_at_) retry_postponed();
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
   const Time repair_at = repair_.tick();
   for (Request& request : staging_.take_ready()) {

@@ -52,7 +52,8 @@ class Primary {
   [[nodiscard]] Sequence committable();
   [[nodiscard]] uint64_t block_limit() const;
   void advance();
-  void retry_awaiting_room();
+  void postpone(Request&& request);
+  void retry_postponed();
 
   const Services& services_;
   Replica& replica_;
@@ -65,7 +66,7 @@ class Primary {
   BlockRoom& block_room_;
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
-  std::vector<Request> awaiting_room_;  // Which a holder is about to free.
+  std::vector<Request> postponed_;  // For room that is about to be freed, or for a missing key.
   Time retry_at_ = kNever;              // For those.
   std::deque<Request> backlog_;         // Small writes that wait for the tail to shrink.
   size_t backlog_bytes_ = 0;

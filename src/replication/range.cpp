@@ -30,12 +30,11 @@ void Range::begin_generation(const RangeState& state) {
   primary_.reset();
   follower_.reset();
   newest_copy_ = 0;
-  if (state.born != state_.born) replica_ = {};
+  prepare_replica(state);
 
-  const auto is_listed = [&](Member member) { return std::ranges::count(state.holders, member); };
   absl::erase_if(awaited_, [&](const auto& pair) { return pair.second <= context.now; });
-  for (const Member holder : state_.holders) {
-    if (!is_listed(holder)) awaited_[holder.rank] = context.now + context.settings.repair_delay;
+  for (const Member member : state_.list()) {
+    if (!state.lists(member)) awaited_[member.rank] = context.now + context.settings.repair_delay;
   }
   state_ = state;
 
@@ -47,16 +46,33 @@ void Range::begin_generation(const RangeState& state) {
     // They wait for a round of the new generation, as if they had just arrived.
     if (!primary_->serves()) gets.clear();
     for (Request& get : gets) primary_->on(std::move(get));
-  } else if (primary && is_listed(context.self)) {
+  } else if (primary && state.lists(context.self)) {
     follower_ = std::make_unique<Follower>(services_, replica_, term, *primary);
   }
+}
+
+void Range::prepare_replica(const RangeState& state) {
+  const Member self = services_.context.self;
+  if (state.born != state_.born) {
+    const bool keeps_some = state.kept_from && state.counts_on(self);
+    services_.repair.discarded.push_back(
+        replica_.keep_only_from(keeps_some ? *state.kept_from : kNoLog));
+    if (!keeps_some) replica_ = {};
+  }
+  // A reserve's last writes may still be in its tail, which the next copy would drop. The list
+  // commits them too, so that no copy takes a reserve back to before them.
+  for (const Reserve& reserve : state.reserves) {
+    if (reserve.member != self && !state.lists(self)) continue;
+    while (replica_.committed() < std::min(reserve.last, replica_.last())) replica_.commit_next();
+  }
+  if (contains(state.holders, self)) replica_.recent.reset();
 }
 
 void Range::consider_discarding() {
   const Context& context = services_.context;
   const View& view = *context.view;
   // A learner may be listed by a view that it has yet to see, so it keeps what it acknowledged.
-  if (follower_ || std::ranges::count(state_.holders, context.self) || !view.is_up(context.self)) {
+  if (follower_ || view.range(id_).counts_on(context.self) || !view.is_up(context.self)) {
     discard_at_ = kNever;
     return;
   }
@@ -87,16 +103,22 @@ void Range::on(Member from, CopyStart&& start) {
   const Context& context = services_.context;
   if (learner() != nullptr && learner()->copy() == start.copy) return follower_->on(start);
   if (start.copy <= newest_copy_ || context.view->primary(id_) != from ||
-      std::ranges::count(state_.holders, context.self)) {
+      contains(state_.holders, context.self)) {
     return;
   }
   newest_copy_ = start.copy;
+  if (state_.lists(context.self)) {
+    if (follower_) follower_->begin_fill(start);
+    return;
+  }
+  if (!context.view->range(id_).has_reserve(context.self)) replica_.recent.reset();
   follower_ = std::make_unique<Follower>(services_, replica_, from, start);
   consider_discarding();
 }
 
 void Range::on(Member /*from*/, CopyStop&& stop) {
   if (learner() == nullptr || learner()->copy() != stop.copy) return;
+  if (state_.lists(services_.context.self)) return follower_->stop_fill();
   const bool lacked_room = learner()->has_given_up();
   follower_.reset();
   consider_discarding();

@@ -8,7 +8,7 @@
 namespace holdfast::core {
 
 // A copy of a range at this rank, and the role that the view gives it: primary, follower, or none
-// while it is kept only in case the rank is taken back.
+// while it is a reserve, or is kept only in case the rank is taken back.
 class Range {
  public:
   Range(const Services& services, RangeId id);
@@ -43,6 +43,7 @@ class Range {
 
  private:
   void begin_generation(const RangeState& state);
+  void prepare_replica(const RangeState& state);
   void consider_discarding();
   [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
   [[nodiscard]] bool is_unused() const {

@@ -132,13 +132,14 @@ void Ranges::on_link_lost(Member peer) {
 }
 
 Time Ranges::flush() {
+  std::vector<Table>& discarded = repair_.discarded;
   for (const auto& range : ranges_) {
-    if (range->is_useless()) discarded_.push_back(range->take_table());
+    if (range->is_useless()) discarded.push_back(range->take_table());
   }
   services_.ranges_kept -=
       std::erase_if(ranges_, [](const auto& range) { return range->is_useless(); });
-  while (!discarded_.empty() && !discarded_.back().free_some()) discarded_.pop_back();
-  Time next = discarded_.empty() ? kNever : services_.context.now + kFreeingPause;
+  while (!discarded.empty() && !discarded.back().free_some()) discarded.pop_back();
+  Time next = discarded.empty() ? kNever : services_.context.now + kFreeingPause;
   for (const auto& range : ranges_) next = std::min(next, range->flush());
   services_.last_chain.is_leaving = false;
   return next;

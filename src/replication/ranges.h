@@ -48,7 +48,6 @@ class Ranges {
   RepairShare repair_;
   Services services_;
   std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
-  std::vector<Table> discarded_;                // Each flush frees a part.
 };
 
 }  // namespace holdfast::core

@@ -17,7 +17,26 @@ constexpr Duration kSweepInterval = kWaitHold;
 
 }  // namespace
 
+// A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole range.
+bool Reads::needs_missing_key(const Request& request) const {
+  const Sequence first = services_.own_first(request.range);
+  return names_key(request.op) ? !replica_.knows(request.key, first) : first != kWholeLog;
+}
+
+// After a refusal the origin asks again, for as long as the call may take.
+void Reads::turn_away(Request&& request) {
+  if (services_.missing_keys_are_lost(request.range)) {
+    services_.context.count("read_of_lost_key");
+    services_.replier.answer(std::move(request.path),
+                             {.status = Status::kUnavailable, .is_lost = true});
+  } else {
+    services_.context.count("read_of_missing_key");
+    services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
+  }
+}
+
 void Reads::answer(Request&& request) {
+  if (replica_.recent && needs_missing_key(request)) return turn_away(std::move(request));
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
     outcome = page(request);

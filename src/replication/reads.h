@@ -31,6 +31,8 @@ class Reads {
   // A wait that is held again by the same way replaces itself.
   using Waiters = absl::btree_map<ReturnPath::Way, Waiter>;
 
+  [[nodiscard]] bool needs_missing_key(const Request& request) const;
+  void turn_away(Request&& request);
   [[nodiscard]] Outcome page(const Request& request);
   void note_replaced(const Entry& entry);
   Time expire_waiters();

@@ -25,11 +25,19 @@ bool on_new_node(const Layout& layout, const Members& list, Member member) {
   });
 }
 
-// `list`, and those of `wanted` that the floor needs.
+Members those_that(const Members& members, absl::FunctionRef<bool(Member)> qualify) {
+  Members chosen;
+  std::ranges::copy_if(members, std::back_inserter(chosen), qualify);
+  return  chosen;
+}
+
+// `list`, and those of `wanted` that stay and that the floor needs. One of those may share a node
+// with a member that is leaving, as the floor may be lower for the ranks that stay.
 Members filled_to_floor(const View& view, Members list, const Members& wanted) {
   const size_t kept = list.size();
-  for (const Member member : wanted) {
-    if (on_new_node(view.layout(), list, member)) list.push_back(member);
+  const auto stays = [&](Member who) { return !view.is_leaving(who.rank); };
+  for (const Member member : those_that(wanted, stays)) {
+    if (on_new_node(view.layout(), those_that(list, stays), member)) list.push_back(member);
   }
   for (size_t index = list.size(); index-- > kept;) {
     Members fewer = list;
@@ -37,6 +45,21 @@ Members filled_to_floor(const View& view, Members list, const Members& wanted) {
     if (view.meets_floor(fewer)) list = fewer;
   }
   return list;
+}
+
+// `wanted`, and each of `present` for as long as nobody takes its place. One that is leaving stays
+// only if the floor needs it.
+Members with_unreplaced(const View& view, Members wanted, const Members& present) {
+  for (const bool leaving : {false, true}) {
+    if (leaving && view.meets_floor(wanted)) break;
+    for (const Member member : present) {
+      if (view.is_leaving(member.rank) == leaving && wanted.size() < view.layout().copies() &&
+          on_new_node(view.layout(), wanted, member)) {
+        wanted.push_back(member);
+      }
+    }
+  }
+  return wanted;
 }
 
 // Whether more ranks are silent than one domain and 5%. Congestion is likelier than such a failure.
@@ -56,9 +79,7 @@ bool too_many_are_silent(const View& view) {
 // Neighbouring ranges have the same holders and want the same ranks. So that the copies which they
 // need first use different links, each holder begins with another of those ranks.
 Members in_turn(Member self, const Members& holders, const Members& wanted) {
-  Members others;
-  std::ranges::copy_if(wanted, std::back_inserter(others),
-                       [&](Member member) { return !contains(holders, member); });
+  Members others = those_that(wanted, [&](Member who) { return !contains(holders, who); });
   if (others.empty()) return others;
   std::ranges::sort(others);
   const size_t place = std::ranges::count_if(holders, [&](Member holder) { return holder < self; });
@@ -70,7 +91,7 @@ Members in_turn(Member self, const Members& holders, const Members& wanted) {
 // that is made during the last save only disturbs that.
 bool copies_can_wait(const View& view, RangeId range) {
   return view.closing() || (view.restoring() && !view.needs_urgent_copy(range)) ||
-         (view.is_sealed() && view.serves(range));
+         (view.is_sealed() && view.serves(range) && !view.is_filling(range));
 }
 
 }  // namespace
@@ -85,8 +106,15 @@ Repair::Repair(const Services& services, const Replica& replica, Pipeline& pipel
       began_(services.context.now),
       plan_at_(services.context.now) {}
 
-bool Repair::is_listed(Member member) const {
-  return contains(services_.context.view->range(term_.range).holders, member);
+bool Repair::is_in_force(const RanksUntil& ranks, Rank rank) {
+  const auto found = ranks.find(rank);
+  if (found == ranks.end() || found->second <= services_.context.now) return false;
+  plan_at_ = std::min(plan_at_, found->second);
+  return true;
+}
+
+bool Repair::can_take_copy(Rank rank, bool skips_slow) {
+  return !is_in_force(full_, rank) && !(skips_slow && is_in_force(slow_, rank));
 }
 
 // The ranks that are up among those that the placement rule wants.
@@ -94,18 +122,12 @@ Members Repair::wanted_ranks(bool skips_slow) {
   const View& view = *services_.context.view;
   // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
   const bool can_wait = view.serves(term_.range) &&
-                        std::ranges::none_of(view.range(term_.range).holders,
+                        std::ranges::none_of(state().list(),
                                              [&](Member who) { return view.is_leaving(who.rank); });
-  const auto in_force = [&](const RanksUntil& ranks, Rank rank) {
-    const auto found = ranks.find(rank);
-    if (found == ranks.end() || found->second <= services_.context.now) return false;
-    plan_at_ = std::min(plan_at_, found->second);
-    return true;
-  };
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
-    if (view.is_up(rank)) return !in_force(full_, rank) && !(skips_slow && in_force(slow_, rank));
-    return can_wait && view.state(rank).standing == Standing::kSilent && in_force(awaited_, rank);
+    if (view.is_up(rank)) return can_take_copy(rank, skips_slow);
+    return can_wait && view.state(rank).standing == Standing::kSilent && is_in_force(awaited_, rank);
   });
   Members wanted;
   for (const Rank rank : placement) {
@@ -114,78 +136,93 @@ Members Repair::wanted_ranks(bool skips_slow) {
   return wanted;
 }
 
-Members Repair::choose_list(const Members& wanted) const {
+Members Repair::choose_list(bool skips_slow) {
   const View& view = *services_.context.view;
-  const Layout& layout = view.layout();
-  Members holders;
-  std::ranges::copy_if(view.range(term_.range).holders, std::back_inserter(holders),
-                       [&](Member holder) { return view.is_up(holder); });
+  const Members wanted = wanted_ranks(skips_slow);
+  const Members up = those_that(state().list(), [&](Member who) { return view.is_up(who); });
+  return view.serves(term_.range) && !view.is_filling(term_.range)
+             ? with_unreplaced(view, wanted, up)
+             : quickest_list(up, wanted, skips_slow);
+}
 
-  if (view.serves(term_.range)) {
-    // A holder that is no longer wanted stays for as long as nobody takes its place. One that is
-    // leaving stays only if the floor needs it.
-    Members list = wanted;
-    for (const bool leaving : {false, true}) {
-      if (leaving && view.meets_floor(list)) break;
-      for (const Member holder : holders) {
-        if (view.is_leaving(holder.rank) == leaving && list.size() < layout.copies() &&
-            on_new_node(layout, list, holder)) {
-          list.push_back(holder);
-        }
-      }
-    }
-    return list;
+// The list that brings the range's rows back to the floor with the least copying.
+Members Repair::quickest_list(const Members& up, const Members& wanted, bool skips_slow) {
+  const View& view = *services_.context.view;
+  const auto can_learn = [&](Member who) {
+    return view.is_up(who) && can_take_copy(who.rank, skips_slow);
+  };
+  // Once the range serves, a filler gives way to a reserve that is back, which lacks far less.
+  Members kept = those_that(up, [&](Member who) {
+    return !view.serves(term_.range) || state().first_of(who) == own_first();
+  });
+  Members candidates;
+  for (const Reserve& reserve : state().reserves) {
+    if (!can_learn(reserve.member) || contains(kept, reserve.member)) continue;
+    if (reserve.extends(own_first())) kept.push_back(reserve.member);
+    if (reserve.first <= own_first()) candidates.push_back(reserve.member);
   }
+  std::ranges::copy_if(up, std::back_inserter(candidates), can_learn);
+  std::ranges::copy(in_turn(services_.context.self, up, wanted), std::back_inserter(candidates));
+  return filled_to_floor(view, kept, candidates);
+}
 
-  // The range is unavailable until the copies end, so make only those that the floor needs.
-  const Members candidates = in_turn(services_.context.self, holders, wanted);
-  if (Members list = filled_to_floor(view, holders, candidates); view.meets_floor(list))
-    return list;
-  // The floor may be lower for a list of ranks that stay.
-  const auto leaves = [&](Member holder) { return view.is_leaving(holder.rank); };
-  holders.erase(std::remove_if(holders.begin(), holders.end(), leaves), holders.end());
-  return filled_to_floor(view, holders, wanted);
+Members Repair::those_lacking(Sequence first, bool skips_slow) {
+  return those_that(next_list_, [&](Member who) {
+    return state().first_of(who) > first && can_take_copy(who.rank, skips_slow);
+  });
 }
 
 void Repair::plan() {
   const Context& context = services_.context;
+  const View& view = *context.view;
   plan_at_ = kNever;
   if (asked_) return;
-  next_list_ = choose_list(wanted_ranks(/*skips_slow=*/true));
-  if (!slow_.empty() && !context.view->meets_floor(next_list_)) {
-    next_list_ = choose_list(wanted_ranks(/*skips_slow=*/false));
-  }
-  const bool meets_floor = context.view->meets_floor(next_list_);
-  const RangeState& state = context.view->range(term_.range);
-  if (copies_can_wait(*context.view, term_.range) || !meets_floor ||
-      (!state.thin && std::ranges::is_permutation(next_list_, state.holders))) {
+  const bool skips_slow = !slow_.empty() && view.meets_floor(choose_list(/*skips_slow=*/true));
+  next_list_ = choose_list(skips_slow);
+  const bool meets_floor = view.meets_floor(next_list_);
+  // The present fillers are still sent the rows, as far as they have room.
+  if (!meets_floor) next_list_ = view.serves(term_.range) ? state().list() : Members{};
+  // Until the range serves, its new members are sent no rows.
+  const Sequence first = view.serves(term_.range) ? own_first() : replica_.committed() + 1;
+  learners_ = those_lacking(first, skips_slow);
+  if (copies_can_wait(view, term_.range) || !view.meets_floor(next_list_) ||
+      (!state().thin && learners_.empty() &&
+       std::ranges::is_permutation(next_list_, state().list()))) {
     next_list_.clear();
+    learners_.clear();
   }
 
-  Members learners;
-  for (const Copy& copy : copies_) learners.push_back(copy.learner());
-  for (const Member learner : learners) {
-    if (contains(next_list_, learner)) continue;
-    context.send(learner,
-                 CopyStop{term_, std::ranges::find(copies_, learner, &Copy::learner)->number()});
-    stop(learner);
+  for (auto next = copies_.begin(); next != copies_.end();) {
+    const Copy& copy = *next++;
+    if (contains(learners_, copy.learner()) && copy.first() == first) continue;
+    context.send(copy.learner(), CopyStop{term_, copy.number()});
+    stop(copy.learner());
   }
   if (!meets_floor) thin_if_needed();
+  if (!next_list_.empty()) start_copies(first);
+}
+
+void Repair::start_copies(Sequence first) {
+  const Context& context = services_.context;
   const bool is_urgent = context.view->needs_urgent_copy(term_.range);
-  Time pause_ends = Time::min();
-  if (!next_list_.empty()) pause_ends = is_urgent ? doubt_ends() : review_pause();
+  const Time pause_ends = is_urgent ? doubt_ends() : review_pause();
   for (Copy& copy : copies_) {
     copy.set_urgent(is_urgent);
     copy.pause_until(pause_ends);
   }
-  for (const Member member : next_list_) {
-    if (is_listed(member) || contains(learners, member)) continue;
+  for (const Member member : learners_) {
+    if (std::ranges::count(copies_, member, &Copy::learner) > 0) continue;
     if (context.now < pause_ends) {
       plan_at_ = std::min(plan_at_, pause_ends);
       continue;
     }
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
-    copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent);
+    if (state().lists(member)) context.count("fill_started");
+    if (own_first() != kWholeLog) {
+      context.count(state().has_reserve(member) ? "copy_from_filler_to_reserve" : "copy_from_filler");
+    }
+    copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent,
+                         first);
   }
 }
 
@@ -247,7 +284,7 @@ void Repair::ask_to_thin() {
   constexpr Duration kRecordPoll = milliseconds(100);
   const Context& context = services_.context;
   const View& view = *context.view;
-  const bool may_return = std::ranges::any_of(view.range(term_.range).holders, [&](Member who) {
+  const bool may_return = std::ranges::any_of(state().list(), [&](Member who) {
     return !view.is_up(who) && !view.is_gone(who) && !context.has_exited(who);
   });
   if (may_return && !context.host.put_on_record({term_.range, term_.generation})) {
@@ -256,13 +293,16 @@ void Repair::ask_to_thin() {
   }
   asked_ = true;
   context.count("thin_list_asked");
-  services_.membership.promote({term_.range, term_.generation, {}, true});
+  services_.membership.promote({.range = term_.range,
+                                .generation = term_.generation,
+                                .thin = true,
+                                .committed = replica_.committed()});
 }
 
 void Repair::stop(Member learner) {
   services_.context.count("copy_stopped");
   copies_.remove_if([&](const Copy& copy) { return copy.learner() == learner; });
-  pipeline_.remove_learner(learner);
+  if (!state().lists(learner)) pipeline_.remove_learner(learner);
 }
 
 void Repair::on(Member from, CopyAsk&& ask) {
@@ -302,7 +342,8 @@ Time Repair::drop_if_slow(const Copy& copy) {
   if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");
   // Only this rank can make the copy that the range waits for, and its own links may be at fault.
-  if (context.now >= stuck_at && !context.view->serves(term_.range)) {
+  if (context.now >= stuck_at && 
+      (!context.view->serves(term_.range) || context.view->is_filling(term_.range))) {
     services_.membership.complain(learner);
   }
   if (context.now >= stuck_at || ++tries_[learner.rank] >= kLearnerTries) {
@@ -313,15 +354,20 @@ Time Repair::drop_if_slow(const Copy& copy) {
 }
 
 void Repair::promote_if_ready() {
-  const bool is_ready = std::ranges::all_of(next_list_, [&](Member member) {
+  Promotion promotion{
+      .range = term_.range, .generation = term_.generation, .committed = replica_.committed()};
+  for (const Member member : next_list_) {
     const auto copy = std::ranges::find(copies_, member, &Copy::learner);
-    return is_listed(member) || (copy != copies_.end() && copy->is_complete());
-  });
-  if (!is_ready) return;
+    const bool is_learner = contains(learners_, member);
+    if (is_learner && (copy == copies_.end() || !copy->is_complete())) return;
+    const Sequence first = is_learner ? copy->first() : state().first_of(member);
+    first == kWholeLog ? promotion.holders.push_back(member)
+                       : promotion.fillers.push_back({member, first});
+  }
   pipeline_.keep_learners();
   asked_ = true;
   services_.context.count("promotion_asked");
-  services_.membership.promote({term_.range, term_.generation, next_list_});
+  services_.membership.promote(std::move(promotion));
 }
 
 Time Repair::tick() {

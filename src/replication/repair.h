@@ -13,6 +13,9 @@ using RanksUntil = absl::btree_map<Rank, Time>;
 
 // Brings a range's list to what the placement rule wants: starts the copies, and then asks the
 // council for the new list. Only the generation's primary does this, so each copy is made once.
+//
+// A range that is below the floor takes two steps. New members first join its log without the rows,
+// and are listed as fillers, so that it serves again. The next generation sends them the rows.
 class Repair {
  public:
   // `awaited` names the holders that fell silent, and how long their places are kept.
@@ -31,9 +34,18 @@ class Repair {
 
  private:
   void plan();
+  [[nodiscard]] const RangeState& state() const {
+    return services_.context.view->range(term_.range);
+  }
+  [[nodiscard]] Sequence own_first() const { return services_.own_first(term_.range); }
+  // These two have the range planned again when their answer changes.
+  bool is_in_force(const RanksUntil& ranks, Rank rank);
+  bool can_take_copy(Rank rank, bool skips_slow);
   [[nodiscard]] Members wanted_ranks(bool skips_slow);
-  [[nodiscard]] Members choose_list(const Members& wanted) const;
-  [[nodiscard]] bool is_listed(Member member) const;
+  [[nodiscard]] Members choose_list(bool skips_slow);
+  [[nodiscard]] Members quickest_list(const Members& up, const Members& wanted, bool skips_slow);
+  [[nodiscard]] Members those_lacking(Sequence first, bool skips_slow);
+  void start_copies(Sequence first);
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
   void thin_if_needed();
@@ -53,6 +65,7 @@ class Repair {
   std::list<Copy> copies_;
   uint32_t copies_begun_ = 0;
   Members next_list_;  // Empty while the list is as it should be.
+  Members learners_;   // Those of it that need a copy first.
   Time urgent_seen_at_ = kNever;
   Time begin_at_ = kNever;
   // Once the council is asked, it may list the learners at any time. So they stay followers until

@@ -3,9 +3,11 @@
 #include <deque>
 
 #include "replication/cuts.h"
+#include "replication/recent_keys.h"
 #include "replication/records.h"
 #include "storage/table.h"
 #include "wire/codec.h"
+#include "wire/view_image.h"
 
 namespace holdfast::core {
 
@@ -54,6 +56,12 @@ class Replica {
   Table table;
   Records records;
   Cuts cuts;  // Only while this rank is the primary.
+  std::optional<RecentKeys> recent;  // Only while the copy is, or may become, a filler's.
+
+  // Whether the table is right about `key`, in a copy that has every write from `first` on.
+  [[nodiscard]] bool knows(std::string_view key, Sequence first) const {
+    return first == kWholeLog || (recent && recent->has(key, first));
+  }
 
   [[nodiscard]] Sequence committed() const { return committed_; }
   [[nodiscard]] Sequence last() const { return committed_ + tail_.size(); }
@@ -64,7 +72,9 @@ class Replica {
   [[nodiscard]] const std::deque<Entry>& tail() const { return tail_; }
   // What the range will take once its tail is committed, at most. Overwrites that are under way
   // must not make a store seem full.
-  [[nodiscard]] size_t memory_bytes() const { return table.memory_bytes() + tail_growth_; }
+  [[nodiscard]] size_t memory_bytes() const {
+    return table.memory_bytes() + tail_growth_ + (recent ? recent->memory_bytes() : 0);
+  }
   // How much of that the tail's erases and shorter values will free.
   [[nodiscard]] size_t freeing_bytes() const { return tail_shrinkage_; }
   [[nodiscard]] size_t largest_value() const { return largest_value_; }  // That was ever appended.
@@ -93,10 +103,23 @@ class Replica {
     }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
     if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));
+    if (recent) {
+      for_each_key(entry, [&](const std::string& key) { recent->note(key, committed_ + 1); });
+    }
     records.add(entry);
     uncount(entry);
     tail_.pop_front();
     ++committed_;
+  }
+
+  // Leaves only the keys that were written from `first` on. Returns the table as it was.
+  Table keep_only_from(Sequence first) {
+    Table old = std::exchange(table, {});
+    if (!recent) return old;
+    for (const std::string& key : recent->from(first)) {
+      if (const auto row = old.find(key)) table.store(key, row->version(), row->value());
+    }
+    return old;
   }
 
   // Takes up the log at another place. The copy corrects the table, and brings the records.

@@ -9,6 +9,7 @@
 #include "membership/membership.h"
 #include "replication/last_chain.h"
 #include "replication/replier.h"
+#include "storage/table.h"
 
 namespace holdfast::core {
 
@@ -51,8 +52,8 @@ class Learner;
 struct RepairShare {
   Window pages;  // Those that this rank has sent, until their learners ask for the next.
   Pacer rate;
-  size_t page_bytes = 0;  // What the window has lately allowed a page.
   std::vector<const Learner*> learners;
+  std::vector<Table> discarded;  // Each flush frees a part.
 };
 
 // What all the ranges of one rank share. Ranges owns it, and the roles hold it as const.
@@ -70,6 +71,15 @@ struct Services {
   mutable LastChain last_chain;
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  // The place from which this rank has every write of the range.
+  [[nodiscard]] Sequence own_first(RangeId range) const {
+    return context.view->range(range).first_of(context.self);
+  }
+  // Whether the keys that this rank lacks, as a filler, are on no member that could still return.
+  [[nodiscard]] bool missing_keys_are_lost(RangeId range) const {
+    return context.view->lost_before(range) == own_first(range);
+  }
 
   // `budget`, or less if the system would not give this rank's copies that much. An eighth of what
   // it would give is left for the application, and for calls under way.

@@ -17,8 +17,16 @@ size_t inline_bytes_of(const Entry& entry) {
 
 bool erases(Effect effect) { return effect == Effect::kErase || effect == Effect::kEraseAll; }
 
+bool erases_many(const Request& request) {
+  return request.op == Op::kEraseIf && request.value.size() > 0;
+}
+
+// The log has kUnavailable only for a write whose key is lost.
 Outcome outcome_of(const WriteResult& result) {
-  return {result.status, result.version, result.number};
+  return {.status = result.status,
+          .version = result.version,
+          .number = result.number,
+          .is_lost = result.status == Status::kUnavailable};
 }
 
 }  // namespace
@@ -143,6 +151,21 @@ bool Writes::would_conflict(const Request& request) const {
   return request.op == Op::kPutIf && state_of(request).version != request.argument;
 }
 
+bool Writes::needs_missing_key(const Request& request) const {
+  if (!replica_.recent || request.op == Op::kPut || request.op == Op::kRestore ||
+      request.op == Op::kSettle) {
+    return false;
+  }
+  const auto is_missing = [&](std::string_view key) {
+    return !newest_by_key_.contains(key) &&
+           !inherited_items_.contains(absl::string_view(key.data(), key.size())) &&
+           !replica_.knows(key, services_.own_first(request.range));
+  };
+  if (!erases_many(request)) return is_missing(request.key);
+  const auto listed = decode_value<std::vector<FingerprintView>>(request.value);
+  return listed && std::ranges::any_of(*listed, is_missing, &FingerprintView::key);
+}
+
 bool Writes::lacks_memory_for(const Request& request) const {
   const SpareMemory spare = services_.spare_memory();
   return spare.critical || (spare.bytes == 0 && request.value.size() > state_of(request).size);
@@ -159,7 +182,11 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   Entry entry{generation_, request.write_id(), request.released};
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
-  } else if (request.op == Op::kEraseIf && request.value.size() > 0) {
+  } else if (needs_missing_key(request)) {
+    const bool is_lost = services_.missing_keys_are_lost(request.range);
+    if (is_lost) services_.context.count("write_of_lost_key");
+    entry.result = {is_lost ? Status::kUnavailable : Status::kCancelled};
+  } else if (erases_many(request)) {
     decide_erase_all(request, services_.context.view->version_at(generation_, sequence), entry);
   } else {
     decide(request, current, services_.context.view->version_at(generation_, sequence), entry);

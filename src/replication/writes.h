@@ -22,13 +22,15 @@ class Writes {
   // The same question, with nothing answered.
   [[nodiscard]] bool is_new(const Request& request) const;
   [[nodiscard]] bool would_conflict(const Request& request) const;
+  // Whether the write's result depends on a key that this rank, as a filler, does not have.
+  [[nodiscard]] bool needs_missing_key(const Request& request) const;
   // Whether the system leaves this rank too little to keep the write's value even for a round.
   [[nodiscard]] bool lacks_memory_for(const Request& request) const;
   // Whether small writes must wait for the tail to commit.
   [[nodiscard]] bool is_backed_up() const;
   // Orders an admitted write. One that finds no room is left alone, and false is returned, unless
   // `room_is_fresh` and too little is about to be freed: then it is ordered as kFull, as is one
-  // whose value is refused.
+  // whose value is refused. One that needs a missing key is ordered as lost, or as cancelled.
   bool order(Request& request, bool room_is_fresh);
   // Commits the first entry of the tail, and answers it.
   void commit_next();

@@ -122,7 +122,8 @@ struct CopyStart {
   uint64_t memory_bytes = 0;
   bool is_urgent = false;
   std::optional<Sequence> follow_after;
-  HOLDFAST_FIELDS(term, copy, memory_bytes, is_urgent, follow_after)
+  Sequence first = 0;  // The copy brings the keys written from this place on; with 0, all keys.
+  HOLDFAST_FIELDS(term, copy, memory_bytes, is_urgent, follow_after, first)
 };
 
 // Primary to learner: this copy is given up, and no promotion rests on it.
@@ -159,7 +160,7 @@ struct CopyPage {
   std::string to;
   uint64_t first = 0;
   uint64_t next = 0;        // 0 at the end.
-  bool is_urgent = false;   // The range does not serve, or a holder is leaving.
+  bool is_urgent = false;   // As in View::needs_urgent_copy.
   bool is_at_rate = false;  // The copy waits for its set rate, so calls need not yield to it.
   std::vector<Fingerprint> drop;
   std::vector<Item> items;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -116,18 +117,82 @@ struct RankState {
                   kernel, bad_path, is_gone, drained, awaited_in)
 };
 
+// A member that takes part in a range's rounds as a holder does, but lacks its older rows.
+struct Filler {
+  Member member;
+  Sequence first = 0;  // It has every write from this place in the log on.
+  bool operator==(const Filler&) const = default;
+  HOLDFAST_FIELDS(member, first)
+};
+
+// As a `first`: all rows, however old; and nothing at all.
+inline constexpr Sequence kWholeLog = 0;
+inline constexpr Sequence kNoLog = UINT64_MAX;
+
+// A member that was left off a range's list while the range has fillers. It keeps its rows, as it
+// may turn out to have the only copy of the older ones.
+struct Reserve {
+  Member member;
+  Sequence first = 0;  // It has every write from here to `last`.
+  Sequence last = 0;
+
+  // Whether it has writes before `place`, and missed none between those and `place`.
+  [[nodiscard]] bool extends(Sequence place) const { return first < place && place - 1 <= last; }
+  bool operator==(const Reserve&) const = default;
+  HOLDFAST_FIELDS(member, first, last)
+};
+
 struct RangeState {
   Generation generation;
-  Generation born;      // The generation in which the range was last made empty.
-  Members holders;      // Closest first.
+  Generation born;      // The generation of the launch, or of the last reset.
+  Members holders;      // Those with a whole copy, closest first.
   bool thin = false;    // The list is below the floor, as no other rank has room for a copy.
   bool waived = false;  // The user has recovered the job, so even a thin list may store values.
   bool only_for_save = false;     // It is thin for the last snapshot, and there may be room.
   std::optional<Epoch> reset_in;  // The view in which a recovery last emptied it.
+  std::vector<Filler> fillers;    // By rising `first`.
+  std::vector<Reserve> reserves;  // Likewise. None unless there are fillers.
+  // The user has given up the writes before this place. The reset follows once the range serves.
+  Sequence given_up_before = kWholeLog;
+  std::optional<Sequence> kept_from;  // The last reset kept the keys written from this place on.
+
+  // The members that every round goes to: the holders, and then the fillers.
+  [[nodiscard]] Members list() const {
+    Members members = holders;
+    for (const Filler& filler : fillers) members.push_back(filler.member);
+    return members;
+  }
+  // The place from which `who` has every write. kNoLog unless it is on the list.
+  [[nodiscard]] Sequence first_of(Member who) const {
+    if (contains(holders, who)) return kWholeLog;
+    const auto filler = std::ranges::find(fillers, who, &Filler::member);
+    return filler != fillers.end() ? filler->first : kNoLog;
+  }
+  [[nodiscard]] bool lists(Member who) const { return first_of(who) != kNoLog; }
+  [[nodiscard]] bool has_reserve(Member who) const {
+    return std::ranges::find(reserves, who, &Reserve::member) != reserves.end();
+  }
+  [[nodiscard]] bool counts_on(Member who) const { return lists(who) || has_reserve(who); }
+  // The earliest place from which the members that are `usable` have every write between them.
+  template <class Predicate>
+  [[nodiscard]] Sequence first_among(Predicate usable) const {
+    if (std::ranges::any_of(holders, usable)) return kWholeLog;
+    const auto filler = std::ranges::find_if(fillers, usable, &Filler::member);
+    return filler != fillers.end() ? extended(filler->first, usable) : kNoLog;
+  }
+  // How far back the reserves that are `usable` extend a log that begins at `first`.
+  template <class Predicate>
+  [[nodiscard]] Sequence extended(Sequence first, Predicate usable) const {
+    for (const Reserve& reserve : std::views::reverse(reserves)) {
+      if (reserve.extends(first) && usable(reserve.member)) first = reserve.first;
+    }
+    return first;
+  }
 
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
-  HOLDFAST_FIELDS(generation, born, holders, thin, waived, only_for_save, reset_in)
+  HOLDFAST_FIELDS(generation, born, holders, thin, waived, only_for_save, reset_in, fillers,
+                  reserves, given_up_before, kept_from)
 };
 
 // The least that the holders that are up must span for a range to serve.
@@ -180,8 +245,10 @@ struct Promotion {
   Generation generation;
   Members holders;
   bool thin = false;  // Asks only to drop the dead, though that leaves the list below the floor.
+  std::vector<Filler> fillers;
+  Sequence committed = 0;  // Every member of the present list has the log up to here.
   bool operator==(const Promotion&) const = default;
-  HOLDFAST_FIELDS(range, generation, holders, thin)
+  HOLDFAST_FIELDS(range, generation, holders, thin, fillers, committed)
 };
 
 // A process that was about to confirm its Join, as noted in the job's directory.

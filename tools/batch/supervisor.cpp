@@ -26,8 +26,8 @@ void add_health(StoreNews& news, const core::ViewImage& view) {
   };
   news.is_sound = news.has_all_data = true;
   for (const core::RangeState& range : view.ranges) {
-    news.is_sound &= std::ranges::all_of(range.holders, is_up);
-    news.has_all_data &= std::ranges::any_of(range.holders, is_up);
+    news.is_sound &= range.fillers.empty() && std::ranges::all_of(range.holders, is_up);
+    news.has_all_data &= range.first_among(is_up) == core::kWholeLog;
   }
 }
 

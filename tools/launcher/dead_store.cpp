@@ -42,13 +42,13 @@ bool is_settled(const core::View& view) {
   const auto takes_roles = [&](Rank rank) { return view.takes_roles(rank); };
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
     if (view.is_lost(range)) continue;
-    const core::Members& holders = view.range(range).holders;
+    const core::Members holders = view.range(range).list();
     const core::Placement due = view.placement(range, takes_roles);
     std::set<core::DomainId> held_in;
     std::set<core::DomainId> due_in;
     for (const core::Member who : holders) held_in.insert(view.layout().domain_of(who.rank));
     for (const Rank rank : due) due_in.insert(view.layout().domain_of(rank));
-    if (!view.serves(range) || holders.size() < due.size() || held_in.size() < due_in.size()) {
+    if (!view.serves(range) || view.is_filling(range) || holders.size() < due.size() || held_in.size() < due_in.size()) {
       return false;
     }
   }
@@ -56,12 +56,12 @@ bool is_settled(const core::View& view) {
 }
 
 size_t ranges_without_copy(const core::View& view, const std::vector<Rank>& dead) {
-  const auto has_ended = [&](core::Member who) {
-    return view.is_gone(who) || std::ranges::binary_search(dead, who.rank);
+  const auto may_run = [&](core::Member who) {
+    return !view.is_gone(who) && !std::ranges::binary_search(dead, who.rank);
   };
   size_t count = 0;
   for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    count += std::ranges::all_of(view.range(range).holders, has_ended) ? 1 : 0;
+    count += view.range(range).first_among(may_run) != core::kWholeLog ? 1 : 0;
   }
   return count;
 }

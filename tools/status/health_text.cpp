@@ -63,6 +63,12 @@ std::string headline(const HealthReport& health) {
         "dead ranks again, or run `holdfast recover --dead NODE...`.",
         ranges("refusing_values"));
   }
+  if (health["ranges"]["filling"] != 0) {
+    return fmt::format(
+        "DEGRADED: every key is usable and new writes are safe, but the older keys of {} are still "
+        "being copied to enough nodes.",
+        ranges("filling"));
+  }
   if (health["ranges"]["in_one_domain"] != 0) {
     return fmt::format("DEGRADED: every key is usable, but {} have all their copies in one domain.",
                        ranges("in_one_domain"));

@@ -45,7 +45,7 @@ ViewNote note_of(const core::View& view, const std::vector<core::Rank>& suspende
     note.fewest_copies = std::min(note.fewest_copies, copies);
     note.fewest_domains = std::min(note.fewest_domains, static_cast<uint32_t>(domains.size()));
     note.short_ranges += copies < layout.copies() ? 1 : 0;
-    note.unavailable_ranges += view.serves(range) ? 0 : 1;
+    note.unavailable_ranges += view.serves_all(range) ? 0 : 1;
   }
   note.suspended = static_cast<uint32_t>(view.suspended().size());
   std::ranges::set_difference(view.suspended(), suspended_before,

@@ -42,7 +42,7 @@ class Disputes {
       out_because_of_[layout_.node_of(path->peer)].insert(layout_.node_of(rank));
     }
     for (RangeId range; range.value < layout_.size(); range = range.next()) {
-      for (const Member holder : view.range(range).holders)
+      for (const Member holder : view.range(range).list())
         ranges_on_[node_of(holder)].push_back(range);
     }
     drop_settled();
@@ -79,11 +79,12 @@ class Disputes {
 
   [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays,
                              const Nodes& returning) const {
+    const auto is_left = [&](Member who) { return view_.is_current(who) && stays(who.rank); };
     Members left;
-    for (const Member holder : view_.range(range).holders) {
-      if (view_.is_current(holder) && stays(holder.rank)) left.push_back(holder);
+    std::ranges::copy_if(view_.range(range).list(), std::back_inserter(left), is_left);
+    if (left.empty() || view_.range(range).first_among(is_left) > view_.lost_before(range)) {
+      return Harm::kOutage;
     }
-    if (left.empty()) return Harm::kOutage;
     if (view_.meets_floor(left)) return Harm::kNone;
     Members next;
     const auto will_be_up = [&](Rank rank) {

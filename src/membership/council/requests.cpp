@@ -178,7 +178,7 @@ void prune(Requests& requests, const View& view) {
 
 bool is_urgent(const Promotion& promotion, const View& view) {
   // Its primary waits for every learner until the generation rises, even for one that has failed.
-  return !view.serves(promotion.range) ||
+  return !view.serves(promotion.range) || !view.range(promotion.range).fillers.empty() ||
          std::ranges::any_of(promotion.holders, [&](Member who) { return !view.is_up(who); });
 }
 
@@ -199,7 +199,7 @@ bool suspends_anyone(const Requests& requests, const View& view) {
 Duration view_spacing(const Requests& requests, const View& view) {
   if (suspends_anyone(requests, view)) return {};
   const Duration longest = std::min(kSpacingPerRank * view.layout().size(), kLongestSpacing);
-  // A range that cannot serve has waited for its copy, which takes far longer.
+  // One failure stops many ranges, whose requests can share a view.
   const auto stalls = [&](const Promotion& each) { return is_urgent(each, view); };
   if (std::ranges::any_of(requests.promotions, stalls) ||
       std::ranges::any_of(requests.resumes, &ResumeRequest::needed)) {

@@ -88,7 +88,7 @@ std::vector<Rank> LastingLinks::wanted() const {
   const size_t for_detector = ranks.size();
   std::ranges::copy(listeners_of(view, self), std::back_inserter(ranks));
   // Any holder may become the primary.
-  for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).holders);
+  for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).list());
   std::ranges::copy(router_.neighbours(), std::back_inserter(ranks));
   sort_from(for_detector);
   absl::flat_hash_set<uint32_t> seen;

@@ -64,11 +64,12 @@ Readmission::Need Readmission::need() const {
     up.push_back(view.member(rank));
   }
   const std::vector<RangeId> ranges = view.ranges_of(context_.self);
-  if (!view.meets_floor(up) ||
-      std::ranges::any_of(ranges, [&](RangeId range) { return !view.primary(range); })) {
-    return Need::kIrreplaceable;
-  }
-  // A range keeps a suspended holder on its list only if it cannot serve without it. And nothing
+  const auto lacks_rows = [&](RangeId range) {
+    const Sequence served = view.range(range).first_among([&](Member who) { return view.is_up(who); });
+    return served == kNoLog || served > view.lost_before(range);
+  };
+  if (!view.meets_floor(up) || std::ranges::any_of(ranges, lacks_rows)) return Need::kIrreplaceable;
+  // A range counts on a suspended member only while its rows are below the floor. And nothing
   // waits for a rank that is taken for dead: not repair, and not close.
   return !ranges.empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
 }

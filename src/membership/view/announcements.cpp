@@ -169,10 +169,10 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
 Outage outage_of(const View& view) {
   Outage outage;
   for (uint32_t index = 0; index < view.layout().size(); ++index) {
-    if (view.serves({index})) continue;
+    if (view.serves_all({index})) continue;
     ++outage.unavailable;
     if (view.has_only_dead_holders({index}))
-      ++(view.is_lost({index}) ? outage.lost : outage.in_doubt);
+      ++(view.has_lost_keys({index}) ? outage.lost : outage.in_doubt);
   }
   return outage;
 }
@@ -181,9 +181,11 @@ std::vector<Rank> doubtful_holders(const View& view) {
   std::set<Rank> ranks;
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
     if (!view.has_only_dead_holders(id)) continue;
-    for (const Member holder : view.range(id).holders) {
-      if (!view.is_gone(holder)) ranks.insert(holder.rank);
-    }
+    const auto note = [&](Member who) {
+      if (view.is_dead(who) && !view.is_gone(who)) ranks.insert(who.rank);
+    };
+    std::ranges::for_each(view.range(id).list(), note);
+    std::ranges::for_each(view.range(id).reserves, note, &Reserve::member);
   }
   return {ranks.begin(), ranks.end()};
 }

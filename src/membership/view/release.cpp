@@ -25,6 +25,9 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
       if (std::ranges::any_of(holders, stays)) break;
       going.erase(holder);
     }
+    // Without one, any filler or reserve may have the last copy of some keys.
+    if (std::ranges::any_of(holders, stays)) continue;
+    std::erase_if(going, [&](Member who) { return view.range(id).counts_on(who); });
   }
   return {going.begin(), going.end()};
 }

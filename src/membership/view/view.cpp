@@ -19,6 +19,11 @@ void require(bool condition, const char* problem) {
   if (!condition) throw std::invalid_argument(std::string("bad view: ") + problem);
 }
 
+bool all_listed(const RangeState& range, const auto& predicate) {
+  return std::ranges::all_of(range.holders, predicate) &&
+         std::ranges::all_of(range.fillers, predicate, &Filler::member);
+}
+
 }  // namespace
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
@@ -61,7 +66,10 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   };
   require(known(image.council), "its council is empty or names an unknown rank");
   for (const RangeState& range : image.ranges) {
-    require(known(range.holders), "a range has no holder or an unknown one");
+    require(known(range.list()), "a range has no holder or an unknown one");
+    for (const Reserve& reserve : range.reserves) {
+      require(known({&reserve.member, 1}), "a range has an unknown reserve");
+    }
   }
   require(std::ranges::all_of(image.restore.shares, [&](Rank share) { return share.value < size; }),
           "its restore names an unknown rank");
@@ -176,8 +184,10 @@ bool View::holds_last_copy(Member who) const {
     last_holders_.emplace();
     for (RangeId id; id.value < ranges_.size(); id = id.next()) {
       const Members up = those_up(range(id).holders);
-      if (up.size() > 1) continue;
-      std::ranges::copy(up.empty() ? range(id).holders : up, std::back_inserter(*last_holders_));
+      if (up.size() == 1) last_holders_->push_back(up.front());
+      if (!up.empty()) continue;
+      std::ranges::copy(range(id).list(), std::back_inserter(*last_holders_));
+      for (const Reserve& reserve : range(id).reserves) last_holders_->push_back(reserve.member);
     }
     std::ranges::sort(*last_holders_);
   }
@@ -188,18 +198,25 @@ std::optional<Member> View::primary(RangeId id) const {
   for (const Member holder : range(id).holders) {
     if (is_up(holder)) return holder;
   }
+  for (const Filler& filler : range(id).fillers) {
+    if (is_up(filler.member)) return filler.member;
+  }
   return std::nullopt;
 }
 
 bool View::serves(RangeId id) const {
-  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_up(who); });
+  return all_listed(range(id), [&](Member who) { return is_up(who); });
+}
+
+bool View::is_filling(RangeId id) const {
+  const RangeState& state = range(id);
+  return !state.fillers.empty() &&
+         state.first_among([&](Member who) { return is_up(who); }) < state.fillers.back().first;
 }
 
 bool View::needs_urgent_copy(RangeId id) const {
-  if (primary(id) && awaits_copy(id)) return true;
-  return primary(id) && std::ranges::any_of(range(id).holders, [&](Member holder) {
-           return !is_up(holder) || is_leaving(holder.rank);
-         });
+  const auto stays = [&](Member who) { return is_up(who) && !is_leaving(who.rank); };
+  return primary(id) && (awaits_copy(id) || is_filling(id) || !all_listed(range(id), stays));
 }
 
 bool View::has_urgent_copies() const {
@@ -212,32 +229,37 @@ bool View::has_urgent_copies() const {
   return *has_urgent_copies_;
 }
 
-bool View::is_lost(RangeId id) const {
-  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_gone(who); });
+bool View::is_lost(RangeId id) const { return lost_before(id) == kNoLog; }
+
+Sequence View::lost_before(RangeId id) const {
+  return range(id).first_among([&](Member who) { return !is_gone(who); });
 }
 
 bool View::has_only_dead_holders(RangeId id) const {
-  return std::ranges::all_of(range(id).holders, [&](Member who) { return is_dead(who); });
+  return range(id).first_among([&](Member who) { return !is_dead(who); }) >
+         range(id).given_up_before;
 }
 
 bool View::lacks_only_the_dead(RangeId id) const {
-  return std::ranges::all_of(range(id).holders,
-                             [&](Member who) { return is_up(who) || is_dead(who); });
+  return all_listed(range(id), [&](Member who) { return is_up(who) || is_dead(who); });
 }
 
 bool View::meets_floor(std::span<const Member> holders) const {
-  Floor floor = floor_;
-  if (staying_ && std::ranges::none_of(holders, [&](Member who) { return is_leaving(who.rank); })) {
-    floor = lower_of(floor, *staying_);
-  }
-  return !holders.empty() && lower_of(span_of(holders), floor) == floor;
+  const auto spans = [&](std::span<const Member> members, Floor floor) {
+    return !members.empty() && lower_of(span_of(members), floor) == floor;
+  };
+  if (spans(holders, floor_)) return true;
+  if (!staying_) return false;
+  Members stay;
+  std::ranges::copy_if(holders, std::back_inserter(stay),
+                       [&](Member who) { return !is_leaving(who.rank); });
+  return spans(stay, lower_of(floor_, *staying_));
 }
 
 std::vector<RangeId> View::ranges_of(Member who) const {
   std::vector<RangeId> found;
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
-    const Members& holders = ranges_[index].holders;
-    if (std::ranges::find(holders, who) != holders.end()) found.push_back({index});
+    if (ranges_[index].counts_on(who)) found.push_back({index});
   }
   return found;
 }

@@ -126,16 +126,30 @@ class View {
   [[nodiscard]] bool can_spare(std::span<const Member> members) const;
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
+  // The closest holder that is up, or else the filler that has the most of the log.
   [[nodiscard]] std::optional<Member> primary(RangeId id) const;
-  // Whether every listed holder is up. If not, too few are, and the range is unavailable. Both
-  // this and the primary stay the same throughout a generation.
+  // Whether every member of the list is up. If not, the range waits for a new list. Both this and
+  // the primary stay the same throughout a generation.
   [[nodiscard]] bool serves(RangeId id) const;
-  // Whether the range waits for a copy in order to serve, or to let a holder leave.
+  // Whether it serves all its keys. Without a holder it serves only those that its primary has.
+  [[nodiscard]] bool serves_all(RangeId id) const {
+    return serves(id) && !range(id).holders.empty();
+  }
+  // Whether a member that is up has rows that a member of the list lacks.
+  [[nodiscard]] bool is_filling(RangeId id) const;
+  // Whether the range waits for a copy to have its rows on the floor, or to let a member leave.
   [[nodiscard]] bool needs_urgent_copy(RangeId id) const;
-  [[nodiscard]] bool has_urgent_copies() const;                // In any range.
-  [[nodiscard]] bool is_lost(RangeId id) const;                // Every holder is gone.
-  [[nodiscard]] bool has_only_dead_holders(RangeId id) const;  // Lost, or behind firewalls.
-  // Whether some range lists `who`, and no other holder that is up.
+  [[nodiscard]] bool has_urgent_copies() const;  // In any range.
+  [[nodiscard]] bool is_lost(RangeId id) const;  // Every member of the list is gone.
+  // Keys that were last written before this place in the log are gone. kWholeLog if none are.
+  [[nodiscard]] Sequence lost_before(RangeId id) const;
+  // Whether some keys or all are lost, and the user has yet to give them up.
+  [[nodiscard]] bool has_lost_keys(RangeId id) const {
+    return lost_before(id) > range(id).given_up_before;
+  }
+  // Whether some keys or all are lost, or behind firewalls.
+  [[nodiscard]] bool has_only_dead_holders(RangeId id) const;
+  // Whether some range counts on `who`, and has no other holder that is up.
   [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
@@ -144,11 +158,11 @@ class View {
   [[nodiscard]] bool awaits_copy(RangeId id) const {
     return range(id).only_for_save && !range(id).waived && !is_sealed();
   }
-  [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // Its other holders are up.
+  [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // The rest of its list is up.
   // Ranks whose departure is confirmed do not count towards the floor, so a list that spans all the
   // nodes and domains that stay meets it.
   [[nodiscard]] bool meets_floor(std::span<const Member> holders) const;
-  // The ranges that list `who`. Takes time in proportion to the job.
+  // The ranges that list `who`, or keep it in reserve. Takes time in proportion to the job.
   [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;
 
  private:
@@ -168,11 +182,14 @@ class View {
   [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
+  void relist(RangeId id, std::vector<Filler> members, Sequence committed);
   bool drop_suspended(RangeState& range) const;
+  void prune_reserves(RangeId id);
   void lower_floor();
   void waive_floor();
   void raise_floor();
   void reset_lost();
+  void reset_if_given_up(RangeId id);
   void index_suspended();
   void index_departures();
   void index_depleted();

@@ -1,6 +1,6 @@
 // How a Change turns one view into the next. Replication's safety rests on two rules here:
 // a list is replaced only by one that meets the floor, and a range's generation rises whenever
-// its list changes or one of its holders goes up or down.
+// its list changes or one of its members goes up or down. view_lists.cpp makes the new lists.
 
 #include <algorithm>
 #include <map>
@@ -10,7 +10,6 @@
 #include "base/checksum.h"
 #include "kademlia/placement.h"
 #include "membership/view/release.h"
-#include "membership/view/reset.h"
 #include "membership/view/restoring.h"
 #include "membership/view/view.h"
 #include "wire/codec.h"
@@ -26,12 +25,6 @@ size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
          change.finished.size() + change.joins.size() + change.promotions.size() +
          change.loads.size() + change.leaves.size() + change.exited.size() + change.sighted.size();
-}
-
-// For a list that meets the floor.
-void set_full_list(RangeState& range, Members holders) {
-  range.holders = std::move(holders);
-  range.thin = range.waived = range.only_for_save = false;
 }
 
 }  // namespace
@@ -56,7 +49,7 @@ void View::apply(const Change& change) {
     std::vector<bool> rank_moved(ranks_.size());
     for (const Member who : moved) rank_moved[who.rank.value] = true;
     for (RangeState& range : ranges_) {
-      const bool affected = std::ranges::any_of(range.holders, [&](Member who) {
+      const bool affected = std::ranges::any_of(range.list(), [&](Member who) {
         return rank_moved[who.rank.value] && std::ranges::binary_search(moved, who);
       });
       const bool dropped = (affected || rechecks_all) && drop_suspended(range);
@@ -65,6 +58,11 @@ void View::apply(const Change& change) {
   }
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    if (range(id).fillers.empty()) continue;
+    prune_reserves(id);
+    reset_if_given_up(id);
+  }
   if (recovering) waive_floor();
   raise_floor();
   apply_closing(change);
@@ -201,42 +199,6 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
   moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
 }
 
-bool View::drop_suspended(RangeState& range) const {
-  Members up = those_up(range.holders);
-  if (up.size() == range.holders.size() || !meets_floor(up)) return false;
-  set_full_list(range, std::move(up));
-  return true;
-}
-
-void View::apply_promotion(const Promotion& promotion) {
-  if (promotion.range.value >= ranges_.size()) return;
-  RangeState& range = ranges_[promotion.range.value];
-  if (range.generation != promotion.generation) return;
-  range.generation = range.generation.next();
-
-  if (promotion.thin) {
-    // A silent holder stays listed, as it may yet be the only one left, unless the last snapshot
-    // has waited for it in vain.
-    if (!primary(promotion.range)) return;
-    if (!lacks_only_the_dead(promotion.range) && !awaits_last_save()) return;
-    range.holders = those_up(range.holders);
-    range.thin = !meets_floor(range.holders);
-    range.only_for_save = range.thin && awaits_last_save();
-    return;
-  }
-
-  // A rank that is leaving goes once no list names it, so none may name it anew.
-  Members wanted;
-  std::ranges::copy_if(those_up(promotion.holders), std::back_inserter(wanted), [&](Member who) {
-    return !is_leaving(who.rank) || std::ranges::count(range.holders, who) > 0;
-  });
-  const KademliaId target = layout_->id_of(promotion.range);
-  std::ranges::sort(wanted, {},
-                    [&](Member who) { return distance(layout_->id_of(who.rank), target); });
-  wanted.erase(std::unique(wanted.begin(), wanted.end()), wanted.end());
-  if (meets_floor(wanted)) set_full_list(range, std::move(wanted));
-}
-
 void View::lower_floor() {
   floor_ = lower_of(floor_, span_of_ranks([](const RankState& state) {
                       return state.standing != Standing::kDead;
@@ -260,33 +222,13 @@ void View::raise_floor() {
                      }));
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     if (is_lost({index})) continue;  // Only a reset changes it, and that lists the best there are.
-    weakest = lower_of(weakest, span_of(ranges_[index].holders));
+    const Members list = ranges_[index].list();
+    weakest = lower_of(weakest, span_of(list));
     // A list that waits for repair may name dead ranks, and a higher floor could strand it.
-    if (!serves({index}) && !has_only_dead_holders({index})) return;
+    const auto may_run = [&](Member who) { return !is_dead(who); };
+    if (!serves({index}) && std::ranges::any_of(list, may_run)) return;
   }
   floor_ = {std::max(floor_.nodes, weakest.nodes), std::max(floor_.domains, weakest.domains)};
-}
-
-void View::reset_lost() {
-  for (uint32_t index = 0; index < ranges_.size(); ++index) {
-    if (!is_lost({index})) continue;
-    const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {
-      Members holders;
-      for (const Rank rank : placement({index}, eligible)) holders.push_back(member(rank));
-      return holders;
-    };
-    Members holders = place_on([&](Rank rank) { return takes_roles(rank); });
-    if (!meets_floor(holders)) {
-      holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
-    }
-    if (!meets_floor(holders)) continue;
-    const Generation generation =
-        std::max(ranges_[index].generation.next(), {kLeastGenerationOfReset});
-    ranges_[index] = {.generation = generation,
-                      .born = generation,
-                      .holders = std::move(holders),
-                      .reset_in = epoch_};
-  }
 }
 
 void View::index_suspended() {

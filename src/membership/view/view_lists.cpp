@@ -1,0 +1,164 @@
+// How a range's list changes: when members are suspended, when its primary asks, and in a reset.
+//
+// A member's copy is described by the part of the log whose writes it has. A holder has all of it,
+// a filler has it from some place on, and a reserve between two places. Parts add up only where
+// they leave no gap. See journal/serve-first.md.
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/view/reset.h"
+#include "membership/view/view.h"
+
+namespace holdfast::core {
+namespace {
+
+// Only members that fail again and again, during a fill that cannot end, make so many.
+constexpr size_t kMostReserves = 64;
+
+// The next state of a range whose lost keys are given up, without its list.
+RangeState after_reset(const RangeState& range, Epoch epoch) {
+  const Generation generation = std::max(range.generation.next(), {kLeastGenerationOfReset});
+  return {.generation = generation, .born = generation, .reset_in = epoch};
+}
+
+void note_floor_is_met(RangeState& range) {
+  range.thin = range.waived = range.only_for_save = false;
+}
+
+void end_fill(RangeState& range) {
+  range.fillers.clear();
+  range.reserves.clear();
+  range.given_up_before = kWholeLog;
+}
+
+}  // namespace
+
+// Fillers do not count here. The suspended would have to become reserves, and only the primary
+// knows how much of the log they have.
+bool View::drop_suspended(RangeState& range) const {
+  Members up = those_up(range.holders);
+  if (up.size() == range.holders.size() + range.fillers.size() || !meets_floor(up)) return false;
+  range.holders = std::move(up);
+  end_fill(range);
+  note_floor_is_met(range);
+  return true;
+}
+
+void View::apply_promotion(const Promotion& promotion) {
+  const RangeId id = promotion.range;
+  if (id.value >= ranges_.size()) return;
+  RangeState& range = ranges_[id.value];
+  if (range.generation != promotion.generation) return;
+  range.generation = range.generation.next();
+
+  if (promotion.thin) {
+    // A silent holder stays listed, as it may yet be the only one left, unless the last snapshot
+    // has waited for it in vain.
+    if (!primary(id) || (!lacks_only_the_dead(id) && !awaits_last_save())) return;
+    std::vector<Filler> members;
+    for (const Member who : those_up(range.list())) members.push_back({who, range.first_of(who)});
+    relist(id, std::move(members), promotion.committed);
+    range.thin = !meets_floor(range.list());
+    range.only_for_save = range.thin && awaits_last_save();
+    return;
+  }
+
+  std::vector<Filler> members;
+  Members list;
+  const auto add = [&](Member who, Sequence first) {
+    // A rank that is leaving goes once no range counts on it, so none may begin to.
+    if (!is_up(who) || contains(list, who) || (is_leaving(who.rank) && !range.counts_on(who))) {
+      return;
+    }
+    list.push_back(who);
+    members.push_back({who, first});
+  };
+  for (const Member who : promotion.holders) add(who, kWholeLog);
+  for (const auto& [who, first] : promotion.fillers) add(who, first);
+  if (!meets_floor(list)) return;
+  relist(id, std::move(members), promotion.committed);
+  note_floor_is_met(range);
+}
+
+void View::relist(RangeId id, std::vector<Filler> members, Sequence committed) {
+  RangeState& range = ranges_[id.value];
+  for (const Member who : range.list()) {
+    if (std::ranges::count(members, who, &Filler::member) > 0) continue;
+    range.reserves.push_back({who, range.first_of(who), committed});
+  }
+  std::ranges::stable_sort(range.reserves, {}, &Reserve::first);
+
+  // A reserve that has been sent the writes that it missed has its own older ones too.
+  for (Filler& each : members) {
+    each.first = range.extended(each.first, [&](Member who) { return who == each.member; });
+  }
+  const KademliaId target = layout_->id_of(id);
+  std::ranges::sort(members, {}, [&](const Filler& each) {
+    return std::pair(each.first, distance(layout_->id_of(each.member.rank), target));
+  });
+  range.holders.clear();
+  range.fillers.clear();
+  for (const Filler& each : members) {
+    each.first == kWholeLog ? range.holders.push_back(each.member) : range.fillers.push_back(each);
+  }
+  if (range.fillers.empty()) end_fill(range);
+}
+
+// A reserve is of no more use once it is gone, once a gap parts its writes from the list's, or once
+// the whole list has them.
+void View::prune_reserves(RangeId id) {
+  RangeState& range = ranges_[id.value];
+  const Sequence earliest = lost_before(id);
+  std::erase_if(range.reserves, [&](const Reserve& each) {
+    return is_gone(each.member) || each.first < earliest ||
+           each.first >= range.fillers.back().first;
+  });
+  if (range.reserves.size() > kMostReserves) range.reserves.resize(kMostReserves);
+}
+
+void View::reset_lost() {
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    RangeState& range = ranges_[id.value];
+    if (!is_lost(id)) {
+      range.given_up_before = lost_before(id);
+      continue;
+    }
+    const auto place_on = [&](absl::FunctionRef<bool(Rank)> eligible) {
+      Members holders;
+      for (const Rank rank : placement(id, eligible)) holders.push_back(member(rank));
+      return holders;
+    };
+    Members holders = place_on([&](Rank rank) { return takes_roles(rank); });
+    if (!meets_floor(holders)) {
+      holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
+    }
+    if (!meets_floor(holders)) continue;
+    range = after_reset(range, epoch_);
+    range.holders = std::move(holders);
+  }
+}
+
+// The keys that survive are from now on all that the range has, so whoever has those is a holder.
+// This waits for a list without the members that are gone, whose copies would differ.
+void View::reset_if_given_up(RangeId id) {
+  RangeState& range = ranges_[id.value];
+  if (range.given_up_before == kWholeLog || !serves(id)) return;
+  if (lost_before(id) != range.given_up_before) {
+    range.given_up_before = kWholeLog;  // The loss is no longer the one that the user accepted.
+    return;
+  }
+  const Sequence first = range.fillers.front().first;
+  if (first != range.given_up_before) return;  // A reserve has yet to bring its rows.
+  RangeState next = after_reset(range, epoch_);
+  next.kept_from = first;
+  next.thin = range.thin;
+  next.waived = range.waived;
+  next.only_for_save = range.only_for_save;
+  for (const Filler& each : range.fillers) {
+    each.first == first ? next.holders.push_back(each.member) : next.fillers.push_back(each);
+  }
+  range = std::move(next);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/table.h"
+
+namespace holdfast::core {
+
+// The keys that have been stored or erased since a copy that is not whole began to follow the log.
+// Only for these is its table known to be right: any other row may be missing, or left from long
+// ago. Each key has a place in the log, and was last written there or later.
+class RecentKeys {
+ public:
+  void note(std::string_view key, Sequence place) {
+    if (!has(key, place)) places_.store(key, place, {});
+  }
+  [[nodiscard]] bool has(std::string_view key, Sequence first) const {
+    const std::optional<Row> row = places_.find(key);
+    return row && row->version() >= first;
+  }
+  [[nodiscard]] std::vector<std::string> from(Sequence first) const {
+    std::vector<std::string> keys;
+    places_.walk(0, [&](uint64_t /*position*/, const Row& row) {
+      if (row.version() >= first) keys.emplace_back(row.key());
+      return true;
+    });
+    return keys;
+  }
+  [[nodiscard]] size_t memory_bytes() const { return places_.memory_bytes(); }
+
+ private:
+  Table places_;  // A row's version is the place, and it has no value.
+};
+
+}  // namespace holdfast::core
