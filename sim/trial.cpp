@@ -130,6 +130,9 @@ class Trial final : Observer {
       if (aftermath_.is_lost(id)) lives_.note_reset(id);
     }
     if (lives_.empty()) return;
+    for (const std::string& key : history_.keys()) {
+      if (!aftermath_.is_key_lost(key)) lives_.note_survivor(key);
+    }
     ++result_.rare_paths["(second life)"];
     aftermath_.reset_lost_ranges(std::vector(history_.keys()));
     aftermath_.demand_settled();

@@ -37,13 +37,13 @@ class Aftermath {
 
   [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
   [[nodiscard]] bool is_lost(RangeId range);  // No process has its oldest rows.
+  [[nodiscard]] bool is_key_lost(const std::string& key);
   [[nodiscard]] bool any_lost();
   [[nodiscard]] std::string probe_key(RangeId range) const {
     return harness::probe_key(probes_[range.value]);
   }
 
  private:
-  [[nodiscard]] bool is_key_lost(const std::string& key);
   void demand(std::string_view property, Span limit, const std::function<std::string()>& lack);
   void audit_key(const std::string& key, const std::shared_ptr<size_t>& left);
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);

@@ -80,7 +80,11 @@ void SecondLives::check() const {
   for (size_t index = 0; index < history_.records.size(); ++index) {
     const Record& record = history_.records[index];
     const auto found = breaks_.find(cluster_.layout().range_of(history_.key(record.key)));
-    const Break broken = found == breaks_.end() ? Break{} : found->second;
+    Break broken = found == breaks_.end() ? Break{} : found->second;
+    if (survivors_.contains(history_.key(record.key))) {
+      broken.is_reset = false;
+      if (broken.excused_from == Break{}.excused_from) broken = {};
+    }
     if (index < broken.first_record) {
       first.records.push_back(record);
       // A call with no answer may have had any effect, or none.

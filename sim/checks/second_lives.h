@@ -24,6 +24,8 @@ class SecondLives final : Observer {
   // that the key has ever had, or that a survivor had yet to commit though its call was answered
   // in a view that was given up.
   void begin_on_old_values();
+  // A filler has the key, so the reset of its range must not interrupt its history.
+  void note_survivor(const std::string& key) { survivors_.insert(key); }
 
   [[nodiscard]] bool empty() const { return breaks_.empty(); }
   void check() const;  // Throws Violation.
@@ -43,6 +45,7 @@ class SecondLives final : Observer {
   const harness::History& history_;
   Cluster& cluster_;
   std::map<RangeId, Break> breaks_;
+  std::set<std::string> survivors_;
   // The latest view in which each write was answered, by its origin, key and value.
   std::map<std::tuple<Member, std::string, harness::Fingerprint>, Epoch> answered_in_;
   // The dead may have decided these writes once more, in another way.

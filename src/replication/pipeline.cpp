@@ -24,13 +24,13 @@ Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
       shipped_(replica.committed()),
       announced_(replica.committed()) {
   const View& view = *services.context.view;
-  for (const Member holder : view.range(term.range).holders) {
+  for (const Member holder : view.range(term.range).list()) {
     if (holder == services.context.self || !view.is_up(holder)) continue;
     links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
   }
   chain_policy_ = ChainPolicy(links_.size());
   if (services.context.settings.reads == ReadMode::kLeased) lease_.emplace();
-  round_wanted_ = term.generation != view.range(term.range).born;
+  round_wanted_ = term.generation != view.range(term.range).born || replica.last() > 0;
 }
 
 void Pipeline::add_learner(Member member, uint32_t copy) {

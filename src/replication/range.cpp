@@ -12,6 +12,18 @@ constexpr Duration kKeepUnlisted = std::chrono::seconds(60);
 // copy.
 constexpr Duration kAwaitUnused = kExpectedBack / 2;
 
+// The log is committed up to each place where the view says that a member's part begins or ends. A
+// reserve must apply its part before a copy drops its tail. The list must apply them all, or its
+// next primary could begin a copy before such a place, and leave out the entries in between.
+Sequence committed_by_view(const RangeState& state, Member self) {
+  const bool is_listed = state.lists(self);
+  Sequence committed = is_listed && !state.fillers.empty() ? state.fillers.back().first - 1 : 0;
+  for (const Reserve& reserve : state.reserves) {
+    if (is_listed || reserve.member == self) committed = std::max(committed, reserve.last);
+  }
+  return committed;
+}
+
 }  // namespace
 
 Range::Range(const Services& services, RangeId id) : services_(services), id_(id) { on_view(); }
@@ -59,12 +71,8 @@ void Range::prepare_replica(const RangeState& state) {
         replica_.keep_only_from(keeps_some ? *state.kept_from : kNoLog));
     if (!keeps_some) replica_ = {};
   }
-  // A reserve's last writes may still be in its tail, which the next copy would drop. The list
-  // commits them too, so that no copy takes a reserve back to before them.
-  for (const Reserve& reserve : state.reserves) {
-    if (reserve.member != self && !state.lists(self)) continue;
-    while (replica_.committed() < std::min(reserve.last, replica_.last())) replica_.commit_next();
-  }
+  const Sequence committed = std::min(committed_by_view(state, self), replica_.last());
+  while (replica_.committed() < committed) replica_.commit_next();
   if (contains(state.holders, self)) replica_.recent.reset();
 }
 

@@ -1,0 +1,298 @@
+#include "tests/replication/fill_model.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <deque>
+
+namespace holdfast::core::fill_model {
+namespace {
+
+constexpr int kMembers = 4;
+constexpr int kFloor = 2;
+constexpr uint8_t kMostWrites = 3;
+constexpr uint8_t kNone = 9;  // As a place in the log.
+// A row is one of these, or else the place of the put that stored it.
+constexpr uint8_t kAbsent = 0;
+constexpr uint8_t kOldRow = 8;
+
+enum class Health : uint8_t { kUp, kPaused, kGone };
+enum class Write : uint8_t { kOtherKey, kPut, kErase };
+
+struct Node {
+  Health health = Health::kUp;
+  uint8_t committed = 0;
+  uint8_t last = 0;
+  uint8_t row = kAbsent;
+  uint8_t recent = 0;  // The key's place among the recent keys, or 0.
+  // The view's part: where its log begins if it is listed, and, by where each begins, the place
+  // after each part that it has in reserve.
+  uint8_t first = kNone;
+  std::array<uint8_t, kMostWrites + 2> reserve_ends{};
+
+  [[nodiscard]] bool is_up() const { return health == Health::kUp; }
+  [[nodiscard]] bool is_listed() const { return first != kNone; }
+  [[nodiscard]] uint8_t reserve_end() const { return std::ranges::max(reserve_ends); }
+};
+
+struct World {
+  std::array<Node, kMembers> nodes;
+  std::array<Write, kMostWrites> log{};
+  uint8_t writes = 0;
+  uint8_t faults = 0;
+  // What a client knows: the key's value and its place, and the crashes since it was written.
+  uint8_t truth = kOldRow;
+  uint8_t written_at = 0;
+  uint8_t crashes = 0;
+};
+
+class Explorer {
+ public:
+  Explorer(Bounds bounds, std::optional<Rule> without) : bounds_(bounds), without_(without) {}
+
+  Finding run() {
+    World start;
+    for (int index = 0; index < kFloor; ++index) start.nodes[index] = {.row = kOldRow, .first = 0};
+    reach(start, "start", 0);
+    for (; at_ < reached_.size(); ++at_) {
+      if (const char* flaw = flaw_of(reached_[at_].world)) return {reached_.size(), story() + flaw};
+      expand(reached_[at_].world);
+    }
+    return {reached_.size()};
+  }
+
+ private:
+  struct Reached {
+    World world;
+    size_t from;
+    const char* step;
+    int member;
+  };
+
+  [[nodiscard]] bool has(Rule rule) const { return without_ != rule; }
+
+  static int listed_and_up(const World& world) {
+    return static_cast<int>(std::ranges::count_if(
+        world.nodes, [](const Node& node) { return node.is_listed() && node.is_up(); }));
+  }
+
+  static bool serves(const World& world) {
+    return listed_and_up(world) == std::ranges::count_if(world.nodes, &Node::is_listed);
+  }
+
+  Node* primary_of(World& world) const {
+    Node* best = nullptr;
+    for (Node& node : world.nodes) {
+      if (!node.is_listed() || !node.is_up()) continue;
+      if (best == nullptr || (has(Rule::kLongestLogLeads) && node.first < best->first)) best = &node;
+    }
+    return best;
+  }
+
+  void commit(const World& world, Node& node, int through) const {
+    while (node.committed < std::min<int>(through, node.last)) {
+      const Write write = world.log[node.committed++];
+      if (write == Write::kOtherKey) continue;
+      node.row = write == Write::kPut ? node.committed : kAbsent;
+      if (write == Write::kPut || has(Rule::kErasedKeysAreRecent)) {
+        node.recent = std::max(node.recent, node.committed);
+      }
+    }
+  }
+
+  [[nodiscard]] bool extends(const Node& node, uint8_t from, uint8_t first) const {
+    return node.reserve_ends[from] >= (has(Rule::kReservesLeaveNoGap) ? first : 1);
+  }
+
+  [[nodiscard]] uint8_t lost_before(const World& world) const {
+    const auto counts = [&](const Node& node) {
+      return has(Rule::kLostNeedsProof) ? node.health != Health::kGone : node.is_up();
+    };
+    uint8_t first = kNone;
+    for (const Node& node : world.nodes) {
+      if (counts(node)) first = std::min(first, node.first);
+    }
+    for (uint8_t from = first == kNone ? 0 : first; from-- > 0;) {
+      for (const Node& node : world.nodes) {
+        if (counts(node) && extends(node, from, first)) first = from;
+      }
+    }
+    return first;
+  }
+
+  // The council lists `joiner` from `first` on, and drops those that are not up.
+  void promote(World& world, Node& joiner, uint8_t first, uint8_t committed) const {
+    joiner.first = first;
+    uint8_t latest = 0;
+    for (Node& node : world.nodes) {
+      if (!node.is_listed()) continue;
+      if (!node.is_up()) {
+        if (has(Rule::kUnlistedBecomeReserves)) node.reserve_ends[node.first] = committed + 1;
+        node.first = kNone;
+        continue;
+      }
+      for (uint8_t from = node.first; from-- > 0;) {
+        if (extends(node, from, node.first)) node.first = from;
+      }
+      latest = std::max(latest, node.first);
+    }
+    for (Node& node : world.nodes) {
+      std::fill(node.reserve_ends.begin() + latest, node.reserve_ends.end(), 0);
+      if (has(Rule::kReservesApplyTheirTail)) commit(world, node, node.reserve_end() - 1);
+      if (node.is_listed() && has(Rule::kListAppliesUpToItsFillers)) commit(world, node, latest - 1);
+      if (node.first == 0) node.recent = 0;
+      if (node.health == Health::kGone) node = {Health::kGone};
+    }
+  }
+
+  void write(World& world, Write kind) const {
+    Node& primary = *primary_of(world);
+    world.log[world.writes++] = kind;
+    for (Node& node : world.nodes) {
+      const bool takes = node.first == 0 || &node == &primary || has(Rule::kFillersTakeEveryWrite);
+      if (node.is_listed() && node.is_up() && takes) node.last = world.writes;
+    }
+    commit(world, primary, world.writes);
+    if (kind == Write::kOtherKey) return;
+    world.truth = kind == Write::kPut ? world.writes : kAbsent;
+    world.written_at = world.writes;
+    world.crashes = 0;
+  }
+
+  static void follow(const Node& primary, Node& learner) {
+    if (learner.reserve_end() == 0) learner.recent = 0;
+    learner.committed = learner.last = primary.committed;
+  }
+
+  // In a range that does not serve. The primary takes all to have the log from its own tail on.
+  void join(World& world, Node& learner, bool is_promoted) const {
+    const Node primary = *primary_of(world);
+    follow(primary, learner);
+    if (!is_promoted) return;
+    if (has(Rule::kFillersGetTheTail)) learner.last = primary.last;
+    const uint8_t first = primary.committed + 1;
+    for (Node& node : world.nodes) {
+      if (node.is_listed() && node.is_up()) node.first = std::min(node.first, first);
+    }
+    promote(world, learner, first, primary.committed);
+  }
+
+  // In a range that serves.
+  void copy(World& world, Node& learner, bool is_promoted) const {
+    Node& primary = *primary_of(world);
+    commit(world, primary, primary.last);
+    if (!learner.is_listed()) follow(primary, learner);
+    if (primary.recent >= primary.first && learner.recent < learner.first) {
+      learner.row = primary.row;
+      learner.recent = std::max(learner.recent, primary.first);
+    }
+    if (!is_promoted) return;
+    const uint8_t first = has(Rule::kCopyIsNoLongerThanItsSource) ? primary.first : 0;
+    promote(world, learner, first, primary.committed);
+  }
+
+  void reset(World& world) const {
+    const uint8_t kept_from = lost_before(world);
+    if (world.written_at < kept_from) world.truth = kAbsent;
+    for (Node& node : world.nodes) {
+      node.reserve_ends = {};
+      if (node.recent < kept_from && has(Rule::kResetDropsOtherRows)) node.row = kAbsent;
+      if (node.first == kept_from) node.first = node.recent = 0;
+    }
+  }
+
+  // What is wrong with the answer that a get would be given now, if anything.
+  [[nodiscard]] const char* flaw_of(World world) const {
+    if (lost_before(world) > world.written_at && world.crashes < kFloor) {
+      return "the key is lost after fewer crashes than the floor";
+    }
+    if (!serves(world)) return nullptr;
+    Node& primary = *primary_of(world);
+    commit(world, primary, primary.last);
+    if (primary.recent >= primary.first || !has(Rule::kFillersAnswerOnlyRecentKeys)) {
+      return primary.row == world.truth ? nullptr : "a get gives the wrong answer";
+    }
+    const auto has_it = [&](const Node& node) { return node.first <= world.written_at; };
+    return std::ranges::any_of(world.nodes, has_it) ? "a key that the list has cannot be read"
+                                                    : nullptr;
+  }
+
+  void expand(World world) {
+    const auto step = [&](const char* name, int member, const auto& change) {
+      World next = world;
+      change(next, next.nodes[member]);
+      reach(next, name, member);
+    };
+    const Node* primary = primary_of(world);
+    for (int index = 0; index < kMembers; ++index) {
+      const Node& node = world.nodes[index];
+      expand_faults(node, world.faults < bounds_.faults, [&](const char* name, Health health) {
+        step(name, index, [&](World& next, Node& victim) {
+          next.faults += victim.is_up() ? 1 : 0;
+          next.crashes += health == Health::kGone ? 1 : 0;
+          victim.health = health;
+        });
+      });
+      if (primary == nullptr || !node.is_up() || node.first <= primary->first) continue;
+      for (const bool ends : {false, true}) {
+        if (serves(world)) {
+          step(ends ? "copy to" : "unfinished copy to", index,
+               [&](World& next, Node& learner) { copy(next, learner, ends); });
+        } else if (!node.is_listed()) {
+          step(ends ? "join" : "unfinished join of", index,
+               [&](World& next, Node& learner) { join(next, learner, ends); });
+        }
+      }
+    }
+    if (primary == nullptr) return;
+    const auto leader = static_cast<int>(primary - world.nodes.data());
+    if (world.writes < bounds_.writes && (serves(world) || !has(Rule::kWritesNeedTheFloor))) {
+      step("put at", leader, [&](World& next, Node&) { write(next, Write::kPut); });
+      step("erase at", leader, [&](World& next, Node&) { write(next, Write::kErase); });
+      step("other write at", leader, [&](World& next, Node&) { write(next, Write::kOtherKey); });
+    }
+    if (serves(world) && primary->first > 0 && primary->first == lost_before(world)) {
+      step("reset at", leader, [&](World& next, Node&) { reset(next); });
+    }
+  }
+
+  // A member that is paused may wake or crash without counting as another fault.
+  static void expand_faults(const Node& node, bool may_fail, const auto& become) {
+    if (node.health == Health::kGone || (node.is_up() && !may_fail)) return;
+    node.is_up() ? become("pause", Health::kPaused) : become("wake", Health::kUp);
+    become("crash", Health::kGone);
+  }
+
+  void reach(const World& world, const char* step, int member) {
+    if (seen_.insert(std::bit_cast<Bytes>(world)).second) {
+      reached_.push_back({world, at_, step, member});
+    }
+  }
+
+  [[nodiscard]] std::string story() const {
+    std::string text;
+    for (size_t index = at_; index > 0; index = reached_[index].from) {
+      text.insert(0, fmt::format("{} {}; ", reached_[index].step, reached_[index].member));
+    }
+    return text;
+  }
+
+  using Bytes = std::array<char, sizeof(World)>;
+
+  Bounds bounds_;
+  std::optional<Rule> without_;
+  absl::flat_hash_set<Bytes> seen_;
+  std::deque<Reached> reached_;
+  size_t at_ = 0;
+};
+
+}  // namespace
+
+Finding explore(Bounds bounds, std::optional<Rule> without) {
+  return Explorer(bounds, without).run();
+}
+
+}  // namespace holdfast::core::fill_model
