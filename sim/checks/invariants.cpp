@@ -170,7 +170,9 @@ void ProcessRules::check_replacement(const Process& old, const View& before,
   if (before.is_up(old.member())) fail("was up");
   for (const RangeId id : before.ranges_of(old.member())) {
     const auto is_up = [&](Member who) { return before.is_up(who) || view.is_up(who); };
-    if (std::ranges::none_of(before.range(id).holders, is_up)) fail("may hold a last copy");
+    const auto is_up_or_old = [&](Member who) { return is_up(who) || who == old.member(); };
+    const Sequence left = before.range(id).first_among(is_up);
+    if (left == kNoLog || left > before.range(id).first_among(is_up_or_old)) fail("may hold a last copy");
   }
 }
 

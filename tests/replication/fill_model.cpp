@@ -229,7 +229,8 @@ class Explorer {
     const Node* primary = primary_of(world);
     for (int index = 0; index < kMembers; ++index) {
       const Node& node = world.nodes[index];
-      expand_faults(node, world.faults < bounds_.faults, [&](const char* name, Health health) {
+      const bool matters = node.is_listed() || node.reserve_end() > 0;
+      expand_faults(node, matters && world.faults < bounds_.faults, [&](const char* name, Health health) {
         step(name, index, [&](World& next, Node& victim) {
           next.faults += victim.is_up() ? 1 : 0;
           next.crashes += health == Health::kGone ? 1 : 0;

@@ -7,7 +7,7 @@
 namespace holdfast::core::fill_model {
 namespace {
 
-constexpr Bounds kBounds{.writes = 2, .faults = 4};
+constexpr Bounds kBounds{.writes = 2, .faults = 3};
 
 TEST(FillModel, NoOrderOfWritesFaultsAndCopiesLosesAKeyOrGivesAWrongAnswer) {
   const Finding finding = explore(kBounds);

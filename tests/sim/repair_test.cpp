@@ -124,13 +124,13 @@ Report repaired(RepairOptions options, double load) {
   return report;
 }
 
-TEST(RepairUnderLoad, KeysAreBackAboutAsSoonAsOnIdleLinks) {
+TEST(RepairUnderLoad, RowsAreBackOnTheFloorAboutAsSoonAsOnIdleLinks) {
   const Report idle = repaired({}, 0);
   // Two survivors send four ranges.
-  EXPECT_LT(idle["keys_back_s"], 1.15 * 2 * idle["one_copy_s"].get<double>());
+  EXPECT_LT(idle["on_floor_s"], 1.15 * 2 * idle["one_copy_s"].get<double>());
   for (const double load : {0.85, 4.7}) {
     const Report report = repaired({}, load);
-    EXPECT_LT(report["keys_back_s"], 1.25 * idle["keys_back_s"].get<double>()) << "load " << load;
+    EXPECT_LT(report["on_floor_s"], 1.25 * idle["on_floor_s"].get<double>()) << "load " << load;
     EXPECT_LT(report["full_copies_s"], 3 * idle["full_copies_s"].get<double>()) << "load " << load;
     EXPECT_GT(report["goodput_meanwhile"], 0.7 * report["goodput_before"].get<double>());
   }

@@ -50,8 +50,12 @@ bool Script::is_listed(Rank rank) const {
 }
 
 Script::Pending Script::start(Rank rank, Op op, std::string_view value, uint64_t argument) {
+  return start(rank, {op, kKey, Value::copy_of(value), argument});
+}
+
+Script::Pending Script::start(Rank rank, Call call) {
   auto pending = std::make_shared<std::optional<Outcome>>();
-  clients_.call(cluster.process(rank), {op, kKey, Value::copy_of(value), argument},
+  clients_.call(cluster.process(rank), std::move(call),
                 [pending](std::optional<Outcome> outcome) { *pending = std::move(outcome); });
   return pending;
 }

@@ -11,7 +11,7 @@
 namespace holdfast::sim {
 
 // A small job to script a race on. Every invariant is checked as it runs, and the history at the
-// end. All calls are on one key. Set HOLDFAST_TRACE to see the messages.
+// end. Most calls are on one key. Set HOLDFAST_TRACE to see the messages.
 class Script : Observer {
  public:
   static constexpr const char* kKey = "key";
@@ -35,6 +35,7 @@ class Script : Observer {
 
   using Pending = std::shared_ptr<std::optional<Outcome>>;
   Pending start(Rank rank, Op op, std::string_view value = "", uint64_t argument = 0);
+  Pending start(Rank rank, Call call);  // On any key.
   Outcome finish(const Pending& pending);
   Outcome put(std::string_view value) { return finish(start(client(), Op::kPut, value)); }
   // The value, or else the status.

@@ -63,15 +63,10 @@ Readmission::Need Readmission::need() const {
   for (const Rank rank : view.placement({0}, [&](Rank each) { return view.takes_roles(each); })) {
     up.push_back(view.member(rank));
   }
-  const std::vector<RangeId> ranges = view.ranges_of(context_.self);
-  const auto lacks_rows = [&](RangeId range) {
-    const Sequence served = view.range(range).first_among([&](Member who) { return view.is_up(who); });
-    return served == kNoLog || served > view.lost_before(range);
-  };
-  if (!view.meets_floor(up) || std::ranges::any_of(ranges, lacks_rows)) return Need::kIrreplaceable;
+  if (!view.meets_floor(up) || view.holds_last_copy(context_.self)) return Need::kIrreplaceable;
   // A range counts on a suspended member only while its rows are below the floor. And nothing
   // waits for a rank that is taken for dead: not repair, and not close.
-  return !ranges.empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
+  return !view.ranges_of(context_.self).empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
 }
 
 // If the queue came from a narrow link, the proof will show when that is mended.

@@ -19,15 +19,14 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
            !going.contains(who);
   };
   for (RangeId id; id.value < view.layout().size() && !going.empty(); id = id.next()) {
-    // Holders are kept back, closest first, until one that is up stays.
-    const Members& holders = view.range(id).holders;
-    for (const Member holder : holders) {
-      if (std::ranges::any_of(holders, stays)) break;
-      going.erase(holder);
-    }
-    // Without one, any filler or reserve may have the last copy of some keys.
-    if (std::ranges::any_of(holders, stays)) continue;
-    std::erase_if(going, [&](Member who) { return view.range(id).counts_on(who); });
+    // Members are kept back, closest first, until those that are up and stay have all their writes.
+    const RangeState& range = view.range(id);
+    const auto keep_if_needed = [&](Member who, Sequence first) {
+      if (first < range.first_among(stays)) going.erase(who);
+    };
+    for (const Member holder : range.holders) keep_if_needed(holder, kWholeLog);
+    for (const Filler& filler : range.fillers) keep_if_needed(filler.member, filler.first);
+    for (const Reserve& reserve : range.reserves) keep_if_needed(reserve.member, reserve.first);
   }
   return {going.begin(), going.end()};
 }

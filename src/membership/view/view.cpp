@@ -183,11 +183,14 @@ bool View::holds_last_copy(Member who) const {
   if (!last_holders_) {
     last_holders_.emplace();
     for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-      const Members up = those_up(range(id).holders);
-      if (up.size() == 1) last_holders_->push_back(up.front());
-      if (!up.empty()) continue;
-      std::ranges::copy(range(id).list(), std::back_inserter(*last_holders_));
-      for (const Reserve& reserve : range(id).reserves) last_holders_->push_back(reserve.member);
+      const RangeState& state = range(id);
+      const auto note = [&](Member member, Sequence first) {
+        const auto is_other = [&](Member each) { return each != member && is_up(each); };
+        if (first < state.first_among(is_other)) last_holders_->push_back(member);
+      };
+      for (const Member holder : state.holders) note(holder, kWholeLog);
+      for (const Filler& filler : state.fillers) note(filler.member, filler.first);
+      for (const Reserve& reserve : state.reserves) note(reserve.member, reserve.first);
     }
     std::ranges::sort(*last_holders_);
   }
