@@ -47,11 +47,11 @@ Json describe(core::Endpoint& job, const std::string& key) {
                        {"id", id_of(holder.rank)},
                        {"node", layout.name_of(layout.node_of(holder.rank))},
                        {"domain", layout.name_of(layout.domain_of(holder.rank))},
-                       {"state", !view->is_up(holder)             ? "down"
-                                 : !answers                       ? "silent"
+                       {"state", !view->is_up(holder)                     ? "down"
+                                 : !answers                               ? "silent"
                                  : !core::contains(state.holders, holder) ? "filling"
-                                 : view->primary(range) == holder ? "primary"
-                                                                  : "up"}});
+                                 : view->primary(range) == holder         ? "primary"
+                                                                          : "up"}});
   }
   const auto found =
       core::decode_value<core::Location>(outcomes[0].value).value_or(core::Location{});

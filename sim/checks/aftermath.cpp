@@ -278,8 +278,7 @@ void Aftermath::demand_full_copies() {
   demand("full copies", kPatience, [&]() -> std::string {
     for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
       if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
-      return fmt::format("range {} has holders {}", id.value,
-                         describe(cluster_.view().range(id)));
+      return fmt::format("range {} has holders {}", id.value, describe(cluster_.view().range(id)));
     }
     return "";
   });

@@ -110,15 +110,13 @@ void ListRules::on_view(const Process& /*process*/) {
                                             view.epoch().value, id.value, describe(before),
                                             before.generation.value, describe(now)));
     };
-    const bool lost_only_the_dead = std::ranges::all_of(before.list(), [&](Member who) {
-      return view.is_dead(who) || now.lists(who);
-    });
+    const bool lost_only_the_dead = std::ranges::all_of(
+        before.list(), [&](Member who) { return view.is_dead(who) || now.lists(who); });
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.list(), view), least) != least;
     };
-    const bool lost_none_that_is_up = std::ranges::all_of(before.list(), [&](Member who) {
-      return !view.is_up(who) || now.lists(who);
-    });
+    const bool lost_none_that_is_up = std::ranges::all_of(
+        before.list(), [&](Member who) { return !view.is_up(who) || now.lists(who); });
     // The last snapshot may also do without the silent.
     const bool may_be_thin = lost_only_the_dead ||
                              (last_->awaits_last_save() && view.serves(id) && lost_none_that_is_up);
@@ -126,7 +124,8 @@ void ListRules::on_view(const Process& /*process*/) {
       fail("floor");
     }
     if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");
-    const bool same = now.holders == before.holders && now.fillers == before.fillers && view.primary(id) == last_->primary(id);
+    const bool same = now.holders == before.holders && now.fillers == before.fillers &&
+                      view.primary(id) == last_->primary(id);
     if (now.generation < before.generation || (now.generation == before.generation && !same)) {
       fail("generation");
     }
@@ -172,7 +171,8 @@ void ProcessRules::check_replacement(const Process& old, const View& before,
     const auto is_up = [&](Member who) { return before.is_up(who) || view.is_up(who); };
     const auto is_up_or_old = [&](Member who) { return is_up(who) || who == old.member(); };
     const Sequence left = before.range(id).first_among(is_up);
-    if (left == kNoLog || left > before.range(id).first_among(is_up_or_old)) fail("may hold a last copy");
+    if (left == kNoLog || left > before.range(id).first_among(is_up_or_old))
+      fail("may hold a last copy");
   }
 }
 

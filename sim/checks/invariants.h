@@ -58,8 +58,8 @@ class ProcessRules final : public Observer {
 };
 
 // Every acknowledged write is on every listed holder that still has its memory, unless a primary
-// has ordered a later erase. So it is on every filler and reserve whose part of the log includes it,
-// and those know that they have it.
+// has ordered a later erase. So it is on every filler and reserve whose part of the log includes
+// it, and those know that they have it.
 class Durability final : public Observer {
  public:
   explicit Durability(Cluster& cluster) : cluster_(cluster) { note_lone_holders(); }

@@ -7,7 +7,8 @@
 namespace holdfast::sim {
 
 // Makes a plan's storm: calls, faults at random moments, and faults aimed at the ranks that are
-// in the middle of a failover, a copy, a fill or a ballot. Calls bunch around each change, where races are.
+// in the middle of a failover, a copy, a fill or a ballot. Calls bunch around each change, where
+// races are.
 class Nemesis final : public Observer {
  public:
   Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departures& departures,

@@ -121,7 +121,8 @@ class RepairRun {
       full = true;
       for (RangeId id; id.value < size_; id = id.next()) {
         if (!cluster_.view().serves(id)) report_["keys_back_s"] = seconds;
-        if (!cluster_.view().serves(id) || cluster_.view().is_filling(id)) report_["on_floor_s"] = seconds;
+        if (!cluster_.view().serves(id) || cluster_.view().is_filling(id))
+          report_["on_floor_s"] = seconds;
         full = full && is_full(id);
       }
       if (full) report_["full_copies_s"] = seconds;

@@ -35,8 +35,8 @@ Copy::~Copy() { services_.repair.pages.abandon(page_); }
 
 void Copy::start() {
   const Context& context = services_.context;
-  context.send(learner_,
-               CopyStart{term_, number_, replica_.memory_bytes(), is_urgent_, follows_after_, first()});
+  context.send(learner_, CopyStart{term_, number_, replica_.memory_bytes(), is_urgent_,
+                                   follows_after_, first()});
   start_again_at_ = context.now + context.backstop();
   silent_since_ = std::min(silent_since_, context.now);
 }

@@ -7,7 +7,8 @@ constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
 constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr size_t kMaxUnconfirmedIfCritical = 1024;
 constexpr Duration kRoomRetry = milliseconds(10);
-// A write that needs a missing key is cancelled only after this, as its caller may repeat it at once.
+// A write that needs a missing key is cancelled only after this, as its caller may repeat it at
+// once.
 constexpr Duration kAwaitMissingKey = milliseconds(100);
 constexpr uint64_t kLeastBlockRoom = uint64_t{32} << 20;
 

@@ -67,8 +67,8 @@ class Primary {
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
   std::vector<Request> postponed_;  // For room that is about to be freed, or for a missing key.
-  Time retry_at_ = kNever;              // For those.
-  std::deque<Request> backlog_;         // Small writes that wait for the tail to shrink.
+  Time retry_at_ = kNever;          // For those.
+  std::deque<Request> backlog_;     // Small writes that wait for the tail to shrink.
   size_t backlog_bytes_ = 0;
 };
 

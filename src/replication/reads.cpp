@@ -17,7 +17,8 @@ constexpr Duration kSweepInterval = kWaitHold;
 
 }  // namespace
 
-// A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole range.
+// A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole
+// range.
 bool Reads::needs_missing_key(const Request& request) const {
   const Sequence first = services_.own_first(request.range);
   return names_key(request.op) ? !replica_.knows(request.key, first) : first != kWholeLog;

@@ -28,7 +28,7 @@ bool on_new_node(const Layout& layout, const Members& list, Member member) {
 Members those_that(const Members& members, absl::FunctionRef<bool(Member)> qualify) {
   Members chosen;
   std::ranges::copy_if(members, std::back_inserter(chosen), qualify);
-  return  chosen;
+  return chosen;
 }
 
 // `list`, and those of `wanted` that stay and that the floor needs. One of those may share a node
@@ -121,13 +121,14 @@ bool Repair::can_take_copy(Rank rank, bool skips_slow) {
 Members Repair::wanted_ranks(bool skips_slow) {
   const View& view = *services_.context.view;
   // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
-  const bool can_wait = view.serves(term_.range) &&
-                        std::ranges::none_of(state().list(),
-                                             [&](Member who) { return view.is_leaving(who.rank); });
+  const bool can_wait =
+      view.serves(term_.range) &&
+      std::ranges::none_of(state().list(), [&](Member who) { return view.is_leaving(who.rank); });
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return can_take_copy(rank, skips_slow);
-    return can_wait && view.state(rank).standing == Standing::kSilent && is_in_force(awaited_, rank);
+    return can_wait && view.state(rank).standing == Standing::kSilent &&
+           is_in_force(awaited_, rank);
   });
   Members wanted;
   for (const Rank rank : placement) {
@@ -219,7 +220,8 @@ void Repair::start_copies(Sequence first) {
     if (!context.view->serves(term_.range)) context.count("copy_while_too_few");
     if (state().lists(member)) context.count("fill_started");
     if (own_first() != kWholeLog) {
-      context.count(state().has_reserve(member) ? "copy_from_filler_to_reserve" : "copy_from_filler");
+      context.count(state().has_reserve(member) ? "copy_from_filler_to_reserve"
+                                                : "copy_from_filler");
     }
     copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent,
                          first);
@@ -342,7 +344,7 @@ Time Repair::drop_if_slow(const Copy& copy) {
   if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");
   // Only this rank can make the copy that the range waits for, and its own links may be at fault.
-  if (context.now >= stuck_at && 
+  if (context.now >= stuck_at &&
       (!context.view->serves(term_.range) || context.view->is_filling(term_.range))) {
     services_.membership.complain(learner);
   }

@@ -55,7 +55,7 @@ class Replica {
  public:
   Table table;
   Records records;
-  Cuts cuts;  // Only while this rank is the primary.
+  Cuts cuts;                         // Only while this rank is the primary.
   std::optional<RecentKeys> recent;  // Only while the copy is, or may become, a filler's.
 
   // Whether the table is right about `key`, in a copy that has every write from `first` on.

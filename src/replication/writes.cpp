@@ -161,7 +161,12 @@ bool Writes::needs_missing_key(const Request& request) const {
            !inherited_items_.contains(absl::string_view(key.data(), key.size())) &&
            !replica_.knows(key, services_.own_first(request.range));
   };
-  if (request.op == Op::kPutGuarded) return is_missing(guard_of(request.key));
+  if (request.op == Op::kPutGuarded) {
+    // Only a conflict tells of the key itself.
+    const auto guard = guard_of(request.key);
+    return is_missing(guard) ||
+           (state_of(guard, request.op).version != request.argument && is_missing(request.key));
+  }
   if (!erases_many(request)) return is_missing(request.key);
   const auto listed = decode_value<std::vector<FingerprintView>>(request.value);
   return listed && std::ranges::any_of(*listed, is_missing, &FingerprintView::key);

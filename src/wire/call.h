@@ -116,7 +116,7 @@ struct Outcome {
   int64_t number = 0;
   Value value;
   uint64_t ticket = 0;
-  bool is_lost = false;  // With kUnavailable: every copy of the range is gone.
+  bool is_lost = false;  // With kUnavailable: every copy of the key is gone.
   Epoch epoch;  // No older than the view of the rank that answered, or of any write that it knew.
   HOLDFAST_FIELDS(status, version, number, value, ticket, is_lost, epoch)
 };

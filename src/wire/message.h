@@ -36,15 +36,16 @@ enum class LinkState : uint8_t {
   kOpen,
 };
 
-// Such a page is not worth opening a second connection for. It takes a few packets.
+// Such a page is not worth opening a second connection for. It takes a few packets. A filler's
+// rounds would wait behind its rows if large packets were lost, so those may take only a small one.
 inline bool is_short(const CopyPage& page) {
-  constexpr size_t kMostBytes = size_t{16} << 10;
+  const size_t most_bytes = size_t{page.is_urgent && !page.items.empty() ? 1U : 16U} << 10;
   constexpr size_t kBytesOfARow = 16;
   size_t bytes = kBytesOfARow * (page.drop.size() + page.items.size());
   for (const Fingerprint& each : page.drop) bytes += each.key.size();
   for (const Item& item : page.items) bytes += item.key.size() + item.value.size();
   for (const OriginImage& each : page.records) bytes += kBytesOfARow * (1 + each.results.size());
-  return bytes <= kMostBytes;
+  return bytes <= most_bytes;
 }
 
 inline Lane lane_of(const Message& message) {

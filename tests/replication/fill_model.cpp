@@ -33,6 +33,7 @@ struct Node {
   uint8_t first = kNone;
   std::array<uint8_t, kMostWrites + 2> reserve_ends{};
 
+  bool operator==(const Node&) const = default;
   [[nodiscard]] bool is_up() const { return health == Health::kUp; }
   [[nodiscard]] bool is_listed() const { return first != kNone; }
   [[nodiscard]] uint8_t reserve_end() const { return std::ranges::max(reserve_ends); }
@@ -87,7 +88,8 @@ class Explorer {
     Node* best = nullptr;
     for (Node& node : world.nodes) {
       if (!node.is_listed() || !node.is_up()) continue;
-      if (best == nullptr || (has(Rule::kLongestLogLeads) && node.first < best->first)) best = &node;
+      if (best == nullptr || (has(Rule::kLongestLogLeads) && node.first < best->first))
+        best = &node;
     }
     return best;
   }
@@ -142,7 +144,8 @@ class Explorer {
     for (Node& node : world.nodes) {
       std::fill(node.reserve_ends.begin() + latest, node.reserve_ends.end(), 0);
       if (has(Rule::kReservesApplyTheirTail)) commit(world, node, node.reserve_end() - 1);
-      if (node.is_listed() && has(Rule::kListAppliesUpToItsFillers)) commit(world, node, latest - 1);
+      if (node.is_listed() && has(Rule::kListAppliesUpToItsFillers))
+        commit(world, node, latest - 1);
       if (node.first == 0) node.recent = 0;
       if (node.health == Health::kGone) node = {Health::kGone};
     }
@@ -230,14 +233,16 @@ class Explorer {
     for (int index = 0; index < kMembers; ++index) {
       const Node& node = world.nodes[index];
       const bool matters = node.is_listed() || node.reserve_end() > 0;
-      expand_faults(node, matters && world.faults < bounds_.faults, [&](const char* name, Health health) {
-        step(name, index, [&](World& next, Node& victim) {
-          next.faults += victim.is_up() ? 1 : 0;
-          next.crashes += health == Health::kGone ? 1 : 0;
-          victim.health = health;
-        });
-      });
+      expand_faults(node, matters && world.faults < bounds_.faults,
+                    [&](const char* name, Health health) {
+                      step(name, index, [&](World& next, Node& victim) {
+                        next.faults += victim.is_up() ? 1 : 0;
+                        next.crashes += health == Health::kGone ? 1 : 0;
+                        victim.health = health;
+                      });
+                    });
       if (primary == nullptr || !node.is_up() || node.first <= primary->first) continue;
+      if (index > kFloor && node == world.nodes[index - 1]) continue;  // One spare stands for both.
       for (const bool ends : {false, true}) {
         if (serves(world)) {
           step(ends ? "copy to" : "unfinished copy to", index,

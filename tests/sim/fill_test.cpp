@@ -190,7 +190,8 @@ void run_calls_for_steps(FillJob& job, FillSteps& steps, int count) {
   for (int turn = 0; turn < 150 && steps.taken < end; ++turn) {
     const Op op = dice.one_of({Op::kPut, Op::kPut, Op::kGet, Op::kGet, Op::kErase, Op::kPutIf});
     const std::string value = op == Op::kPut || op == Op::kPutIf ? std::to_string(dice.next()) : "";
-    job.start(job.client(), {op, job.keys[dice.below(job.kSmallKeys - 1)], Value::copy_of(value)});
+    job.start(job.client(),
+              {op, job.keys[dice.below(FillJob::kSmallKeys - 1)], Value::copy_of(value)});
     job.cluster.agenda().run_until([&] { return steps.taken >= end; }, 4ms);
   }
 }

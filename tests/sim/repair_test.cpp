@@ -95,6 +95,11 @@ TEST(Learner, OneThatLosesLargePacketsIsPassedOver) {
     EXPECT_LT(job.cluster.now() - began, 10s) << bytes;
     EXPECT_FALSE(job.is_listed(job.outsider()));
     EXPECT_TRUE(job.get(job.client()) == value);
+    job.until([&] {
+      return job.view().range(job.cluster.layout().range_of(Script::kKey)).fillers.empty();
+    });
+    EXPECT_LT(job.cluster.now() - began, 10s) << bytes;
+    EXPECT_FALSE(job.is_listed(job.outsider()));
   }
 }
 

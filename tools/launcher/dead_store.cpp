@@ -48,7 +48,8 @@ bool is_settled(const core::View& view) {
     std::set<core::DomainId> due_in;
     for (const core::Member who : holders) held_in.insert(view.layout().domain_of(who.rank));
     for (const Rank rank : due) due_in.insert(view.layout().domain_of(rank));
-    if (!view.serves(range) || view.is_filling(range) || holders.size() < due.size() || held_in.size() < due_in.size()) {
+    if (!view.serves(range) || view.is_filling(range) || holders.size() < due.size() ||
+        held_in.size() < due_in.size()) {
       return false;
     }
   }

@@ -66,7 +66,8 @@ Readmission::Need Readmission::need() const {
   if (!view.meets_floor(up) || view.holds_last_copy(context_.self)) return Need::kIrreplaceable;
   // A range counts on a suspended member only while its rows are below the floor. And nothing
   // waits for a rank that is taken for dead: not repair, and not close.
-  return !view.ranges_of(context_.self).empty() || view.is_dead(context_.self) ? Need::kListed : Need::kNone;
+  return !view.ranges_of(context_.self).empty() || view.is_dead(context_.self) ? Need::kListed
+                                                                               : Need::kNone;
 }
 
 // If the queue came from a narrow link, the proof will show when that is mended.

@@ -149,7 +149,7 @@ class View {
   }
   // Whether some keys or all are lost, or behind firewalls.
   [[nodiscard]] bool has_only_dead_holders(RangeId id) const;
-  // Whether some range counts on `who`, and has no other holder that is up.
+  // Whether `who` has writes of some range that the other members that are up could not supply.
   [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
