@@ -164,7 +164,8 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
   }
   if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
   if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
-  if (arguments.reset_lost) fmt::print("reset          {} lost ranges, now empty\n", reset);
+  if (arguments.reset_lost)
+    fmt::print("reset          {} lost ranges, whose lost keys are now erased\n", reset);
   fmt::print("a write needs  {} node(s) in {} domain(s)\n", after.floor().nodes,
              after.floor().domains);
   fmt::print("serving        {} of {} ranges\n", after.layout().size() - outage.unavailable,

@@ -57,6 +57,33 @@ tools::HealthReport health_of(const core::ViewPtr& view, uint32_t first_answerin
   return core::assess(earlier, now);
 }
 
+TEST(Health, AFillerServesButCountsAsNoCopy) {
+  core::ViewPtr view = launch(tools::Shape{64, 1, 1}.sites());
+  const core::Members old = view->range({0}).holders;
+  view = View::advance(view, {.silent = {old.begin() + 1, old.end()}});
+  core::Change change;
+  for (core::RangeId id; id.value < view->layout().size(); id = id.next()) {
+    if (view->serves(id)) continue;
+    core::Promotion promotion{id, view->range(id).generation};
+    for (const core::Rank rank :
+         view->placement(id, [&](auto each) { return view->is_up(each); })) {
+      view->range(id).lists({rank}) ? promotion.holders.push_back({rank})
+                                    : promotion.fillers.push_back({{rank}, 1});
+    }
+    change.promotions.push_back(promotion);
+  }
+  view = View::advance(view, change);
+  const tools::HealthReport health = health_of(view);
+  EXPECT_EQ(health["verdict"], "degraded");
+  EXPECT_EQ(health["ranges"]["filling"], change.promotions.size());
+  EXPECT_EQ(health["survives"]["nodes"], 0);
+  EXPECT_THAT(tools::health_text(health), HasSubstr("new writes are safe"));
+
+  EXPECT_EQ(health_of(View::advance(view, {.exited = {old.front()}}))["verdict"], "unavailable");
+  EXPECT_EQ(health_of(View::advance(view, {.exited = {old.begin(), old.end()}}))["verdict"],
+            "lost");
+}
+
 TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
   const core::ViewPtr whole = launch(tools::Shape{2000, 8, 64}.sites());
   const tools::HealthReport calm = health_of(whole);

@@ -19,7 +19,7 @@ using Nodes = std::set<NodeId>;
 // What suspending some nodes would do to the ranges.
 enum class Harm : uint8_t {
   kNone,
-  kStall,   // Some would be unavailable until they are copied.
+  kStall,   // Some would fall below the floor, and have to be filled.
   kOutage,  // Some could not be copied.
 };
 

@@ -109,7 +109,7 @@ std::string describe_outage(const View& view, Outage outage) {
   }
   if (outage.unavailable == 0) return "every range serves again";
   return fmt::format(
-      "{} of {} ranges are unavailable until they are copied or their ranks return; if that "
+      "{} of {} ranges are unavailable until their ranks are replaced or return; if that "
       "lasts and the nodes are gone for good, run `holdfast recover --dead NODE...`",
       outage.unavailable, ranges);
 }
@@ -228,7 +228,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   add("now gone", ranks_in(left));
   for (const Recovery& recovery : change.recoveries) {
     add("declared dead by a recovery", recovery.dead);
-    if (recovery.reset_lost) parts.emplace_back("any lost ranges were reset and are empty");
+    if (recovery.reset_lost) parts.emplace_back("any lost keys were erased");
   }
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
