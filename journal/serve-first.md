@@ -1,0 +1,100 @@
+# Serve first, and copy afterwards
+
+This also says what a holder, a round and a commit mean once blocks are erasure-coded and gets walk past the holders, as all three change the same rules.
+
+## The problem
+
+A range that was left on under three nodes served nothing until it had been copied whole. So the stall grew with the data.
+
+| Job | Stall |
+|---|---|
+| 256 ranks on 16 machines, 250 MB a rank, two crashes | 33.2 s for an eighth of all keys, which broke promise 5 |
+| 40 ranks with 5 copies on 1 Gbit/s, three crashes; 105 MB and 1.05 GB a rank | 2.3 s and 18.7 s |
+| 24 ranks on 0.2 Gbit/s, 100 MB a rank, two crashes | 16.5 s |
+
+Each copy ran at the links' limit, so tuning could not help. At 2,000 nodes, a third of random 5% failures take this path.
+
+## What a holder, a round and a commit mean
+
+Every copy of a range is described by **the part of the log whose writes it has**. The view records that.
+
+| Member | Has the writes | In rounds | Answers |
+|---|---|---|---|
+| Holder | All | Yes | Any key, if it is the primary |
+| Filler | From `first` on | Yes | Only keys stored or erased since `first`, and only if no holder is up |
+| Reserve | From `first` to `last` | No | Nothing |
+
+The holders and fillers are the range's **list**. Two parts add up only if they leave no gap (`Reserve::extends`).
+
+- A **round** goes to the whole list. It shows that no later generation has served.
+- A **commit** means that the entry is on the whole list, and the list spans the floor. It says nothing about older rows.
+- A **holder** is a member that has every committed row. Only holders count as copies in `status`. A member may go only if the others have its writes.
+
+| | With coded blocks | With the walking get |
+|---|---|---|
+| Holder | Has every row, but a block's row is only its head. Fragments are on keepers, which the view does not list, so a fill moves only heads | Its node may mirror any key, and "not found" |
+| Filler | Has the heads written since `first`. As a primary it must **drop no fragment**, since a name that it does not know may belong to a head that it lacks. Nor may it tell a leaver that it can be spared | It must be visited like a holder, as it can carry on alone. As a primary it mirrors only the keys that `Replica::knows` |
+| Reserve | Its heads can become current again, so the same rule protects their fragments | It is not visited. It can serve only through a member of the list that has adopted a later view |
+| Round | Unchanged. Keepers are not in it | A walk visits `RangeState::list()`. A member that is joining is a learner, and closes the mirror as any learner does |
+| Commit | Needs the head on the list; the answer also needs safe fragments | Unchanged |
+| `Lost` | Is the primary's answer for one key after a round (`Outcome::is_lost`), or a log entry for a write. Too few fragments are a second reason for the same answer | Never mirrored |
+
+## The options
+
+Only the last one in each group was built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who takes new writes? | The survivors alone | Acknowledges writes below the floor |
+| | More copies | With 5, three crashes still do it, and it costs a quarter more memory |
+| | Learners that the view does not name | Saves one view, about 20 ms. But if the survivors die, nobody knows that the learners have acknowledged writes, and a returning holder serves old values |
+| | The council picks fillers in the view that suspends | Saves the same view. A filler is then listed before it has the tail and the records, and the council knows nothing of its room |
+| | **The primary joins them, and the council lists them** | It is the existing copy without the rows, and the existing promotion |
+| What may a filler answer? | Also the rows that the fill has brought so far | Saves some keys if all holders die. But the fillers would know different keys, so `Lost` and a reset would have to ask them all, and a stale table could not be reused |
+| | **Only what the log has written** | The view alone says who knows most |
+| How do a reserve's rows come back? | The filler pulls them under its own | A second kind of copy, in the other direction, and the keys wait for all the data |
+| | **The filler copies its recent keys to the reserve** | The existing copy of changes. It takes as long as the writes that were missed, and the reserve is then the primary |
+| Where do fillers go in the view? | In `holders`, with a flag | Any reader of that list that forgot the flag would count a copy that is not there |
+| | **In a list of their own** | Most that forget it count too few. The pipeline is the exception, as the first simulated seeds showed |
+
+## The rules, and why each is needed
+
+`tests/replication/fill_model.cpp` tries every order of writes, pauses, crashes, joins, finished and unfinished copies, and resets, for one key, four members and a floor of two.
+The test allows two writes and three faults. One run with four faults, of any member, had 35 million states and took 99 s. Neither found a fault. Members 0 and 1 begin as the holders.
+
+| Without the rule | A shortest counterexample |
+|---|---|
+| Writes need the floor | Pause 0; put; wake 0: a wrong answer |
+| Fillers take every write | Pause 0; join 2; put; pause 1; join 3: the put cannot be read |
+| Fillers get the tail | The same kind |
+| Fillers answer only recent keys | Pause 0; join 2; pause 1; join 3: "not found" for an old key |
+| Erased keys are recent | An erase at a filler cannot be read |
+| The longest log leads | A filler leads while a holder is up, and old keys cannot be read |
+| A copy is no longer than its source | A filler's learner passes for a holder |
+| The unlisted become reserves | Pause 0; join 2; crash 1: lost after one crash |
+| Reserves leave no gap | Pause 0; join 2; wake 0; put; pause 2; join 0: an old value |
+| Reserves apply their tail | Put; pause 1; join 2; pause 0; wake 1; join 1: the put is gone |
+| The list applies the log up to its fillers | Ten steps; see [bug 1001](bugs/1001-filler-listed-for-entries-it-lacked.md) |
+| `Lost` needs proof | Pause 0; pause 1: lost with no crash |
+| A reset drops the other rows | A row from an unfinished fill comes back |
+
+The model gives a view to all members at once, and has no diverging tails, eras, domains or leavers. The simulator covers those: its durability check holds fillers and
+reserves to their parts of the log after every answer and view, and half of its seeds aim faults at ranges that are being filled.
+
+## What the simulator found
+
+| Fault | Fix |
+|---|---|
+| The pipeline still went to the holders only. Half of all seeds failed the new check | It goes to the list |
+| A filler was listed for entries that it lacked ([1001](bugs/1001-filler-listed-for-entries-it-lacked.md)) | Places in the view count as committed |
+| Every member of a range with no holder counted as a last copy, which blocked a needed restart ([1002](bugs/1002-filler-taken-for-a-last-copy.md)) | One rule for all three kinds of member |
+| A lost page held up a filler's rounds ([1003](bugs/1003-page-holds-up-a-fillers-rounds.md)) | Its rows take the bulk lane |
+
+## What went
+
+- A range that does not serve never sends rows, so copies no longer join the log early for that case.
+- Urgent pages had one smoothed size, so that all ranges came back together. None waits for its copy now.
+- A second choice of list without the leavers. `meets_floor` now accepts any list whose staying members meet the lowered floor, so adding members always suffices.
+
+I expected urgent copies to lose their precedence too. They keep it, as it is what holds the time below the floor to 1.25 times the links' limit in a flood.
+The wait of up to 5 s when more ranks are silent than one domain and 5% also stays, since joining still dials.
