@@ -133,10 +133,10 @@ void assess_ranges(const Reading& now, HealthReport& health) {
       }
     }
     // A filler is no copy of the older keys, but every call waits for it.
-    for (const Filler& filler : view.range(range).fillers) {
-      serves = serves && now.ranks[filler.member.rank.value];
-    }
-    filling += view.is_filling(range) ? 1 : 0;
+    serves &= std::ranges::all_of(view.range(range).fillers, [&](const Filler& filler) {
+      return now.ranks[filler.member.rank.value].has_value();
+    });
+    filling += static_cast<uint32_t>(view.is_filling(range));
     lost += view.has_lost_keys(range) ? 1 : 0;
     refusing_values += view.stores_values(range) ? 0 : 1;
     unavailable += serves ? 0 : 1;

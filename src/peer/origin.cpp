@@ -36,6 +36,13 @@ Status status_without_memory(const Call& call) {
   return stores ? Status::kFull : Status::kUnavailable;
 }
 
+// A write that the primary has given up for good, or whose key is lost, never happens. A settle
+// says that as kCancelled, and the write itself as kUnavailable.
+void restate_if_never_done(Op op, Outcome& outcome) {
+  if (op == Op::kSettle && outcome.is_lost) outcome = {Status::kCancelled};
+  if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
+}
+
 }  // namespace
 
 void Origin::submit(CallId id, Call&& call, Time began) {
@@ -369,9 +376,7 @@ void Origin::on(Reply&& reply) {
     gate_.on_read(pending.permit, pending.key_kind, outcome.value.size());
   }
   if (op == Op::kWait && outcome.status == Status::kTimeout) return on_not_yet(number, pending);
-  if (op == Op::kSettle && outcome.is_lost) outcome = {Status::kCancelled};
-  // The primary has given up on the write, for good.
-  if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
+  restate_if_never_done(op, outcome);
   // A guest's write has its number from the guest, which repeats it.
   if (outcome.status == Status::kUnavailable && is_patient(pending.call.retry_for) &&
       !pending.call.author && !outcome.is_lost) {

@@ -190,7 +190,6 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
   } else if (needs_missing_key(request)) {
     const bool is_lost = services_.missing_keys_are_lost(request.range);
-    if (is_lost) services_.context.count("write_of_lost_key");
     entry.result = {is_lost ? Status::kUnavailable : Status::kCancelled};
   } else if (erases_many(request)) {
     decide_erase_all(request, services_.context.view->version_at(generation_, sequence), entry);

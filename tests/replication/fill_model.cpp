@@ -223,53 +223,64 @@ class Explorer {
                                                     : nullptr;
   }
 
+  void step(const char* name, int member, const auto& change) {
+    World next = reached_[at_].world;
+    change(next, next.nodes[member]);
+    reach(next, name, member);
+  }
+
   void expand(World world) {
-    const auto step = [&](const char* name, int member, const auto& change) {
-      World next = world;
-      change(next, next.nodes[member]);
-      reach(next, name, member);
-    };
     const Node* primary = primary_of(world);
     for (int index = 0; index < kMembers; ++index) {
       const Node& node = world.nodes[index];
-      const bool matters = node.is_listed() || node.reserve_end() > 0;
-      expand_faults(node, matters && world.faults < bounds_.faults,
-                    [&](const char* name, Health health) {
-                      step(name, index, [&](World& next, Node& victim) {
-                        next.faults += victim.is_up() ? 1 : 0;
-                        next.crashes += health == Health::kGone ? 1 : 0;
-                        victim.health = health;
-                      });
-                    });
-      if (primary == nullptr || !node.is_up() || node.first <= primary->first) continue;
-      if (index > kFloor && node == world.nodes[index - 1]) continue;  // One spare stands for both.
-      for (const bool ends : {false, true}) {
-        if (serves(world)) {
-          step(ends ? "copy to" : "unfinished copy to", index,
-               [&](World& next, Node& learner) { copy(next, learner, ends); });
-        } else if (!node.is_listed()) {
-          step(ends ? "join" : "unfinished join of", index,
-               [&](World& next, Node& learner) { join(next, learner, ends); });
-        }
-      }
-    }
-    if (primary == nullptr) return;
-    const auto leader = static_cast<int>(primary - world.nodes.data());
-    if (world.writes < bounds_.writes && (serves(world) || !has(Rule::kWritesNeedTheFloor))) {
-      step("put at", leader, [&](World& next, Node&) { write(next, Write::kPut); });
-      step("erase at", leader, [&](World& next, Node&) { write(next, Write::kErase); });
-      step("other write at", leader, [&](World& next, Node&) { write(next, Write::kOtherKey); });
-    }
-    if (serves(world) && primary->first > 0 && primary->first == lost_before(world)) {
-      step("reset at", leader, [&](World& next, Node&) { reset(next); });
+      expand_faults(world, index);
+      if (&node == primary) expand_calls(world, index);
+      if (primary != nullptr && node.is_up() && node.first > primary->first)
+        expand_copies(world, index);
     }
   }
 
   // A member that is paused may wake or crash without counting as another fault.
-  static void expand_faults(const Node& node, bool may_fail, const auto& become) {
+  void expand_faults(const World& world, int index) {
+    const Node& node = world.nodes[index];
+    const bool may_fail =
+        (node.is_listed() || node.reserve_end() > 0) && world.faults < bounds_.faults;
     if (node.health == Health::kGone || (node.is_up() && !may_fail)) return;
+    const auto become = [&](const char* name, Health health) {
+      step(name, index, [&](World& next, Node& victim) {
+        next.faults += victim.is_up() ? 1 : 0;
+        next.crashes += health == Health::kGone ? 1 : 0;
+        victim.health = health;
+      });
+    };
     node.is_up() ? become("pause", Health::kPaused) : become("wake", Health::kUp);
     become("crash", Health::kGone);
+  }
+
+  void expand_copies(const World& world, int index) {
+    const Node& node = world.nodes[index];
+    if (index > kFloor && node == world.nodes[index - 1]) return;  // One spare stands for both.
+    for (const bool ends : {false, true}) {
+      if (serves(world)) {
+        step(ends ? "copy to" : "unfinished copy to", index,
+             [&](World& next, Node& learner) { copy(next, learner, ends); });
+      } else if (!node.is_listed()) {
+        step(ends ? "join" : "unfinished join of", index,
+             [&](World& next, Node& learner) { join(next, learner, ends); });
+      }
+    }
+  }
+
+  void expand_calls(const World& world, int primary) {
+    if (world.writes < bounds_.writes && (serves(world) || !has(Rule::kWritesNeedTheFloor))) {
+      step("put at", primary, [&](World& next, Node&) { write(next, Write::kPut); });
+      step("erase at", primary, [&](World& next, Node&) { write(next, Write::kErase); });
+      step("other write at", primary, [&](World& next, Node&) { write(next, Write::kOtherKey); });
+    }
+    const uint8_t first = world.nodes[primary].first;
+    if (serves(world) && first > 0 && first == lost_before(world)) {
+      step("reset at", primary, [&](World& next, Node&) { reset(next); });
+    }
   }
 
   void reach(const World& world, const char* step, int member) {
