@@ -1,11 +1,12 @@
 // `holdfast plan`: copies, memory, hops and odds of loss for a job that is yet to be submitted.
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <set>
+#include <numeric>
 
 #include "cli/command.h"
 #include "config/setting.h"
@@ -28,7 +29,7 @@ constexpr double kMebibyte = 1 << 20;
 
 struct Question {
   uint32_t nodes = 0;
-  uint32_t ranks_per_node = 1;
+  std::string ranks_per_node = "1";
   uint32_t nodes_per_domain = 0;
   std::string topology;
   std::string hosts;
@@ -39,18 +40,41 @@ struct Question {
   bool json = false;
 };
 
-void check_size(size_t nodes, uint32_t ranks_per_node) {
+// Each node's ranks, from one number for all, or from a list such as Slurm's "24,4(x5)".
+std::vector<uint32_t> ranks_by_node(const std::string& list, size_t nodes) {
   if (nodes == 0) throw std::invalid_argument("give the job's size with --nodes or --topology");
-  if (nodes * ranks_per_node > core::kMaxRanks) {
-    throw std::invalid_argument(fmt::format("{} nodes of {} ranks are past the limit of {} ranks",
-                                            nodes, ranks_per_node, core::kMaxRanks));
+  std::vector<uint32_t> counts;
+  for (const std::string& item : std::vector<std::string>(absl::StrSplit(list, ','))) {
+    const auto number = [](const std::string& text) -> uint32_t {
+      return core::Setting{"--ranks-per-node", text}.as_number(1, core::kMaxRanks);
+    };
+    const size_t mark = item.ends_with(')') ? item.find("(x") : item.npos;
+    const size_t times =
+        mark == item.npos ? 1 : number(item.substr(mark + 2, item.size() - mark - 3));
+    if (counts.size() <= nodes) counts.insert(counts.end(), times, number(item.substr(0, mark)));
   }
+  if (counts.size() == 1) counts = std::vector(nodes, counts[0]);
+  if (counts.size() != nodes) {
+    throw std::invalid_argument(
+        fmt::format("--ranks-per-node needs one number, or one for each of the {} nodes", nodes));
+  }
+  if (const auto ranks = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+      ranks > core::kMaxRanks) {
+    throw std::invalid_argument(
+        fmt::format("{} ranks are past the limit of {} ranks", ranks, core::kMaxRanks));
+  }
+  return counts;
 }
 
 std::vector<core::Site> sites_of(const Question& question) {
+  std::vector<core::Site> sites;
   if (question.topology.empty()) {
-    check_size(question.nodes, question.ranks_per_node);
-    return core::uniform_sites(question.nodes, question.ranks_per_node, question.nodes_per_domain);
+    const std::vector<uint32_t> ranks = ranks_by_node(question.ranks_per_node, question.nodes);
+    const auto nodes = core::uniform_sites(question.nodes, 1, question.nodes_per_domain);
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      sites.insert(sites.end(), ranks[node], nodes[node]);
+    }
+    return sites;
   }
   const core::Topology topology(question.topology);
   std::vector<std::string> hosts =
@@ -60,10 +84,11 @@ std::vector<core::Site> sites_of(const Question& question) {
                                             question.nodes, question.topology, hosts.size()));
   }
   if (question.nodes > 0) hosts.resize(question.nodes);
-  check_size(hosts.size(), question.ranks_per_node);
-  std::vector<core::Site> sites;
-  for (const std::string& host : std::set(hosts.begin(), hosts.end())) {
-    sites.insert(sites.end(), question.ranks_per_node, {host, topology.domain_of(host)});
+  const std::vector<uint32_t> ranks = ranks_by_node(question.ranks_per_node, hosts.size());
+  std::map<std::string, uint32_t> by_host;
+  for (size_t node = 0; node < hosts.size(); ++node) by_host[hosts[node]] = ranks[node];
+  for (const auto& [host, count] : by_host) {
+    sites.insert(sites.end(), count, {host, topology.domain_of(host)});
   }
   return sites;
 }
@@ -100,6 +125,21 @@ void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::
   }
 }
 
+// By default the ranks of a node share its memory.
+void advise_on_wide_nodes(const Layout& layout, std::vector<std::string>& advice) {
+  std::vector<uint64_t> budgets;
+  for (core::Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    budgets.push_back((uint64_t{1} << 40) / layout.ranks_of(layout.node_of(rank)).size());
+  }
+  if (std::ranges::count(budgets, budgets[0]) == std::ssize(budgets)) return;
+  const core::Fill fill = core::fill_of(layout, budgets);
+  if (!fill.is_uneven()) return;
+  advice.push_back(fmt::format(
+      "If the nodes have equal memory, the store holds {:.0f}% of what that allows, as node {:?} "
+      "fills first. Run equal numbers of ranks on each node.",
+      100 * fill.bytes / fill.even_bytes, layout.name_of(layout.node_of(fill.first))));
+}
+
 std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t link_budget) {
   std::vector<std::string> advice;
   if (layout.on_one_host()) {
@@ -124,6 +164,7 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
         "Ask for equal numbers of nodes in each domain.",
         layout.name_of(odds.fullest), odds.fullest_node));
   }
+  advise_on_wide_nodes(layout, advice);
   const uint32_t usual_budget = core::Settings{}.link_budget;
   const uint32_t usual_hops = core::Digits::choose(layout, usual_budget).hops();
   const core::Digits digits = core::Digits::choose(layout, link_budget);
@@ -217,8 +258,8 @@ void declare(CLI::App& app, Question& question) {
   const auto count = CLI::Range(1U, core::kMaxRanks);
   auto* nodes = app.add_option("--nodes", question.nodes, "Nodes; with --topology, its first N")
                     ->check(count);
-  app.add_option("--ranks-per-node", question.ranks_per_node, "Ranks on each node")
-      ->check(count)
+  app.add_option("--ranks-per-node", question.ranks_per_node,
+                 "Ranks on each node, or a list such as 24,4(x5)")
       ->capture_default_str();
   auto* topology = app.add_option("--topology", question.topology, "File of hosts and domains");
   app.add_option("--nodes-per-domain", question.nodes_per_domain, "Nodes in each chassis")

@@ -119,10 +119,22 @@ class Ensemble : Observer {
         [&] { return std::make_unique<Ledger>(self, fmt::format("l{}", cycle), tasks_, lease_); });
   }
 
+  // Only two crashes may fail a task.
+  std::optional<TaskClaim> next_task(Ledger& ledger) {
+    while (true) {
+      try {
+        return surely([&] { return ledger.claim(); });
+      } catch (const TaskFailed&) {
+        require(deaths_ == 2, "ledger", "an innocent task failed");
+        counts_["task_put_back"] += surely([&] { return ledger.pages().retry_failed(); });
+      }
+    }
+  }
+
   void work_off_ledger(Program& self, int number) {
     Cycle& cycle = cycles_[number];
     const std::unique_ptr<Ledger> ledger = open_ledger(self, number);
-    for (Instant asked = cluster_.now(); const auto claim = surely([&] { return ledger->claim(); });
+    for (Instant asked = cluster_.now(); const auto claim = next_task(*ledger);
          asked = cluster_.now()) {
       require(asked <= cycle.retired, "ledger", "a task was claimed after retiring");
       self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(100us, 6s / (tasks_ + 1))));

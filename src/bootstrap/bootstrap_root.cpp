@@ -6,9 +6,11 @@
 
 #include "bootstrap/absent_ranks.h"
 #include "bootstrap/collector.h"
+#include "bootstrap/memory_shares.h"
 #include "bootstrap/node_names.h"
 #include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
+#include "kademlia/budget.h"
 #include "membership/view/announcements.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
@@ -293,16 +295,17 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
                                                                const std::vector<Rank>& absent) {
   has_newcomer_ = false;
   std::vector<Site> sites;
-  std::vector<uint64_t> budgets;
+  std::vector<MemoryShare> shares = memory_shares(machines_);
+  const std::vector<uint64_t> budgets = memory_budgets(ranks_, shares);
   for (const Registration& rank : ranks_) {
     sites.push_back(rank.site);
-    budgets.push_back(rank.budget);
     if (!has_ip(reached_at_) || !rank.fixed || !is_loopback(rank.address)) continue;
     fail(fmt::format(
         "rank {} listens on the loopback address {}, but the job spans several hosts; unset "
         "HOLDFAST_ADDRESS, or name an interface that all nodes share",
         rank.rank.value, ip_text(rank.address)));
   }
+  if (std::ranges::count(shares, shares[0]) == std::ssize(shares)) shares.resize(1);
   std::vector<Kernel> kernels;
   for (const MachineFacts& machine : machines_) kernels.push_back(kernel_of(machine.kernel));
   std::vector<Network> all = networks();
@@ -311,6 +314,7 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
     Roster roster{{}, network->addresses, budgets, kernels, outset, absent};
+    roster.outset.plan.memory_shares = shares;
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);
     } catch (const std::invalid_argument& error) {
@@ -320,6 +324,8 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
         tree_.emplace(start_, meeting_.secret, EncodedRoster{trial, encode_value(roster)})
             .prepare();
     if (progress.stage == Progress::Stage::kReady) {
+      const std::string shortfall = describe_capacity(tree_->view()->layout(), budgets);
+      if (!shortfall.empty() && config_.log) config_.log(shortfall);
       if (network != &all.front() && config_.log) {
         config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
                                 describe_faults({all.data(), network})));

@@ -42,8 +42,8 @@ struct RankConfig {
   PortRange ports;
   uint32_t copies = 0;  // 0: chosen from the job's size.
   Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
-  // If set, replaces settings.memory_budget, given how many ranks share this rank's host.
-  std::function<uint64_t(uint32_t ranks_on_host)> memory_budget;
+  std::vector<MemoryLimit> memory_limits;
+  bool has_default_budget = false;  // Its share of those limits replaces settings.memory_budget.
   // All ranks must agree on these two, as on size and copies.
   Generation first_generation{1};
   uint64_t snapshot_id = 0;          // Of the snapshot to restore; 0 for none.
@@ -62,7 +62,9 @@ struct RankConfig {
   // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
 
-  [[nodiscard]] uint64_t fixed_budget() const { return memory_budget ? 0 : settings.memory_budget; }
+  [[nodiscard]] uint64_t fixed_budget() const {
+    return has_default_budget ? 0 : settings.memory_budget;
+  }
 };
 
 }  // namespace holdfast::core

@@ -1,16 +1,20 @@
 #include "config/memory.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <string>
 #include <vector>
 
-#include "base/types.h"
+#include "base/checksum.h"
 
 namespace holdfast::core {
 namespace {
@@ -69,32 +73,72 @@ std::vector<fs::path> group_directories(const fs::path& root, const CgroupVersio
   return directories;
 }
 
-}  // namespace
+// Each limit's bytes, by a name that is the same in all processes under it.
+using LimitsByName = std::map<std::string, uint64_t>;
 
-uint64_t memory_limit(const fs::path& root) {
-  auto least = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  // Past memory.high the kernel throttles a process, and the job would take it for paused.
-  for (const CgroupVersion& version :
-       {CgroupVersion{"cgroup", "memory", {"memory.limit_in_bytes"}},
-        CgroupVersion{"cgroup2", "", {"memory.max", "memory.high"}}}) {
-    for (const fs::path& directory : group_directories(root, version)) {
-      for (const std::string& file : version.limit_files) {
-        if (uint64_t limit = 0; std::ifstream(directory / file) >> limit)
-          least = std::min(least, limit);
+void add_limit(LimitsByName& limits, const std::string& name, uint64_t bytes) {
+  uint64_t& known = limits.try_emplace(name, bytes).first->second;
+  known = std::min(known, bytes);
+}
+
+// A group is named by its inode, as its path differs from one container to the next.
+void add_cgroup_limits(LimitsByName& limits, const fs::path& root, const CgroupVersion& version) {
+  const std::vector<fs::path> directories = group_directories(root, version);
+  for (const fs::path& directory : directories) {
+    struct stat group {};
+    if (stat(directory.c_str(), &group) != 0) continue;
+    uint64_t own = UINT64_MAX;
+    for (const std::string& file : version.limit_files) {
+      if (uint64_t limit = 0; std::ifstream(directory / file) >> limit) own = std::min(own, limit);
+    }
+    add_limit(limits, fmt::format("cgroup {} {}", group.st_dev, group.st_ino), own);
+    if (directory != directories.front()) continue;
+    // Version 1 also tells a container the least limit of the ancestors that it cannot see.
+    for (const Strings& line : split_lines(directory / "memory.stat", ' ')) {
+      uint64_t above = 0;
+      if (line[0] == "hierarchical_memory_limit" && absl::SimpleAtoi(line.back(), &above) &&
+          above < own) {
+        add_limit(limits, fmt::format("ancestor of {}", above), above);
       }
     }
   }
-  return least;
 }
 
-uint64_t default_memory_budget(uint64_t limit, uint32_t ranks_on_host) {
-  uint64_t share = limit / std::max(ranks_on_host, 1U);
-  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
-    if (rlimit own{}; getrlimit(resource, &own) == 0)
-      share = std::min<uint64_t>(share, own.rlim_cur);
+// Slurm may enforce it by polling, with no cgroup. It is 0 if the job has all of the node.
+uint64_t slurm_memory_on_node(const Environment& environment) {
+  const auto number = [&](const char* name) -> uint64_t {
+    uint32_t value = 0;
+    return absl::SimpleAtoi(environment(name), &value) ? value : 0;
+  };
+  for (const uint64_t mebibytes :
+       {number("SLURM_MEM_PER_NODE"), number("SLURM_MEM_PER_CPU") * number("SLURM_CPUS_ON_NODE"),
+        number("SLURM_MEM_PER_GPU") * number("SLURM_GPUS_ON_NODE")}) {
+    if (mebibytes != 0) return std::min<uint64_t>(mebibytes, UINT32_MAX) << 20;
   }
-  // The least budget still takes the largest value, an overwrite of it, and repair.
-  return std::max<uint64_t>(share / 4, 4 * kMaxValueBytes);
+  return 0;
+}
+
+}  // namespace
+
+std::vector<MemoryLimit> memory_limits(const Environment& environment, const fs::path& root) {
+  const auto of_host = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  LimitsByName shared;
+  add_cgroup_limits(shared, root, {"cgroup", "memory", {"memory.limit_in_bytes"}});
+  // Past memory.high the kernel throttles a process, and the job would take it for paused.
+  add_cgroup_limits(shared, root, {"cgroup2", "", {"memory.max", "memory.high"}});
+  if (const uint64_t bytes = slurm_memory_on_node(environment); bytes != 0) {
+    add_limit(shared, "slurm " + environment("SLURMD_NODENAME"), bytes);
+  }
+  std::vector<MemoryLimit> limits{{hash_of("host"), of_host}};
+  for (const auto& [name, bytes] : shared) {
+    if (bytes < of_host) limits.push_back({hash_of(name), bytes});
+  }
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit own{}; getrlimit(resource, &own) == 0 && own.rlim_cur < of_host) {
+      limits.push_back({0, own.rlim_cur});
+    }
+  }
+  return limits;
 }
 
 }  // namespace holdfast::core

@@ -1,16 +1,16 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
+#include <vector>
+
+#include "config/launcher.h"
+#include "wire/memory_limits.h"
 
 namespace holdfast::core {
 
-// The node's memory, or the least limit of this process's cgroups if that is less. Tests pass
-// another `root` for the system's files.
-uint64_t memory_limit(const std::filesystem::path& root = "/");
-
-// A rank's budget if the user gives none. Most of its share of `limit`, and of what `ulimit -v`
-// and `ulimit -d` allow it, stays with the application.
-uint64_t default_memory_budget(uint64_t limit, uint32_t ranks_on_host);
+// Every limit on this process's memory: the host's, its cgroups', Slurm's, and those of `ulimit`.
+// Tests pass another `root` for the system's files.
+std::vector<MemoryLimit> memory_limits(const Environment& environment,
+                                       const std::filesystem::path& root = "/");
 
 }  // namespace holdfast::core

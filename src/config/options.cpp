@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/user_input.h"
+#include "bootstrap/memory_shares.h"
 #include "config/launch_variables.h"
 #include "config/memory.h"
 #include "config/site.h"
@@ -16,7 +17,6 @@
 namespace holdfast::core {
 namespace {
 
-constexpr uint64_t kLeastMemory = 1 << 20;
 constexpr uint32_t kMostRequeues = 1 << 30;
 constexpr uint32_t kMostSnapshotsKept = 1'000'000;
 constexpr Duration kOpenTimeout = std::chrono::seconds(300);
@@ -113,9 +113,7 @@ void read_budgets(const holdfast_options& options, const Sources& sources, RankC
   if (const Setting memory = sources.text("memory", options.memory); memory.given()) {
     config.settings.memory_budget = memory.as_bytes(kLeastMemory);
   } else {
-    config.memory_budget = [](uint32_t ranks_on_host) {
-      return default_memory_budget(memory_limit(), ranks_on_host);
-    };
+    config.has_default_budget = true;
   }
 }
 
@@ -240,6 +238,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
     config.ports = ports.as_ports();
   }
   read_budgets(options, sources, config);
+  config.memory_limits = memory_limits(environment);
   // ReadMode says what leases gain, and why they are off.
   config.settings.reads = static_cast<ReadMode>(
       sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));

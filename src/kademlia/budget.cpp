@@ -1,5 +1,7 @@
 #include "kademlia/budget.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -11,6 +13,8 @@
 
 namespace holdfast::core {
 namespace {
+
+constexpr double kWithTables = 1.1;
 
 // A loss displaces no other holder, so only the ranges of the lost ranks are placed again.
 uint32_t most_ranges_without(const Layout& layout, std::span<const Rank> lost,
@@ -40,16 +44,22 @@ uint32_t most_ranges_without(const Layout& layout, std::span<const Rank> lost,
   return most;
 }
 
-}  // namespace
-
-uint32_t most_ranges_after_a_loss(const Layout& layout) {
+std::vector<std::vector<RangeId>> ranges_by_holder(const Layout& layout) {
   std::vector<std::vector<RangeId>> held(layout.size());
-  std::vector<std::vector<Rank>> losses(layout.node_count() + layout.domain_count());
-  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    const RangeId range{rank.value};
+  for (RangeId range; range.value < layout.size(); range = range.next()) {
     for (const Rank holder : place(layout, range, [](Rank) { return true; })) {
       held[holder.value].push_back(range);
     }
+  }
+  return held;
+}
+
+}  // namespace
+
+uint32_t most_ranges_after_a_loss(const Layout& layout) {
+  const std::vector<std::vector<RangeId>> held = ranges_by_holder(layout);
+  std::vector<std::vector<Rank>> losses(layout.node_count() + layout.domain_count());
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     losses[layout.node_of(rank).value].push_back(rank);
     losses[layout.node_count() + layout.domain_of(rank).value].push_back(rank);
   }
@@ -61,7 +71,6 @@ uint32_t most_ranges_after_a_loss(const Layout& layout) {
 }
 
 double budget_for(const Layout& layout, double data, double largest_value) {
-  constexpr double kWithTables = 1.1;
   constexpr double kChanceOfOverflow = 0.001;
   constexpr uint64_t kSample = 1000;
   if (data == 0) return 0;
@@ -71,6 +80,39 @@ double budget_for(const Layout& layout, double data, double largest_value) {
   const double excess = tail / 3 + std::sqrt(tail * tail / 9 + 2 * tail * mean);
   const double usable = static_cast<double>(for_user_data(kSample)) / kSample;
   return std::min(mean + excess, data) * kWithTables / usable;
+}
+
+Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets) {
+  const std::vector<std::vector<RangeId>> held = ranges_by_holder(layout);
+  Fill fill{.bytes = HUGE_VAL};
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const double room = static_cast<double>(for_user_data(budgets[rank.value])) / kWithTables;
+    fill.even_bytes += room / layout.copies();
+    if (held[rank.value].empty()) continue;
+    const double bytes = room * layout.size() / static_cast<double>(held[rank.value].size());
+    if (bytes < fill.bytes) fill = {bytes, rank, fill.even_bytes};
+  }
+  return fill;
+}
+
+std::string describe_capacity(const Layout& layout, std::span<const uint64_t> budgets) {
+  constexpr double kMiB = 1 << 20;
+  const Fill fill = fill_of(layout, budgets);
+  const auto safe = static_cast<double>(safe_capacity(layout, budgets));
+  if (safe > 0 && safe / kWithTables <= fill.bytes) {
+    return fmt::format(
+        "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
+        "after any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
+        safe / kMiB);
+  }
+  if (!fill.is_uneven()) return {};
+  return fmt::format(
+      "this job stores about {:.1f} MiB, which is {:.0f}% of what its budgets allow, as rank {} on "
+      "node {:?} fills first; give all nodes equal numbers of ranks, all ranks equal memory, and "
+      "all "
+      "domains equal numbers of nodes",
+      fill.bytes / kMiB, 100 * fill.bytes / fill.even_bytes, fill.first.value,
+      layout.name_of(layout.node_of(fill.first)));
 }
 
 }  // namespace holdfast::core

@@ -13,7 +13,7 @@ inline constexpr uint64_t kOverdraft = 2;
 
 // How many bytes the job may store, counting one copy, so that after any two nodes fail the rest
 // have room for three. It is 0 if the ranks' own budgets see to that, as in any job of even nodes.
-// `budgets` has an entry for each rank; 0 stands for a share of its node's memory.
+// `budgets` has an entry for each rank.
 uint64_t safe_capacity(const Layout& layout, std::span<const uint64_t> budgets);
 
 }  // namespace holdfast::core

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/block_pool.h"
+#include "bootstrap/memory_shares.h"
 #include "bootstrap/startup.h"
 #include "directory/restart_notes.h"
 #include "guest/gateway.h"
@@ -39,14 +40,19 @@ constexpr Duration kLongestDrainRest = 1ms;
 // Enough for a few thousand small calls, even while repair overdraws the budget.
 constexpr uint64_t kLeastRoom = uint64_t{1} << 20;
 
-uint32_t ranks_on_host(const View& view, Rank self) {
-  const Address& own = view.state(self).address;
-  uint32_t count = 0;
+uint64_t own_memory_share(const View& view, Member self, std::span<const MemoryLimit> limits) {
+  const std::vector<MemoryShare>& shares = view.plan().memory_shares;
+  const MemoryShare& at_launch = shares.at(shares.size() == 1 ? 0 : self.rank.value);
+  if (self.incarnation == Incarnation{}) return at_launch.bytes;
+  const RankState& own = view.state(self.rank);
+  uint32_t on_machine = 0;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    const Address& address = view.state(rank).address;
-    if (address.ip == own.ip || (is_loopback(address) && is_loopback(own))) ++count;
+    const RankState& other = view.state(rank);
+    if (own.kernel != Kernel{} ? other.kernel == own.kernel : other.address.ip == own.address.ip) {
+      ++on_machine;
+    }
   }
-  return count;
+  return share_after_restart(at_launch, limits, on_machine);
 }
 
 // What the job's record said. A background task fills it, as reading the file may block.
@@ -67,16 +73,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     Settings settings = config_.settings;
     settings.link_budget =
         std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);
-    if (config_.memory_budget) {
-      settings.memory_budget = config_.memory_budget(ranks_on_host(*view, self().rank));
+    if (config_.has_default_budget) {
+      settings.memory_budget =
+          default_memory_budget(own_memory_share(*view, self(), config_.memory_limits));
     }
     kept_free_ = settings.memory_budget - for_user_data(settings.memory_budget);
-    if (view->capacity() > 0 && self() == Member{}) {
-      log(fmt::format(
-          "this job stores at most {:.1f} MiB, so that its smallest nodes have room for a copy "
-          "after any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
-          static_cast<double>(view->capacity()) / (1 << 20)));
-    }
     links_.emplace(reactor(), net_.identity, config_.settings.link_budget,
                    static_cast<Links::Receiver&>(*this));
     peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "wire/batch_job.h"
+#include "wire/memory_limits.h"
 
 // What a job's view says about its snapshots.
 namespace holdfast::core {
@@ -62,7 +63,9 @@ struct SavePlan {
   Lineage lineage;
   RestoreSource source;
   std::optional<Tenant> tenant;  // If it saves itself.
-  HOLDFAST_FIELDS(series, lineage, source, tenant)
+  // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
+  std::vector<MemoryShare> memory_shares;
+  HOLDFAST_FIELDS(series, lineage, source, tenant, memory_shares)
 };
 
 // How far a job that saves itself has come with its last snapshot.

@@ -5,6 +5,7 @@
 
 #include "base/value.h"
 #include "wire/batch_job.h"
+#include "wire/memory_limits.h"
 #include "wire/view_image.h"
 
 // What ranks tell each other before the job runs.
@@ -28,7 +29,8 @@ struct MachineFacts {
   bool named_by_user = false;
   std::string kernel;  // Its boot ID. Empty if that cannot be read.
   std::vector<Address> addresses;
-  HOLDFAST_FIELDS(named_by_user, kernel, addresses)
+  std::vector<MemoryLimit> memory_limits;
+  HOLDFAST_FIELDS(named_by_user, kernel, addresses, memory_limits)
 };
 
 // Tells rank 0 that a rank is ready to start. The rank repeats it while it waits.

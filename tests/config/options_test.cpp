@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "bootstrap/memory_shares.h"
 #include "config/launch_variables.h"
 #include "config/memory.h"
 #include "runtime/address.h"
@@ -91,7 +92,7 @@ TEST(Options, AnOptionBeatsItsVariable) {
           .config;
   EXPECT_EQ(config.rank, 0);
   EXPECT_EQ(config.settings.memory_budget, uint64_t{2} << 30);
-  EXPECT_FALSE(config.memory_budget);
+  EXPECT_FALSE(config.has_default_budget);
 }
 
 TEST(Options, ReadsSizesAndPorts) {
@@ -209,6 +210,16 @@ class Memory : public testing::Test {
     std::filesystem::create_directories((root.path() / file).parent_path());
     std::ofstream(root.path() / file) << text << '\n';
   }
+  MachineFacts rank_with(std::map<std::string, std::string> variables = {}) {
+    const Environment environment = [&](const char* name) { return variables[name]; };
+    return {.kernel = "one", .memory_limits = memory_limits(environment, root.path())};
+  }
+  uint64_t least_limit() { return memory_shares(std::vector{rank_with()})[0].bytes; }
+  static std::vector<uint64_t> shares_of(const std::vector<MachineFacts>& ranks) {
+    std::vector<uint64_t> bytes;
+    std::ranges::transform(memory_shares(ranks), std::back_inserter(bytes), &MemoryShare::bytes);
+    return bytes;
+  }
   static constexpr const char* kUnifiedMount =
       "35 24 0:30 / /sys/fs/cgroup rw,nosuid shared:9 - cgroup2 cgroup2 rw,nsdelegate";
   tools::ScratchDirectory root;
@@ -220,7 +231,7 @@ TEST_F(Memory, TheTightestAncestorCounts) {
   write("sys/fs/cgroup/slurm/job_1/task_0/memory.max", "max");
   write("sys/fs/cgroup/slurm/job_1/memory.max", "1000000");
   write("sys/fs/cgroup/slurm/memory.max", "2000000");
-  EXPECT_EQ(memory_limit(root.path()), 1000000);
+  EXPECT_EQ(least_limit(), 1000000);
 }
 
 TEST_F(Memory, ReadsTheFirstKindOfCgroupToo) {
@@ -231,7 +242,7 @@ TEST_F(Memory, ReadsTheFirstKindOfCgroupToo) {
   write("proc/self/cgroup", "5:cpu:/other\n4:memory:/job\n0::/");
   write("sys/fs/cgroup/memory/other/memory.limit_in_bytes", "1000000");
   write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000000");
-  EXPECT_EQ(memory_limit(root.path()), 3000000);
+  EXPECT_EQ(least_limit(), 3000000);
 }
 
 TEST_F(Memory, TheLimitAtWhichTheKernelThrottlesCounts) {
@@ -239,14 +250,14 @@ TEST_F(Memory, TheLimitAtWhichTheKernelThrottlesCounts) {
   write("proc/self/cgroup", "0::/job");
   write("sys/fs/cgroup/job/memory.max", "2000000");
   write("sys/fs/cgroup/job/memory.high", "1000000");
-  EXPECT_EQ(memory_limit(root.path()), 1000000);
+  EXPECT_EQ(least_limit(), 1000000);
 }
 
 TEST_F(Memory, ControllersMayShareAMountAnywhere) {
   write("proc/self/mountinfo", R"(40 36 0:36 / /my\040groups rw - cgroup none rw,cpuset,memory)");
   write("proc/self/cgroup", "4:cpuset,memory:/job");
   write("my groups/job/memory.limit_in_bytes", "3000000");
-  EXPECT_EQ(memory_limit(root.path()), 3000000);
+  EXPECT_EQ(least_limit(), 3000000);
 }
 
 TEST_F(Memory, AContainerMayMountOnlyItsOwnPart) {
@@ -256,13 +267,57 @@ TEST_F(Memory, AContainerMayMountOnlyItsOwnPart) {
   write("proc/self/cgroup", "4:memory:/docker/1/job");
   write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000000");
   write("neighbour/memory.limit_in_bytes", "1000000");
-  EXPECT_EQ(memory_limit(root.path()), 3000000);
+  EXPECT_EQ(least_limit(), 3000000);
 }
 
 TEST_F(Memory, RanksShareAQuarterOfTheNode) {
-  EXPECT_EQ(memory_limit(root.path()), sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  EXPECT_EQ(default_memory_budget(uint64_t{256} << 30, 8), uint64_t{8} << 30);
-  EXPECT_EQ(default_memory_budget(1 << 30, 64), 256 << 20);
+  EXPECT_EQ(least_limit(), sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  EXPECT_EQ(default_memory_budget(uint64_t{32} << 30), uint64_t{8} << 30);
+}
+
+TEST_F(Memory, TheFloorTakesAtMostHalfOfAShare) {
+  EXPECT_EQ(default_memory_budget(600 << 20), 256 << 20);
+  EXPECT_EQ(default_memory_budget(16 << 20), 8 << 20);
+}
+
+TEST_F(Memory, EachLimitIsSharedByTheRanksUnderIt) {
+  write("proc/self/mountinfo", kUnifiedMount);
+  write("sys/fs/cgroup/job/memory.max", "9000");
+  write("sys/fs/cgroup/job/a/memory.max", "4000");
+  write("sys/fs/cgroup/job/b/memory.max", "4000");
+  write("sys/fs/cgroup/alone/memory.max", "4000");
+  std::vector<MachineFacts> ranks;
+  for (const std::string group : {"job/a", "job/a", "job/b", "alone", "job/a"}) {
+    write("proc/self/cgroup", "0::/" + group);
+    ranks.push_back(rank_with());
+  }
+  ranks.back().kernel = "another";
+  EXPECT_THAT(shares_of(ranks), testing::ElementsAre(2000, 2000, 3000, 4000, 4000));
+}
+
+TEST_F(Memory, AnAncestorOutsideTheContainerCounts) {
+  write("proc/self/mountinfo", "40 36 0:36 /pod/1 /memory ro - cgroup cgroup rw,memory");
+  write("proc/self/cgroup", "4:memory:/pod/1");
+  write("memory/memory.limit_in_bytes", "9223372036854771712");
+  write("memory/memory.stat", "cache 0\nhierarchical_memory_limit 5000");
+  EXPECT_THAT(shares_of({rank_with(), rank_with()}), testing::Each(2500));
+}
+
+TEST_F(Memory, SlurmsLimitCountsWithoutACgroup) {
+  const auto on = [&](const std::string& node, const std::string& name, const std::string& value) {
+    return rank_with({{"SLURMD_NODENAME", node}, {"SLURM_CPUS_ON_NODE", "4"}, {name, value}});
+  };
+  EXPECT_THAT(shares_of({on("a", "SLURM_MEM_PER_NODE", "100"), on("a", "SLURM_MEM_PER_NODE", "100"),
+                         on("b", "SLURM_MEM_PER_CPU", "100")}),
+              testing::ElementsAre(50 << 20, 50 << 20, 400 << 20));
+  EXPECT_THAT(shares_of({on("a", "SLURM_MEM_PER_NODE", "0")}), testing::ElementsAre(least_limit()));
+}
+
+TEST_F(Memory, ARestartKeepsItsShareUnlessItsNewPlaceIsTighter) {
+  const MemoryShare at_launch{1000, 8000, 8};
+  EXPECT_EQ(share_after_restart(at_launch, {{{1, 16000}}}, 1), 1000);  // The others may follow.
+  EXPECT_EQ(share_after_restart(at_launch, {{{1, 4000}}}, 8), 500);
+  EXPECT_EQ(share_after_restart(at_launch, {{{1, 8000}}}, 16), 500);
 }
 
 }  // namespace

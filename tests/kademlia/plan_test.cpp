@@ -28,6 +28,13 @@ TEST(Plan, TakesTheJobsHostsFromATopologyFile) {
   EXPECT_THAT(plan("--topology /dev/stdin --hosts n7", "n1 a\\n"), HasSubstr("no host \"n7\""));
 }
 
+TEST(Plan, SaysHowMuchUnevenNodesShrinkTheStore) {
+  EXPECT_THAT(plan("--nodes 6 --ranks-per-node '24,4(x5)'"), HasSubstr("% of what that allows"));
+  EXPECT_THAT(plan("--nodes 6 --ranks-per-node '4,4(x5)'"), Not(HasSubstr("of what that allows")));
+  EXPECT_THAT(plan("--nodes 6 --ranks-per-node 24,4"), HasSubstr("each of the 6 nodes"));
+  EXPECT_THAT(plan("--nodes 2 --ranks-per-node 4,0"), HasSubstr("--ranks-per-node"));
+}
+
 TEST(Plan, AdvisesOnWeakLayouts) {
   EXPECT_THAT(plan("--nodes 64"), HasSubstr("Advice: No failure domains"));
   EXPECT_THAT(plan("--nodes 4 --nodes-per-domain 1"), HasSubstr("Advice: Use 5 or more nodes"));
