@@ -17,6 +17,7 @@ namespace holdfast::cli::status_command {
 namespace {
 
 constexpr int kExitKeysUnusable = 2;
+constexpr int kExitNotSaved = 3;
 
 struct Arguments {
   GuestOptions guest;
@@ -55,6 +56,12 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
   return std::nullopt;
 }
 
+int exit_code_of(const tools::HealthReport& health) {
+  if (health["ranges"]["unavailable"] != 0) return kExitKeysUnusable;
+  const tools::HealthReport& snapshots = health["snapshots"];
+  return snapshots["failing"] == true || snapshots["overdue"] == true ? kExitNotSaved : 0;
+}
+
 int status(const Arguments& arguments) {
   const auto job = core::attach(arguments.guest.dir);
   core::Reading earlier = core::read_job(*job, fetch_view(*job));
@@ -68,7 +75,7 @@ int status(const Arguments& arguments) {
     if (!now) break;
     const tools::HealthReport health = core::assess(earlier, *now);
     print(arguments, health);
-    exit_code = health["ranges"]["unavailable"] == 0 ? 0 : kExitKeysUnusable;
+    exit_code = exit_code_of(health);
     earlier = std::move(*now);
   } while (arguments.watch);
   return exit_code;

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "peer/peer.h"
+#include "snapshot/save_news.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
@@ -21,22 +23,29 @@ constexpr Duration kFirstRetry = std::chrono::seconds(5);
 constexpr Duration kLastSaveRetry = std::chrono::seconds(2);
 constexpr Duration kLastSavePatience = std::chrono::seconds(20);
 constexpr Duration kDeputyInterval = std::chrono::seconds(2);
-constexpr Duration kLongestHang = 5 * kSavePatience;
+constexpr Duration kLongestHang = kMostStalls * kSavePatience;
 
-// The view no longer asks this rank for the save that it is making.
-class Relieved : public std::exception {};
-
+// The lowest rank that has been up since the launch saves. So one that keeps restarting or pausing
+// cannot take the role back and lose every save. If all have been down, each draws a lot at its
+// return: an order by rank or by age could be the very order in which they are restarted.
+//
 // A rank that is leaving saves only if all others are too. The deputy is the same choice among
 // those that are not on the `saver`'s node.
 std::optional<Rank> saver_in(const View& view, std::optional<Rank> saver = std::nullopt) {
   const Layout& layout = view.layout();
-  std::optional<Rank> leaver;
+  std::optional<Rank> chosen;
+  std::pair<bool, uint64_t> best;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    if (saver && layout.node_of(rank) == layout.node_of(*saver)) continue;
-    if (!view.state(rank).is_down()) return rank;
-    if (!leaver && view.is_up(rank)) leaver = rank;
+    if (!view.is_up(rank) || (saver && layout.node_of(rank) == layout.node_of(*saver))) continue;
+    const RankState& state = view.state(rank);
+    if (state.since.value == 0 && !state.is_down()) return rank;
+    const uint64_t lot = state.since.value == 0 ? 0 : hash_of(encode(std::pair(rank, state.since)));
+    if (const std::pair order(state.is_down(), lot); !chosen || order < best) {
+      chosen = rank;
+      best = order;
+    }
   }
-  return leaver;
+  return chosen;
 }
 
 // One that is lost, or is not worth waiting for: its holders seem dead, and every rank is leaving.
@@ -191,7 +200,7 @@ void Autosaver::await_stuck_saver(Duration limit, const std::function<void()>& o
   for (Instant changed = steady_clock::now(); steady_clock::now() < changed + limit;) {
     if (std::unique_lock lock(mutex_);
         changed_.wait_for(lock, kDeputyInterval, [this] { return stopped_; })) {
-      throw Relieved();
+      throw SaveCalledOff();
     }
     on_step();
     const std::string now = activity_in(plan_.series.directory);
@@ -207,7 +216,7 @@ std::string Autosaver::save(Attempt& attempt) {
     attempt.stepped = steady_clock::now();
     const Duty now = duty();
     const bool has_role = attempt.as_deputy ? now.is_deputy : now.is_saver;
-    if (!has_role || now.last_save != attempt.last_save) throw Relieved();
+    if (!has_role || now.last_save != attempt.last_save) throw SaveCalledOff();
     if (!now.dead_range) return;
     throw SnapshotError(
         fmt::format("too many holders of range {} have died", now.dead_range->value));
@@ -225,7 +234,7 @@ std::string Autosaver::save(Attempt& attempt) {
                      quoted_path(saved.path), static_cast<double>(saved.bytes) / 1e6,
                      took.count()));
     return {};
-  } catch (const Relieved&) {
+  } catch (const SaveCalledOff&) {
     attempt.was_relieved = true;
     return {};
   } catch (const std::exception& error) {
@@ -263,8 +272,15 @@ void Autosaver::watch_for_stall(const Duty& duty) {
   const std::string trouble =
       fmt::format("rank {} has waited {:.0f} s for the file system of {}", rank_.self().rank.value,
                   std::chrono::duration<double>(hang).count(), quoted_path(plan_.series.directory));
-  if (!std::exchange(attempt_->has_stalled, true)) log_("the save has stalled: " + trouble);
-  if (duty.is_saver && duty.last_save && hang >= kLongestHang) report(*duty.last_save, trouble);
+  if (!std::exchange(attempt_->has_stalled, true)) {
+    log_("the save has stalled: " + trouble);
+    spread_save_news(rank_, rank_.layout()->size(), {SaveNews::Kind::kFailing, {}, trouble});
+  }
+  if (!duty.is_saver || !duty.last_save || hang < kLongestHang) return;
+  // The report would close the job, and so end the deputy's save too.
+  std::optional<Duration> since_under_way;
+  rank_.inspect([&](const Peer& peer) { since_under_way = peer.stats().saves.since_under_way; });
+  if (since_under_way.value_or(kLongestHang) >= kLongestHang) report(*duty.last_save, trouble);
 }
 
 // The rank repeats it to the council until a view has it.

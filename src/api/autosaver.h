@@ -13,8 +13,8 @@
 namespace holdfast::core {
 
 // Saves the job every so often, and when the view asks for its last snapshot
-// (membership/view/view_last_save.cpp). Each rank has one, and that of the lowest rank that is up
-// does the work. A deputy on another node steps in if that one hangs.
+// (membership/view/view_last_save.cpp). Each rank has one, and the view says which of them does
+// the work. A deputy on another node steps in if that one hangs.
 class Autosaver {
  public:
   using Log = std::function<void(std::string_view)>;

@@ -15,6 +15,8 @@ namespace {
 
 // Bounds what the rank that we are attached to has to carry at once.
 constexpr size_t kQuestionsAtOnce = 2048;
+// A snapshot is overdue after twice the usual time between two, and this.
+constexpr Duration kSlackForSaves = std::chrono::seconds(10);
 
 // The hardware to name to `recover`: ranks that are silent, and ranks that refuse connections and
 // hold last copies. A whole domain or node is named if none of its ranks answers.
@@ -248,6 +250,41 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
                      {"p99_microseconds", quantile_us(lately.latency, 0.99)}};
 }
 
+// Ranks miss the news while they are down or lead no range, so the latest that any has heard
+// counts.
+HealthReport assess_snapshots(const Reading& now) {
+  const auto is_later = [](std::optional<Duration> ago, std::optional<Duration> other) {
+    return ago && (!other || *ago < *other);
+  };
+  SaveStats job;
+  for (const std::optional<Stats>& stats : now.ranks) {
+    if (!stats) continue;
+    const SaveStats& heard = stats->saves;
+    job.since_open = std::max(job.since_open, heard.since_open);
+    if (is_later(heard.since_saved, job.since_saved)) {
+      job.since_saved = heard.since_saved;
+      job.took = heard.took;
+    }
+    if (is_later(heard.since_failing, job.since_failing)) {
+      job.since_failing = heard.since_failing;
+      job.trouble = heard.trouble;
+    }
+  }
+  const SeriesOptions& series = now.view->plan().series;
+  const Duration unsaved = job.since_saved.value_or(job.since_open);
+  const bool is_failing = is_later(job.since_failing, job.since_saved);
+  const bool is_overdue =
+      series.every > Duration{} && (unsaved - kSlackForSaves) / 2 > series.every + job.took;
+  using Seconds = std::chrono::duration<double>;
+  return {{"directory", series.directory},
+          {"every_seconds", Seconds(series.every).count()},
+          {"saved", job.since_saved.has_value()},
+          {"unsaved_seconds", Seconds(unsaved).count()},
+          {"failing", is_failing},
+          {"overdue", is_overdue},
+          {"error", is_failing ? job.trouble : ""}};
+}
+
 }  // namespace
 
 Reading read_job(Endpoint& job, ViewPtr view) {
@@ -290,6 +327,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
                         })}};
   assess_ranges(now, health);
   assess_figures(earlier, now, health);
+  health["snapshots"] = assess_snapshots(now);
   health["slow_calls"] = assess_slow_calls(now);
   return health;
 }

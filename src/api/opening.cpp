@@ -15,6 +15,7 @@
 #include "directory/launcher_marks.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
+#include "snapshot/save_news.h"
 
 namespace holdfast::core {
 namespace {
@@ -111,9 +112,12 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   RankOptions options = agreed_options(given);
   RankConfig& config = options.config;
   const auto writer = std::make_shared<SnapshotWriter>();
-  config.snapshot = [writer](const Peer& peer, RangeId range, std::string_view directory) {
-    return writer->answer(range, peer.view().range(range).generation, directory);
+  const auto news = std::make_shared<SaveNewsLog>();
+  config.snapshot = [writer, news](const Peer& peer, RangeId range, std::string_view key) {
+    if (news->hear(key)) return Outcome{};
+    return writer->answer(range, peer.view().range(range).generation, key);
   };
+  config.save_stats = [news] { return news->stats(); };
   config.log = [events =
                     EventLog(config.dir, "rank " + std::to_string(config.rank), config.site.node),
                 is_shown = options.log](std::string_view event) {
@@ -164,9 +168,11 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     session->on_leaving([marks = LauncherMarks(std::filesystem::absolute(config.dir, ignored)),
                          self = Rank{config.rank}, life] { marks.mark_left(self, life); });
   }
+  news->start();
+  // The most needed threads come first, as there may not be room for all.
+  if (plan.series.saves_itself()) session->start_saving(plan, config.log);
   writer->start(session->endpoint());
   session->start_tidying();
-  if (plan.series.saves_itself()) session->start_saving(plan, config.log);
   note_opened(session);
   return session;
 }

@@ -59,6 +59,7 @@ struct RankConfig {
 
   // Runs on whichever thread drives the rank, and must neither block nor call the rank.
   std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
+  std::function<SaveStats()> save_stats;  // Likewise.
   // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
 

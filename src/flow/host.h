@@ -6,6 +6,7 @@
 #include "flow/sent_packets.h"
 #include "wire/message.h"
 #include "wire/start_messages.h"
+#include "wire/stats.h"
 
 namespace holdfast::core {
 
@@ -30,6 +31,7 @@ class Host {
   virtual void log(std::string_view line) = 0;
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.
   virtual Outcome snapshot(RangeId range, std::string_view description) = 0;
+  [[nodiscard]] virtual SaveStats save_stats() const { return {}; }
   // The least to another machine, or 0. It is known from start-up, so no queue is part of it.
   [[nodiscard]] virtual Duration least_round_trip() const { return {}; }
   [[nodiscard]] virtual bool has_guest(uint64_t /*name*/) const { return false; }  // Op::kGuest.

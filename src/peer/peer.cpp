@@ -105,6 +105,7 @@ class Peer::Parts final : private RouterHost {
     stats.memory_budget = context.settings.memory_budget;
     stats.epoch = context.view->epoch();
     stats.events.assign(context.events.begin(), context.events.end());
+    stats.saves = context.host.save_stats();
     ranges.add_to(stats);
     origin_.add_to(stats);
     return stats;

@@ -193,6 +193,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     if (config_.log)
       background_.post([sink = config_.log, text = std::string(line)] { sink(text); });
   }
+  [[nodiscard]] SaveStats save_stats() const override {
+    return config_.save_stats ? config_.save_stats() : SaveStats{};
+  }
   Outcome snapshot(RangeId range, std::string_view description) override {
     if (!config_.snapshot) return {.status = Status::kUnavailable};
     return config_.snapshot(*peer_, range, description);

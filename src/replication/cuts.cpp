@@ -69,26 +69,35 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
     for (Cut& cut : cuts_) {
       if (cut.stage != Stage::kChecked) {
         cut.stage = Stage::kSpoilt;
-      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.next()) {
+      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.first_kept()) {
         cut.replaced.store(key, row->version(), row->value());
       }
     }
   });
 }
 
+void Cuts::Cut::forget_read_rows() {
+  forgets_read_rows = true;
+  std::vector<std::string> read;
+  replaced.walk(Cursor(), [&](uint64_t position, const Row& row) {
+    if (Cursor{position, row.key()} >= next()) return false;
+    read.emplace_back(row.key());
+    return true;
+  });
+  for (const std::string& key : read) replaced.erase(key);
+}
+
 std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cursor from,
                                   Table::Visitor visit) {
   Cut* cut = find(name);
-  if (cut == nullptr || cut->stage != Stage::kChecked || from < cut->next()) return std::nullopt;
-  std::vector<std::string> saved;
-  cut->replaced.walk(Cursor(), [&](uint64_t position, const Row& row) {
-    if (Cursor{position, row.key()} >= from) return false;
-    saved.emplace_back(row.key());
-    return true;
-  });
-  for (const std::string& key : saved) cut->replaced.erase(key);
-  cut->next_position = from.position;
-  cut->next_key = from.key;
+  if (cut == nullptr || cut->stage != Stage::kChecked || from < cut->first_kept()) {
+    return std::nullopt;
+  }
+  if (cut->next() < from) {
+    cut->next_position = from.position;
+    cut->next_key = from.key;
+  }
+  if (cut->forgets_read_rows) cut->forget_read_rows();
 
   // Merges the two tables. A key of `replaced` is either absent from `table` or newer there.
   bool wants_more = true;
@@ -112,8 +121,13 @@ std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cur
 }
 
 Time Cuts::tick(Time now, bool is_short_of_memory) {
-  std::erase_if(cuts_, [&](const Cut& cut) {
-    return now >= cut.expires || (is_short_of_memory && cut.replaced.size() > 0);
+  cuts_.remove_if([&](Cut& cut) {
+    if (now >= cut.expires) return true;
+    const size_t rows = cut.replaced.size();
+    if (!is_short_of_memory || rows == 0) return false;
+    // If that frees too little, the cut goes at the next tick.
+    cut.forget_read_rows();
+    return cut.replaced.size() == rows;
   });
   // A hold that has just ended needs one more turn for its commits.
   Time next = holds(now) ? hold_ends_ : kNever;

@@ -19,8 +19,8 @@ class Cuts {
   // These answer confirmed reads. `last` is the version of the last committed entry.
   Outcome take(const Request& request, Version last, Time now);
   Outcome check(const Request& request);
-  // Visits the rows of the cut `name` from `from` on, and forgets those before. Returns the cut's
-  // version, or nothing if the rows are no longer kept.
+  // Visits the rows of the cut `name` from `from` on. Returns the cut's version, or nothing if the
+  // rows are no longer kept. Earlier rows stay for a second reader, until memory is short.
   std::optional<Version> walk(std::string_view name, const Table& table, Cursor from,
                               Table::Visitor visit);
   void keep(std::string_view name, Time now);  // Its asker is still there.
@@ -40,10 +40,13 @@ class Cuts {
     Time expires;
     Stage stage = Stage::kTaken;
     Table replaced;              // The cut's rows that have since been overwritten or erased.
-    uint64_t next_position = 0;  // With `next_key`, the first row that has yet to be saved.
+    uint64_t next_position = 0;  // With `next_key`, the furthest row that a reader has asked for.
     std::string next_key;
+    bool forgets_read_rows = false;
 
     [[nodiscard]] Cursor next() const { return {next_position, next_key}; }
+    [[nodiscard]] Cursor first_kept() const { return forgets_read_rows ? next() : Cursor(); }
+    void forget_read_rows();
   };
 
   [[nodiscard]] Cut* find(std::string_view name);

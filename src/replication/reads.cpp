@@ -103,7 +103,6 @@ Outcome Reads::page(const Request& request) {
   }
   outcome.value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
   if (outcome.value.is_refused()) return {Status::kUnavailable};
-  if (exports && page.last) replica_.cuts.drop(request.key);
   return outcome;
 }
 

@@ -11,110 +11,154 @@ namespace {
 
 constexpr size_t kPollWindow = 1024;
 constexpr size_t kMostStandIns = 64;  // Each has a thread.
-// A large sync on a busy file system shows no progress for minutes, so a stall is only logged until
-// it has lasted so many times the patience.
-constexpr int kMostStalls = 10;
 
 }  // namespace
 
 PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, const ViewImage& view,
-                             Duration patience, const SaveHooks& hooks, std::set<RangeId>& stalled)
+                             Duration patience, const SaveHooks& hooks, SaveProgress& progress)
     : endpoint_(endpoint),
       staging_(staging),
       view_(view),
       patience_(patience),
       hooks_(hooks),
-      stalled_(stalled),
+      progress_(progress),
       cut_(endpoint, staging, view.ranges.size(), hooks.on_step),
       stall_(patience) {
   cut_.take(patience);
-  manifest_.parts.resize(view.ranges.size());
+  progress.written.resize(view.ranges.size());
+  std::vector<RangeId> unchanged;
   for (RangeId range; range.value < view.ranges.size(); range = range.next()) {
+    std::optional<PartReport>& earlier = progress.written[range.value];
+    if (earlier && earlier->cut == cut_.version_of(range)) {
+      unchanged.push_back(range);
+      continue;
+    }
+    std::error_code ignored;
+    if (earlier) remove(std::filesystem::path(staging) / earlier->part.name, ignored);
+    earlier.reset();
     pending_.push_back({range, Retrier(patience)});
+    if (progress.troubled.contains(range)) start_stand_in(pending_.back());
   }
-  for (const RangeId range : stalled) stand_ins_[range].start(endpoint);
+  cut_.release(unchanged);
   stall_.renew();
 }
 
-std::optional<SnapshotManifest> PartCollector::collect() {
+bool PartCollector::collect() {
+  // A sealed store takes no writes, so the files that are under way will serve the next cut too.
+  const bool is_sealed = view_.last_save.stage != LastSave::Stage::kOwed;
   for (Retrier pace(Duration::max()); !pace.exhausted();) {
     for (size_t first = 0; first < pending_.size(); first += kPollWindow) {
       hooks_.on_step();
       poll(std::span(pending_).subspan(first, std::min(kPollWindow, pending_.size() - first)));
     }
-    std::erase_if(pending_, [](const Pending& pending) { return pending.written; });
+    if (!pending_.empty() && stall_.exhausted()) review_stall();
+    std::erase_if(pending_, [](const Pending& pending) { return pending.is_over; });
+    if (needs_new_cut_ && !is_sealed) {
+      progress_.written.clear();
+      return false;
+    }
     if (pending_.empty()) break;
-    if (!needs_new_cut_ && stall_.exhausted()) review_stall();
-    if (needs_new_cut_) return std::nullopt;
     std::this_thread::sleep_for(pace.rest());
   }
   cut_.forget();
-  return std::move(manifest_);
+  return !needs_new_cut_;
 }
 
 void PartCollector::poll(std::span<Pending> window) {
   std::vector<Call> calls;
-  std::vector<Pending*> asked;
-  for (Pending& pending : window) {
-    if (const auto own = stand_ins_.find(pending.range); own != stand_ins_.end()) {
-      const Generation generation = generation_of(cut_.version_of(pending.range));
-      record(pending, own->second.answer(pending.range, generation, staging_));
-    } else {
-      calls.push_back({.op = Op::kSnapshot, .key = staging_, .target = pending.range.value});
-      asked.push_back(&pending);
-    }
+  for (const Pending& pending : window) {
+    calls.push_back({.op = Op::kSnapshot, .key = staging_, .target = pending.range.value});
   }
   std::vector<Outcome> outcomes(calls.size());
-  if (!calls.empty()) endpoint_.run(calls, outcomes);
-  for (size_t index = 0; index < asked.size(); ++index) record(*asked[index], outcomes[index]);
+  endpoint_.run(calls, outcomes);
+  std::vector<RangeId> over;
+  for (size_t index = 0; index < window.size(); ++index) {
+    record(window[index], outcomes[index]);
+    if (window[index].is_over) over.push_back(window[index].range);
+  }
+  cut_.release(over);
+  if (!over.empty()) stall_.renew();
 }
 
 void PartCollector::record(Pending& pending, const Outcome& outcome) {
   refuse_if_closed(outcome);
-  std::optional<PartReport> report = decode_value<PartReport>(outcome.value);
-  if (!report) {
+  std::optional<PartReport> primarys = decode_value<PartReport>(outcome.value);
+  if (!primarys) {
     if (pending.silence.exhausted()) throw unavailable_range(pending.range);
     stall_.renew();
     return;
   }
   pending.silence.renew();
-  if (report->state == PartState::kFailed) {
-    throw SnapshotError(fmt::format("saving range {}: {}", pending.range.value, report->error));
+  const Version cut = cut_.version_of(pending.range);
+  std::vector<PartReport> reports{*std::move(primarys)};
+  if (pending.stand_in) {
+    const Outcome own = pending.stand_in->answer(pending.range, generation_of(cut), staging_);
+    reports.push_back(decode_value<PartReport>(own.value).value_or(PartReport{}));
   }
-  const bool is_writing = report->state == PartState::kWriting;
-  if (std::exchange(pending.progress, report->progress) != report->progress || !is_writing) {
+  uint64_t progress = 0;
+  bool is_writing = false;
+  for (const PartReport& report : reports) {
+    if (report.state == PartState::kWritten && report.cut == cut) {
+      progress_.written[pending.range.value] = report;
+      pending.is_over = true;
+      stalls_ = 0;
+      return;
+    }
+    progress += report.progress;
+    is_writing |= report.state == PartState::kWriting;
+    pending.has_lost_cut |=
+        report.state == PartState::kCutLost || report.state == PartState::kWritten;
+  }
+  if (std::exchange(pending.progress, progress) != progress || !is_writing) {
     stall_.renew();
     stalls_ = 0;
   }
   if (is_writing) return;
-  if (report->state == PartState::kCutLost || report->cut != cut_.version_of(pending.range)) {
-    needs_new_cut_ = true;
-    return;
+  if (!pending.has_lost_cut) return on_failure(pending, reports.front().error);
+  needs_new_cut_ = pending.is_over = true;
+}
+
+void PartCollector::on_failure(Pending& pending, const std::string& error) {
+  if (pending.stand_in || !may_stand_in_for(1)) {
+    throw SnapshotError(fmt::format("saving range {}: {}", pending.range.value, error));
   }
-  pending.written = true;
-  manifest_.generation = std::max(manifest_.generation, report->generation);
-  manifest_.parts[pending.range.value] = std::move(report->part);
+  start_stand_in(pending);
+}
+
+// If half of the writers are in trouble, the cause is the file system and not their nodes.
+bool PartCollector::may_stand_in_for(size_t ranges) const {
+  const size_t total = progress_.troubled.size() + ranges;
+  return 2 * total < view_.ranges.size() && total <= kMostStandIns;
+}
+
+void PartCollector::start_stand_in(Pending& pending) {
+  progress_.troubled.insert(pending.range);
+  pending.stand_in = std::make_unique<SnapshotWriter>();
+  pending.stand_in->start(endpoint_);
 }
 
 void PartCollector::review_stall() {
   stall_.renew_limit();
   const RangeId first = pending_.front().range;
   const Members& holders = view_.ranges[first.value].holders;
-  const bool is_remote = !stalled_.contains(first) && !holders.empty();
   const std::string trouble = fmt::format(
       "for {:.0f} s nothing has been written of {} of the snapshot's files, such as that of range "
       "{} by {}",
       std::chrono::duration<double>(++stalls_ * patience_).count(), pending_.size(), first.value,
-      is_remote ? fmt::format("rank {}", holders.front().rank.value) : "the process that asked");
+      holders.empty() ? "its primary" : fmt::format("rank {}", holders.front().rank.value));
   if (stalls_ == kMostStalls) throw SnapshotError(trouble + "; check that node's file system");
-  if (2 * pending_.size() < view_.ranges.size() &&
-      stalled_.size() + pending_.size() <= kMostStandIns) {
-    for (const Pending& pending : pending_) needs_new_cut_ |= stalled_.insert(pending.range).second;
+  const auto alone = static_cast<size_t>(
+      std::ranges::count_if(pending_, [](const Pending& pending) { return !pending.stand_in; }));
+  const bool stands_in = alone > 0 && may_stand_in_for(alone);
+  for (Pending& pending : pending_) {
+    if (stands_in && !pending.stand_in) start_stand_in(pending);
+    // The writer that still has this cut is the one that has stalled.
+    if (pending.has_lost_cut) needs_new_cut_ = pending.is_over = true;
   }
   if (!hooks_.log) return;
-  hooks_.log(fmt::format("the save has stalled: {}; {}", trouble,
-                         needs_new_cut_ ? "it begins again, and writes those files from here"
-                                        : "check that node's file system"));
+  hooks_.log(fmt::format(
+      "the save has stalled: {}; {}", trouble,
+      stands_in ? "it writes those files from here too" : "check that node's file system"));
 }
 
 }  // namespace holdfast::core

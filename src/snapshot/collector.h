@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -11,29 +11,41 @@
 
 namespace holdfast::core {
 
+// What one save carries from each of its cuts to the next.
+struct SaveProgress {
+  // The finished files, by range. One also serves a later cut at which its range is unchanged.
+  std::vector<std::optional<PartReport>> written;
+  std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
+};
+
 // Takes a cut, and polls each range's writer until it has written its part of it.
 //
-// A range's writer is its primary. If a few of those stall while all others have finished, their
-// nodes' disks are the likely cause. They are added to `stalled`, and at the next cut the asker
-// writes those ranges itself.
+// A range's writer is its primary. If a few of those fail, or stall while all others have finished,
+// their nodes are the likely cause. The asker then writes those ranges too, from the same cut, and
+// the file that is finished first is used.
 class PartCollector {
  public:
   PartCollector(Endpoint& endpoint, const std::string& staging, const ViewImage& view,
-                Duration patience, const SaveHooks& hooks, std::set<RangeId>& stalled);
+                Duration patience, const SaveHooks& hooks, SaveProgress& progress);
 
-  // Returns nothing if another cut is needed, as when a range lost this one with its primary.
-  std::optional<SnapshotManifest> collect();
+  // Returns false if another cut is needed, as when a range lost this one with its primary.
+  bool collect();
 
  private:
   struct Pending {
     RangeId range;
     Retrier silence;
-    uint64_t progress = 0;
-    bool written = false;
+    std::unique_ptr<SnapshotWriter> stand_in;
+    uint64_t progress = 0;      // Of both writers.
+    bool has_lost_cut = false;  // One of the two has.
+    bool is_over = false;       // For this cut.
   };
 
   void poll(std::span<Pending> window);
   void record(Pending& pending, const Outcome& outcome);
+  void on_failure(Pending& pending, const std::string& error);
+  [[nodiscard]] bool may_stand_in_for(size_t ranges) const;
+  void start_stand_in(Pending& pending);
   void review_stall();
 
   Endpoint& endpoint_;
@@ -41,14 +53,12 @@ class PartCollector {
   const ViewImage& view_;
   Duration patience_;
   const SaveHooks& hooks_;
-  std::set<RangeId>& stalled_;
+  SaveProgress& progress_;
   StoreCut cut_;
   bool needs_new_cut_ = false;
   Retrier stall_;  // Renewed whenever any writer advances.
   int stalls_ = 0;
   std::vector<Pending> pending_;
-  SnapshotManifest manifest_;
-  std::map<RangeId, SnapshotWriter> stand_ins_;
 };
 
 }  // namespace holdfast::core

@@ -44,6 +44,16 @@ StoreCut::~StoreCut() {
   }
 }
 
+void StoreCut::release(std::span<const RangeId> ranges) {
+  std::vector<Call> calls;
+  for (const RangeId range : ranges) {
+    calls.push_back(
+        {.op = Op::kCheckCut, .key = name_, .argument = attempt_ + 1, .target = range.value});
+  }
+  std::vector<Outcome> outcomes(calls.size());
+  if (!calls.empty()) endpoint_.run(calls, outcomes);
+}
+
 std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());

@@ -7,8 +7,8 @@
 
 namespace holdfast::core {
 
-// One instant of the store, which the primaries keep under `name` until their ranges are saved or
-// this is destroyed. replication/cuts.h says why it is one instant.
+// One instant of the store, which the primaries keep under `name` until their ranges are released
+// or this is destroyed. replication/cuts.h says why it is one instant.
 class StoreCut {
  public:
   // `on_step` runs between the tries of take(), and may throw.
@@ -21,8 +21,9 @@ class StoreCut {
   StoreCut& operator=(const StoreCut&) = delete;
   ~StoreCut();
 
-  void forget() { attempt_ = 0; }  // Every range is saved, so the primaries have dropped it.
-  void take(Duration patience);    // Throws SnapshotError.
+  void release(std::span<const RangeId> ranges);  // Lets their primaries drop it.
+  void forget() { attempt_ = 0; }                 // Every range has been released.
+  void take(Duration patience);                   // Throws SnapshotError.
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -79,6 +80,7 @@ void File::seek(uint64_t offset) {
 }
 
 void File::write(std::string_view bytes) {
+  unsynced_bytes_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
     if (count < 0) fail("write");
@@ -86,14 +88,43 @@ void File::write(std::string_view bytes) {
   }
 }
 
-void File::sync_and_close() {
+void File::sync() {
   // EINVAL: the file system has no sync for this kind of file, as some have none for directories.
   if (TEMP_FAILURE_RETRY(fsync(descriptor_)) != 0 && errno != EINVAL) fail("sync");
+  unsynced_bytes_ = 0;
+}
+
+void File::sync_if_due() {
+  if (unsynced_bytes_ < sync_step_) return;
+  const auto began = std::chrono::steady_clock::now();
+  sync();
+  const auto took = std::chrono::steady_clock::now() - began;
+  // A slow sync that grew with the step is bound by the bytes. Any other has a fixed cost, of
+  // which a larger step pays less.
+  if (took > kQuickSync && half_step_took_ && took > *half_step_took_ * 3 / 2) return;
+  half_step_took_ = took;
+  sync_step_ = std::min(2 * sync_step_, kMostSyncStep);
+}
+
+void File::sync_file_system() {
+  if (syncfs(descriptor_) != 0) fail("sync");
+}
+
+void File::sync_and_close() {
+  sync();
   if (close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("close");
 }
 
 void File::fail(std::string_view action) const {
   throw SnapshotError(action, path_, {errno, std::generic_category()});
+}
+
+void sync_name(const std::filesystem::path& path) {
+  try {
+    File(path.parent_path(), File::Mode::kRead).sync_and_close();
+  } catch (const SnapshotError&) {
+    File(path, File::Mode::kRead).sync_file_system();
+  }
 }
 
 }  // namespace holdfast::core

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -43,13 +45,28 @@ class File {
   size_t read(std::span<char> buffer);  // Fills it, unless the file ends first.
   void seek(uint64_t offset);
   void write(std::string_view bytes);
+  // Syncs a growing file in steps, so that its writer shows progress on a slow file system. One
+  // sync at the end could take as long as the whole snapshot.
+  void sync_if_due();
   void sync_and_close();
+  void sync_file_system();
 
  private:
+  static constexpr uint64_t kLeastSyncStep = uint64_t{1} << 20;
+  static constexpr uint64_t kMostSyncStep = uint64_t{32} << 20;
+  static constexpr std::chrono::seconds kQuickSync{1};
+
+  void sync();
   [[noreturn]] void fail(std::string_view action) const;
 
   std::filesystem::path path_;
   int descriptor_;
+  uint64_t unsynced_bytes_ = 0;
+  uint64_t sync_step_ = kLeastSyncStep;
+  std::optional<std::chrono::steady_clock::duration> half_step_took_;
 };
+
+// Makes the name of `path` durable, also in a directory that may not be read.
+void sync_name(const std::filesystem::path& path);
 
 }  // namespace holdfast::core

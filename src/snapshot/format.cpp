@@ -74,6 +74,24 @@ bool is_storable(const Item& item) {
          item.value.size() <= kMaxValueBytes;
 }
 
+template <class Record>
+void write_record(const fs::path& path, const Record& record) {
+  SnapshotFileWriter file(path);
+  file.add(record);
+  file.finish();
+}
+
+template <class Record>
+std::optional<Record> record_if_readable(const fs::path& path) {
+  std::optional<Record> record;
+  try {
+    read_frames<Record>(path, [&](Record&& found) { record = std::move(found); });
+  } catch (const SnapshotError&) {
+    return std::nullopt;
+  }
+  return record;
+}
+
 }  // namespace
 
 SnapshotFileWriter::SnapshotFileWriter(const fs::path& path)
@@ -92,6 +110,8 @@ void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manif
 void SnapshotFileWriter::add(const SnapshotOrigin& origin) { add_frame(origin); }
 
 void SnapshotFileWriter::add(const Tenant& tenant) { add_frame(tenant); }
+
+void SnapshotFileWriter::add(const std::vector<Member>& leavers) { add_frame(leavers); }
 
 SnapshotPart SnapshotFileWriter::finish() {
   file_.sync_and_close();
@@ -144,26 +164,24 @@ std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
 }
 
 void write_origin(const fs::path& directory, const SnapshotOrigin& origin) {
-  SnapshotFileWriter file(directory / kOriginName);
-  file.add(origin);
-  file.finish();
+  write_record(directory / kOriginName, origin);
 }
 
 std::optional<Tenant> read_tenant(const fs::path& directory) {
-  std::optional<Tenant> tenant;
-  try {
-    read_frames<Tenant>(directory / kTenantName,
-                        [&](Tenant&& found) { tenant = std::move(found); });
-  } catch (const SnapshotError&) {
-    return std::nullopt;
-  }
-  return tenant;
+  return record_if_readable<Tenant>(directory / kTenantName);
 }
 
 void write_tenant(const fs::path& directory, const Tenant& tenant) {
-  SnapshotFileWriter file(directory / kTenantName);
-  file.add(tenant);
-  file.finish();
+  write_record(directory / kTenantName, tenant);
+}
+
+std::vector<Member> read_leavers(const fs::path& directory) {
+  using Leavers = std::vector<Member>;
+  return record_if_readable<Leavers>(directory / kLeaversName).value_or(Leavers{});
+}
+
+void write_leavers(const fs::path& directory, const std::vector<Member>& leavers) {
+  write_record(directory / kLeaversName, leavers);
 }
 
 void read_part(const fs::path& directory, const SnapshotPart& part,

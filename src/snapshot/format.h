@@ -16,8 +16,10 @@ namespace holdfast::core {
 
 inline constexpr uint32_t kSnapshotFormat = 1;
 inline constexpr std::string_view kManifestName = "manifest";
+inline constexpr std::string_view kPartPrefix = "range-";
 inline constexpr std::string_view kOriginName = "origin";
 inline constexpr std::string_view kTenantName = "tenant";
+inline constexpr std::string_view kLeaversName = "leavers";
 
 // One range's file.
 struct SnapshotPart {
@@ -52,6 +54,8 @@ class SnapshotFileWriter {
   void add(const SnapshotManifest& manifest);
   void add(const SnapshotOrigin& origin);
   void add(const Tenant& tenant);
+  void add(const std::vector<Member>& leavers);
+  void sync_if_due() { file_.sync_if_due(); }
   SnapshotPart finish();  // Syncs and closes the file.
 
   [[nodiscard]] uint64_t bytes() const { return part_.bytes; }
@@ -75,6 +79,10 @@ void write_origin(const std::filesystem::path& directory, const SnapshotOrigin& 
 
 std::optional<Tenant> read_tenant(const std::filesystem::path& directory);  // If it can be read.
 void write_tenant(const std::filesystem::path& directory, const Tenant& tenant);
+
+// The processes that had left the store before the snapshot's instant. None if it cannot be read.
+std::vector<Member> read_leavers(const std::filesystem::path& directory);
+void write_leavers(const std::filesystem::path& directory, const std::vector<Member>& leavers);
 
 // Hands over the items a page at a time, each checked first. Only the end of the file shows whether
 // it is the one that the manifest lists, so the items count for nothing if this throws.

@@ -38,8 +38,12 @@ fs::path target_of(const std::string& path) {
   return target;
 }
 
+fs::path new_partial_name(const fs::path& target) {
+  return fmt::format("{}{}{}", target.native(), kPartialMark, unique_suffix());
+}
+
 fs::path make_staging(const fs::path& target) {
-  fs::path staging = fmt::format("{}{}{}", target.native(), kPartialMark, unique_suffix());
+  fs::path staging = new_partial_name(target);
   if (staging.native().size() > kMaxKeyBytes) {
     throw std::invalid_argument(fmt::format(
         "a snapshot's absolute path may have at most {} bytes, and this one has {}",
@@ -51,15 +55,52 @@ fs::path make_staging(const fs::path& target) {
   return staging;
 }
 
-// Removes what deposed primaries wrote, and makes sure that this node sees every listed file.
+// A cut is named after the directory, so the next one needs a new name.
+fs::path rename_staging(const fs::path& staging, const fs::path& target) {
+  fs::path renamed = new_partial_name(target);
+  std::error_code error;
+  rename(staging, renamed, error);
+  if (std::error_code ignored; error && !exists(renamed, ignored)) {
+    throw SnapshotError("rename", staging, error);
+  }
+  return renamed;
+}
+
+// Adds the files that say whose snapshot of a series this is.
+void write_labels(const fs::path& staging, const ViewImage& view, uint64_t number,
+                  bool is_jobs_saver) {
+  const bool is_last = view.last_save.stage != LastSave::Stage::kOwed;
+  write_origin(staging, {view.plan.lineage, number, is_jobs_saver,
+                         is_last ? view.last_save.sealed_in.value : 0});
+  if (view.plan.tenant) write_tenant(staging, *view.plan.tenant);
+  std::vector<Member> leavers;
+  for (Rank rank; rank.value < view.ranks.size(); rank = rank.next()) {
+    const RankState& state = view.ranks[rank.value];
+    if (state.finished && state.departure != Departure::kNone) {
+      leavers.push_back({rank, state.incarnation});
+    }
+  }
+  if (!leavers.empty()) write_leavers(staging, leavers);
+}
+
+SnapshotManifest manifest_of(const SaveProgress& progress) {
+  SnapshotManifest manifest;
+  for (const std::optional<PartReport>& report : progress.written) {
+    if (!report) continue;
+    manifest.generation = std::max(manifest.generation, report->generation);
+    manifest.parts.push_back(report->part);
+  }
+  return manifest;
+}
+
+// Removes the range files that are not listed, and makes sure that this node sees those that are.
 void sweep(const fs::path& staging, const SnapshotManifest& manifest) {
   std::set<std::string> unseen;
   for (const SnapshotPart& part : manifest.parts) unseen.insert(part.name);
   std::error_code ignored;
   for (const fs::path& file : fs::directory_iterator(staging)) {
     const std::string name = file.filename();
-    if (unseen.erase(name) == 0 && name != kOriginName && name != kTenantName)
-      remove(file, ignored);
+    if (unseen.erase(name) == 0 && name.starts_with(kPartPrefix)) remove(file, ignored);
   }
   // Opening a file gets past a network file system's cached listing.
   for (const std::string& name : unseen) const File file(staging / name, File::Mode::kRead);
@@ -78,7 +119,13 @@ void publish(const fs::path& staging, const fs::path& target, const SnapshotMani
     refuse_if_taken(target);
     throw SnapshotError("create", target, error);
   }
-  File(target.parent_path(), File::Mode::kRead).sync_and_close();
+  try {
+    sync_name(target);
+  } catch (const SnapshotError& failure) {
+    throw SnapshotError(
+        fmt::format("the snapshot is whole, but may not outlast a crash of its file system: {}",
+                    failure.what()));
+  }
 }
 
 // A program may name the next snapshot of the job's series itself.
@@ -124,8 +171,7 @@ ViewImage view_to_save(Endpoint& endpoint, Duration patience) {
 void discard_snapshot(const fs::path& path) {
   const std::string name = path.filename();
   const fs::path doomed =
-      path.parent_path() / fmt::format("{}{}{}", name.substr(0, name.rfind(kPartialMark)),
-                                       kPartialMark, unique_suffix());
+      new_partial_name(path.parent_path() / name.substr(0, name.rfind(kPartialMark)));
   std::error_code error;
   rename(path, doomed, error);
   remove_all(error ? path : doomed, error);
@@ -134,32 +180,29 @@ void discard_snapshot(const fs::path& path) {
 SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience,
                               const SaveHooks& hooks, uint64_t number) {
   const fs::path target = target_of(path);
-  std::set<RangeId> stalled;
+  fs::path staging = make_staging(target);
+  absl::Cleanup abandon = [&] { discard_snapshot(staging); };
+  SaveProgress progress;
   std::vector<RangeState> ranges_before;
   // Failovers end some time, so only a cut that is lost while the ranges stand still counts.
   for (int lost = 0, cuts = 1; lost < kMaxCutsLost; ++cuts) {
-    const fs::path staging = make_staging(target);
-    absl::Cleanup abandon = [&] { discard_snapshot(staging); };
     const ViewImage view = view_to_save(endpoint, patience);
     if (std::exchange(ranges_before, view.ranges) == view.ranges) ++lost;
     if (cuts % kMaxCutsLost == 0 && hooks.log) {
       hooks.log(fmt::format("the save has begun {} times, as primaries keep changing", cuts));
     }
     if (number == 0) number = number_in_series(target, view.plan.series);
-    if (number > 0) {
-      const bool is_last = view.last_save.stage != LastSave::Stage::kOwed;
-      write_origin(staging, {view.plan.lineage, number, hooks.is_jobs_saver,
-                             is_last ? view.last_save.sealed_in.value : 0});
-      if (view.plan.tenant) write_tenant(staging, *view.plan.tenant);
-    }
+    if (number > 0 && cuts == 1) write_labels(staging, view, number, hooks.is_jobs_saver);
     const SaveHooks steps = touching(staging, hooks);
-    const auto manifest =
-        PartCollector(endpoint, staging, view, patience, steps, stalled).collect();
-    if (!manifest) continue;
-    sweep(staging, *manifest);
-    publish(staging, target, *manifest);
+    const bool is_whole =
+        PartCollector(endpoint, staging, view, patience, steps, progress).collect();
+    if (!is_whole) staging = rename_staging(staging, target);
+    const SnapshotManifest manifest = manifest_of(progress);
+    sweep(staging, manifest);
+    if (!is_whole) continue;
+    publish(staging, target, manifest);
     std::move(abandon).Cancel();
-    return summary_of(target, *manifest);
+    return summary_of(target, manifest);
   }
   throw SnapshotError(
       fmt::format("the snapshot began again {} times, as primaries ran out of memory while "

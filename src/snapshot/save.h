@@ -12,6 +12,8 @@ namespace holdfast::core {
 
 inline constexpr std::string_view kPartialMark = ".partial-";
 inline constexpr Duration kSavePatience = std::chrono::seconds(60);
+// A save fails once nothing has been written for so many times its patience.
+inline constexpr int kMostStalls = 10;
 
 struct SnapshotSummary {
   std::string path;  // Absolute.
@@ -20,6 +22,9 @@ struct SnapshotSummary {
 };
 
 SnapshotSummary summary_of(const std::filesystem::path& target, const SnapshotManifest& manifest);
+
+// Thrown by SaveHooks::on_step to end a save that is no longer wanted, which is no failure.
+class SaveCalledOff : public std::exception {};
 
 // For a caller that follows a save. The functions are optional.
 struct SaveHooks {

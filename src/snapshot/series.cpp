@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "snapshot/save_news.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/writer.h"
 
@@ -37,8 +38,8 @@ bool is_abandoned(const SeriesEntry& partial, const Lineage& lineage, bool is_jo
     const Lineage& theirs = partial.origin->lineage;
     // A claim stands until a whole snapshot says the same.
     if (partial.origin->number == 0 && theirs.batch_job == lineage.batch_job) return false;
-    // A job has one saver at a time.
-    if (is_own(partial, lineage) && is_jobs_saver && partial.origin->by_jobs_saver) return true;
+    // A job has one saver at a time. Nobody else can tell whether it is dead or in a slow sync.
+    if (is_own(partial, lineage) && partial.origin->by_jobs_saver) return is_jobs_saver;
     if (has_ancestor(lineage.ancestors, {theirs.launch, 0})) return true;
     if (lineage.batch_job.supersedes(theirs.batch_job)) return true;
   }
@@ -115,16 +116,13 @@ void drop_tenants_claim(const fs::path& directory, const ViewImage& view) {
   remove_all(directory / tenant->claim, ignored);
 }
 
-}  // namespace
-
 // The number is drawn before the cut. So the highest has every write that was acknowledged before
 // any of the others was asked for.
-SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
-                              const SaveHooks& hooks) {
+SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const SeriesOptions& series,
+                          const SaveHooks& hooks) {
   std::error_code error;
   fs::create_directories(series.directory, error);
   if (error) throw SnapshotError("create", series.directory, error);
-  const ViewImage view = view_to_save(endpoint);
   const Lineage& lineage = view.plan.lineage;
   prune_series(series, lineage, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
@@ -154,6 +152,41 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
     } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.
     }
     return summary;
+  }
+}
+
+}  // namespace
+
+SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
+                              const SaveHooks& hooks) {
+  using Kind = SaveNews::Kind;
+  using std::chrono::steady_clock;
+  const ViewImage view = view_to_save(endpoint);
+  const steady_clock::time_point began = steady_clock::now();
+  const auto tell = [&](Kind kind, std::string_view trouble = {}) {
+    const auto took = std::chrono::duration_cast<Duration>(steady_clock::now() - began);
+    spread_save_news(endpoint, view.ranges.size(), {kind, took, std::string(trouble)});
+  };
+  SaveHooks telling = hooks;
+  telling.on_step = [&, told = began]() mutable {
+    if (hooks.on_step) hooks.on_step();
+    if (steady_clock::now() < told + kSavePatience) return;
+    told = steady_clock::now();
+    tell(Kind::kUnderWay);
+  };
+  telling.log = [&](std::string_view trouble) {
+    if (hooks.log) hooks.log(trouble);
+    tell(Kind::kFailing, trouble);
+  };
+  try {
+    SnapshotSummary summary = save_next(endpoint, view, series, telling);
+    tell(Kind::kSaved);
+    return summary;
+  } catch (const SaveCalledOff&) {
+    throw;
+  } catch (const std::exception& error) {
+    tell(Kind::kFailing, error.what());
+    throw;
   }
 }
 

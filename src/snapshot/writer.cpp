@@ -1,10 +1,17 @@
 #include "snapshot/writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <optional>
 #include <random>
 
+#include "runtime/thread.h"
 #include "snapshot/retrier.h"
 #include "wire/codec.h"
 
@@ -15,6 +22,7 @@ using Clock = Retrier::Clock;
 
 constexpr size_t kMaxWriterTasks = 1024;
 constexpr Duration kExportPatience = std::chrono::seconds(60);
+constexpr Duration kWaitForFile = std::chrono::milliseconds(200);  // When the writer is stopped.
 
 // The asker deletes the directory when it gives up, and renames it when it is done.
 void refuse_if_removed(const std::filesystem::path& path) {
@@ -29,7 +37,50 @@ std::string unique_suffix() {
   return fmt::format("{:08x}{:08x}", random(), random());
 }
 
+// Its thread shares it, and so may outlive the SnapshotWriter.
+class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
+ public:
+  PartReport report_on(RangeId range, std::string_view directory);
+  void start(Endpoint& endpoint);
+  void stop();
+
+ private:
+  struct Task {
+    RangeId range;
+    std::string directory;
+    PartReport report;
+    bool begun = false;
+  };
+
+  void wake();
+  void work();
+  std::optional<PartReport> write_range(RangeId range, const std::string& directory);
+  Outcome call(const Call& call);
+  bool rest_until(Clock::time_point time);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::list<Task> tasks_;  // Oldest first.
+  Endpoint* endpoint_ = nullptr;
+  Thread thread_;
+  std::atomic<uint64_t> progress_ = 0;
+  bool has_thread_ = false;
+  bool is_writing_ = false;
+  bool is_calling_ = false;  // The thread is using the endpoint.
+  bool stopped_ = false;
+};
+
+SnapshotWriter::SnapshotWriter() : worker_(std::make_shared<Worker>()) {}
+void SnapshotWriter::start(Endpoint& endpoint) { worker_->start(endpoint); }
+void SnapshotWriter::stop() { worker_->stop(); }
+
 Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string_view directory) {
+  PartReport report = worker_->report_on(range, directory);
+  report.generation = generation;
+  return {.value = encode_value(report)};
+}
+
+PartReport SnapshotWriter::Worker::report_on(RangeId range, std::string_view directory) {
   const std::scoped_lock lock(mutex_);
   auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
     return known.range == range && known.directory == directory;
@@ -39,39 +90,37 @@ Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string
     if (tasks_.size() == kMaxWriterTasks && tasks_.front().report.state != PartState::kWriting) {
       tasks_.pop_front();
     }
-    if (tasks_.size() == kMaxWriterTasks) return {.value = encode_value(PartReport())};
+    if (tasks_.size() == kMaxWriterTasks) return {};
     task = tasks_.insert(tasks_.end(), {range, std::string(directory)});
     wake();
   }
-  task->report.generation = generation;
   task->report.progress = progress_;
-  return {.value = encode_value(task->report)};
+  return task->report;
 }
 
-void SnapshotWriter::start(Endpoint& endpoint) {
+void SnapshotWriter::Worker::start(Endpoint& endpoint) {
   const std::scoped_lock lock(mutex_);
   endpoint_ = &endpoint;
-  if (!tasks_.empty()) wake();
+  wake();
 }
 
-void SnapshotWriter::stop() {
-  Thread thread;
-  {
-    const std::scoped_lock lock(mutex_);
-    stopped_ = true;
-    thread = std::move(thread_);
-  }
-  stop_requested_.notify_all();
-  thread.join();
+void SnapshotWriter::Worker::stop() {
+  Thread thread;  // Joined once the lock is released.
+  std::unique_lock lock(mutex_);
+  stopped_ = true;
+  thread = std::move(thread_);
+  changed_.notify_all();
+  changed_.wait(lock, [this] { return !is_calling_; });
+  if (!changed_.wait_for(lock, kWaitForFile, [this] { return !is_writing_; })) thread.detach();
 }
 
-void SnapshotWriter::wake() {
-  if (working_ || stopped_ || endpoint_ == nullptr) return;
-  thread_.join();
+void SnapshotWriter::Worker::wake() {
+  changed_.notify_all();
+  if (has_thread_ || stopped_ || endpoint_ == nullptr) return;
   try {
     // It takes no signals, so no SIGXFSZ from a limit on file size either.
-    thread_ = Thread("holdfast-save", [this] { work(); });
-    working_ = true;
+    thread_ = Thread("holdfast-save", [self = shared_from_this()] { self->work(); });
+    has_thread_ = true;
   } catch (const std::system_error& error) {
     for (Task& task : tasks_) {
       if (std::exchange(task.begun, true)) continue;
@@ -81,12 +130,15 @@ void SnapshotWriter::wake() {
   }
 }
 
-void SnapshotWriter::work() {
+void SnapshotWriter::Worker::work() {
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     const auto task = std::ranges::find(tasks_, false, &Task::begun);
-    if (task == tasks_.end()) break;
-    task->begun = true;
+    if (task == tasks_.end()) {
+      changed_.wait(lock);
+      continue;
+    }
+    task->begun = is_writing_ = true;
     lock.unlock();
     std::optional<PartReport> report;
     try {
@@ -96,19 +148,38 @@ void SnapshotWriter::work() {
     }
     lock.lock();
     if (report) {
-      task->report = *report;
+      task->report = *std::move(report);
     } else {
       tasks_.erase(task);
     }
+    is_writing_ = false;
+    changed_.notify_all();
   }
-  working_ = false;
+}
+
+Outcome SnapshotWriter::Worker::call(const Call& call) {
+  std::unique_lock lock(mutex_);
+  if (stopped_) return {Status::kClosed};
+  is_calling_ = true;
+  lock.unlock();
+  const absl::Cleanup note_end = [&] {
+    lock.lock();
+    is_calling_ = false;
+    changed_.notify_all();
+  };
+  return endpoint_->run(Call(call));
 }
 
 // Returns nothing if this rank is stopping, which is no failure: its successor will be asked.
-std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::string& directory) {
+std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
+                                                              const std::string& directory) {
   // A deposed primary may still be writing this range, so each attempt has a name of its own.
-  const auto path =
-      std::filesystem::path(directory) / fmt::format("range-{}-{}", range.value, unique_suffix());
+  const auto path = std::filesystem::path(directory) /
+                    fmt::format("{}{}-{}", kPartPrefix, range.value, unique_suffix());
+  absl::Cleanup remove_unfinished = [&] {
+    std::error_code ignored;
+    remove(path, ignored);
+  };
   SnapshotFileWriter file(path);
   Retrier retrier(kExportPatience);
   Clock::time_point next_check = Clock::now();
@@ -119,7 +190,7 @@ std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::
       refuse_if_removed(path);
       next_check = began + std::chrono::seconds(1);
     }
-    const Outcome outcome = endpoint_->run(Call(next));
+    const Outcome outcome = call(next);
     ++progress_;
     if (outcome.status == Status::kClosed) return std::nullopt;
     if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
@@ -133,8 +204,12 @@ std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::
     std::optional<Page> page = decode_value<Page>(outcome.value);
     if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
     file.add(page->items);
-    if (page->last)
-      return PartReport{.state = PartState::kWritten, .part = file.finish(), .cut = *cut};
+    if (page->last) {
+      PartReport report{.state = PartState::kWritten, .part = file.finish(), .cut = *cut};
+      std::move(remove_unfinished).Cancel();
+      return report;
+    }
+    file.sync_if_due();
     next.argument = page->next;
     next.value = Value::copy_of(page->next_key);
     retrier.renew();
@@ -144,9 +219,9 @@ std::optional<PartReport> SnapshotWriter::write_range(RangeId range, const std::
   }
 }
 
-bool SnapshotWriter::rest_until(Clock::time_point time) {
+bool SnapshotWriter::Worker::rest_until(Clock::time_point time) {
   std::unique_lock lock(mutex_);
-  return !stop_requested_.wait_until(lock, time, [this] { return stopped_; });
+  return !changed_.wait_until(lock, time, [this] { return stopped_; });
 }
 
 SnapshotError unavailable_range(RangeId range) {

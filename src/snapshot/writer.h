@@ -1,14 +1,9 @@
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
-#include <list>
-#include <mutex>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "runtime/endpoint.h"
-#include "runtime/thread.h"
 #include "snapshot/format.h"
 
 namespace holdfast::core {
@@ -31,42 +26,29 @@ std::string unique_suffix();
 SnapshotError unavailable_range(RangeId range);
 
 // Writes the ranges that this rank is asked to save, one at a time, each from the cut that is named
-// after the directory. It has a thread only while it has work. All methods are thread-safe.
+// after the directory. All methods are thread-safe.
 class SnapshotWriter {
  public:
   static constexpr uint64_t kBytesPerSecond = uint64_t{128} << 20;
 
+  SnapshotWriter();
+  SnapshotWriter(const SnapshotWriter&) = delete;
+  SnapshotWriter& operator=(const SnapshotWriter&) = delete;
   ~SnapshotWriter() { stop(); }
 
   // Answers Op::kSnapshot for a range that is in `generation` in this rank's view. The first call
   // for a range and directory queues the work. It neither blocks nor calls the endpoint.
   Outcome answer(RangeId range, Generation generation, std::string_view directory);
 
-  // Work waits until this is called. `endpoint` must last until stop() returns.
+  // Work waits until this is called. It starts the writer's thread at once, as the program may use
+  // up the limit on threads before it saves. `endpoint` must last until stop() returns.
   void start(Endpoint& endpoint);
+  // Does not wait for a slow file system. The thread then ends by itself when its call returns.
   void stop();
 
  private:
-  struct Task {
-    RangeId range;
-    std::string directory;
-    PartReport report;
-    bool begun = false;
-  };
-
-  void wake();
-  void work();
-  std::optional<PartReport> write_range(RangeId range, const std::string& directory);
-  bool rest_until(std::chrono::steady_clock::time_point time);
-
-  std::mutex mutex_;
-  std::condition_variable stop_requested_;
-  std::list<Task> tasks_;  // Oldest first.
-  Endpoint* endpoint_ = nullptr;
-  Thread thread_;
-  std::atomic<uint64_t> progress_ = 0;
-  bool working_ = false;
-  bool stopped_ = false;
+  class Worker;
+  const std::shared_ptr<Worker> worker_;
 };
 
 }  // namespace holdfast::core

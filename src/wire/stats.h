@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -7,6 +8,18 @@
 #include "base/types.h"
 
 namespace holdfast::core {
+
+// How long ago one rank last heard each kind of news about the job's saves; see
+// snapshot/save_news.h.
+struct SaveStats {
+  Duration since_open{};
+  std::optional<Duration> since_under_way;
+  std::optional<Duration> since_saved;
+  std::optional<Duration> since_failing;  // Nothing if a save has succeeded since.
+  Duration took{};                        // The last save that succeeded.
+  std::string trouble;
+  HOLDFAST_FIELDS(since_open, since_under_way, since_saved, since_failing, took, trouble)
+};
 
 // One rank's figures. Counts run from the start of its process.
 struct Stats {
@@ -38,11 +51,12 @@ struct Stats {
   RangeId slowest_range;
 
   std::vector<std::pair<std::string, uint64_t>> events;  // Rare paths, by name.
+  SaveStats saves;
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
                   primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
-                  slow_unsent, slowest, slowest_range, events)
+                  slow_unsent, slowest, slowest_range, events, saves)
 };
 
 }  // namespace holdfast::core

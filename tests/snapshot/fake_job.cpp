@@ -26,7 +26,9 @@ void FakeJob::shutdown() {
 void FakeJob::run(std::span<Call> calls, std::span<Outcome> outcomes) {
   const std::scoped_lock lock(mutex_);
   for (size_t index = 0; index < calls.size(); ++index) {
-    outcomes[index] = answer(std::exchange(calls[index], {}));
+    const Call call = std::exchange(calls[index], {});
+    outcomes[index] = answer(call);
+    if (amend) amend(call, outcomes[index]);
   }
 }
 
@@ -64,10 +66,13 @@ Outcome FakeJob::apply(const Call& call) {
     case Op::kExport:
       return {.value = encode_value(export_page(call))};
     case Op::kSnapshot:
+      if (news.hear(call.key)) return {};
       return hosts_.at(primary).answer({call.target}, generation, call.key);
     case Op::kView:
-      return {.value = encode_value(
-                  ViewImage{.ranges = std::vector(kRanges, RangeState{generation}), .plan = plan})};
+      return {.value =
+                  encode_value(ViewImage{.ranges = std::vector(kRanges, RangeState{generation}),
+                                         .plan = plan,
+                                         .last_save = last_save})};
     default:
       return {};
   }

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "membership/view/view.h"
+#include "snapshot/save_news.h"
 #include "snapshot/writer.h"
 #include "tests/support/checks.h"
 #include "tools/system/files.h"
@@ -40,10 +41,13 @@ class FakeJob : public Endpoint {
   Generation generation{1};
   ViewPtr view;  // For Op::kLoaded.
   SavePlan plan;
+  LastSave last_save;
+  SaveNewsLog news;
   unsigned fault_percent = 0;
   size_t primary = 0;  // Which of two hosts answers Op::kSnapshot.
   // May answer a call in the job's place. It runs under the job's lock.
   std::function<std::optional<Outcome>(const Call&)> intercept;
+  std::function<void(const Call&, Outcome&)> amend;  // May change an answer of run(). Likewise.
 
  private:
   Outcome answer(const Call& call);

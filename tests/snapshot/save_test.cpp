@@ -110,6 +110,71 @@ TEST_F(Save, TheAskerWritesARangeWhosePrimaryHasStalledAndSaysSo) {
   EXPECT_THAT(log, HasSubstr("the save has stalled"));
 }
 
+TEST_F(Save, AStalledOrFailingPrimaryCostsNoNewCut) {
+  for (const PartState state : {PartState::kWriting, PartState::kFailed}) {
+    FakeJob job(sample_contents(100));
+    int cuts = 0;
+    job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+      if (call.target != 3) return std::nullopt;
+      if (call.op == Op::kCut) ++cuts;
+      if (call.op != Op::kSnapshot) return std::nullopt;
+      return Outcome{.value = encode_value(PartReport{state})};
+    };
+    take_snapshot(job, path, seconds(2));
+    EXPECT_EQ(cuts, 1);
+    EXPECT_TRUE(contents_of(path) == job.contents());
+    remove_all(path);
+  }
+}
+
+TEST_F(Save, AStalledPrimarysFileIsUsedIfItIsFinishedFirst) {
+  FakeJob job(sample_contents(100));
+  int readers = 0;
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.target != 3 || call.op != Op::kExport) return std::nullopt;
+    // The second reader, which is the asker, never gets its first page.
+    if (call.argument == 0 && ++readers > 1) return Outcome{Status::kUnavailable};
+    return std::nullopt;
+  };
+  job.amend = [&](const Call& call, Outcome& outcome) {
+    if (call.target == 3 && call.op == Op::kSnapshot && readers < 2) {
+      outcome.value = encode_value(PartReport{});
+    }
+  };
+  take_snapshot(job, path, seconds(2));
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_EQ(count_files(path), FakeJob::kRanges + 1);
+}
+
+TEST_F(Save, ALastSnapshotWritesAgainOnlyTheRangesThatChangedWhenItsCutIsLost) {
+  FakeJob job(sample_contents(100));
+  job.last_save.stage = LastSave::Stage::kSealed;
+  int cuts = 0;
+  std::vector<int> files(FakeJob::kRanges);
+  job.amend = [&](const Call& call, Outcome& outcome) {
+    if (call.op == Op::kCut && call.target == 0) ++cuts;
+    if (call.op == Op::kExport && call.argument == 0) ++files[call.target];
+    if (call.op == Op::kExport && call.target == 3 && cuts == 1) outcome = {Status::kConflict};
+    if (call.target == 1) outcome.version = cuts;
+  };
+  take_snapshot(job, path);
+  EXPECT_THAT(files, testing::ElementsAre(1, 2, 1, 2, 1));
+  EXPECT_TRUE(contents_of(path) == job.contents());
+  EXPECT_EQ(count_files(path), FakeJob::kRanges + 1);
+}
+
+TEST_F(Save, OnlyTheNextSaverRemovesThePartialOfASaverThatSeemsStuck) {
+  FakeJob job(sample_contents(10));
+  const fs::path partial = path / "snapshot-000001.partial-1234";
+  create_directories(partial);
+  write_origin(partial, {.number = 1, .by_jobs_saver = true});
+  last_write_time(partial, fs::file_time_type::clock::now() - std::chrono::minutes(2));
+  extend_series(job, {.directory = path});
+  EXPECT_TRUE(exists(partial));
+  extend_series(job, {.directory = path}, {.is_jobs_saver = true});
+  EXPECT_FALSE(exists(partial));
+}
+
 TEST_F(Save, FailsInTheEndIfNoFileGrows) {
   FakeJob job(sample_contents(100));
   job.intercept = [](const Call& call) -> std::optional<Outcome> {

@@ -174,6 +174,24 @@ std::string refusals(const HealthReport& health) {
       ranks, rate);
 }
 
+std::string trouble_with_saves(const HealthReport& health) {
+  const HealthReport& snapshots = health["snapshots"];
+  if (snapshots["failing"] == true) {
+    return "\nSNAPSHOTS FAILING: " + shown(snapshots["error"].get<std::string>());
+  }
+  if (snapshots["overdue"] == false) return "";
+  return fmt::format("\nSNAPSHOT OVERDUE: none has been saved for {} s. See `holdfast events`.",
+                     count(health, "snapshots", "unsaved_seconds"));
+}
+
+std::string last_snapshot(const HealthReport& health) {
+  const uint64_t seconds = count(health, "snapshots", "unsaved_seconds");
+  const double every = health["snapshots"]["every_seconds"];
+  return (health["snapshots"]["saved"] == true ? fmt::format("saved {} s ago", seconds)
+                                               : fmt::format("none in the job's {} s", seconds)) +
+         (every > 0 ? fmt::format("; one is due every {:g} s", every) : "");
+}
+
 std::string slow_calls(const HealthReport& slow) {
   const auto names = [](const HealthReport& nodes) {
     std::vector<std::string> words;
@@ -196,7 +214,7 @@ std::string health_text(const HealthReport& health) {
   const auto of = [&](const char* section, const char* name) {
     return count(health, section, name);
   };
-  std::string text = headline(health) + refusals(health) + "\n\n";
+  std::string text = headline(health) + refusals(health) + trouble_with_saves(health) + "\n\n";
   const auto line = [&](const char* label, const std::string& figures) {
     text += fmt::format("{:<10}{}\n", label, figures);
   };
@@ -221,6 +239,9 @@ std::string health_text(const HealthReport& health) {
        fmt::format("{} of {}; the fullest rank uses {:.0f}% of its budget",
                    in_bytes(of("memory", "used_bytes")), in_bytes(of("memory", "budget_bytes")),
                    100 * health["memory"]["fullest_rank_ratio"].get<double>()));
+  if (!health["snapshots"]["directory"].get<std::string>().empty()) {
+    line("snapshot", last_snapshot(health));
+  }
   line("calls", fmt::format("{} reads/s, {} writes/s, {} errors/s", of("calls", "reads_per_second"),
                             of("calls", "writes_per_second"), of("calls", "errors_per_second")));
   if (of("calls", "p50_microseconds") > 0) {
