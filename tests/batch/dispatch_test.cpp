@@ -15,7 +15,8 @@ using testing::IsEmpty;
 class Dispatch : public testing::Test {
  protected:
   void start(uint32_t members = 0) {
-    roster = first_roster({{"a", 2}, {"b", 2}, {"c", 2}, {"d", 2}, {"s", 2}}, 1, members);
+    roster = first_roster(
+        {{"a", {0, 1}}, {"b", {2, 3}}, {"c", {4, 5}}, {"d", {6, 7}}, {"s", {8, 9}}}, 1, members);
     for (const char* node : {"a", "b", "c", "d", "s"})
       evidence.nodes[node] = NodeHealth::kAnswering;
   }
@@ -279,8 +280,8 @@ TEST_F(Dispatch, WithoutTheStepManagerOnlyARequeueRestartsAMember) {
 }
 
 TEST(FirstRoster, RefusesShapesThatCannotWork) {
-  EXPECT_THROW(first_roster({{"a", 1}}, 1, 0), std::invalid_argument);
-  EXPECT_THROW(first_roster({{"a", 1}, {"b", 1}, {"c", 1}}, 0, 2), std::invalid_argument);
+  EXPECT_THROW(first_roster({{"a", {0}}}, 1, 0), std::invalid_argument);
+  EXPECT_THROW(first_roster({{"a", {0}}, {"b", {1}}, {"c", {2}}}, 0, 2), std::invalid_argument);
 }
 
 TEST(SlurmOutput, GivesTimesNodesAndTheReasonForAnEnd) {

@@ -47,12 +47,15 @@ class Dispatcher {
   }
 
   static size_t count_in(const std::set<uint32_t>& ranks, const Slot& slot) {
-    return std::distance(ranks.lower_bound(slot.first_rank),
-                         ranks.lower_bound(slot.first_rank + slot.ranks));
+    return std::ranges::count_if(slot.ranks, [&](uint32_t rank) { return ranks.contains(rank); });
   }
   static std::string ranks_of(const Slot& slot) {
-    if (slot.ranks == 1) return fmt::format("rank {}", slot.first_rank);
-    return fmt::format("ranks {} to {}", slot.first_rank, slot.first_rank + slot.ranks - 1);
+    const std::vector<uint32_t>& ranks = slot.ranks;
+    if (ranks.size() == 1) return fmt::format("rank {}", ranks.front());
+    if (ranks.back() - ranks.front() >= ranks.size()) {
+      return fmt::format("ranks {}", fmt::join(ranks, ", "));
+    }
+    return fmt::format("ranks {} to {}", ranks.front(), ranks.back());
   }
 
   // Silence on the noticeboard may be the file system's fault, so a running store must agree.
@@ -62,7 +65,7 @@ class Dispatcher {
     if (health < NodeHealth::kQuiet) return false;
     if (health == NodeHealth::kGone) return true;
     if (!store.is_running) return health == NodeHealth::kSilent;
-    return count_in(store.down, slot) == slot.ranks &&
+    return count_in(store.down, slot) == slot.ranks.size() &&
            (health == NodeHealth::kSilent || (slot.moves == 0 && count_in(store.dead, slot) > 0));
   }
 
@@ -88,7 +91,7 @@ class Dispatcher {
     // Nodes that are only silent may run the store elsewhere, unless they are too few.
     const bool most_wait = 2 * waiting.size() > roster_.size();
     return !waiting.empty() && std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
-      return count_in(waiting, slot) == slot.ranks ||
+      return count_in(waiting, slot) == slot.ranks.size() ||
              (most_wait ? has_lost_node(slot) : health_of(slot.node) == NodeHealth::kGone);
     });
   }
@@ -133,12 +136,12 @@ class Dispatcher {
       return;
     }
     std::vector<uint32_t> done;
-    for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+    for (const uint32_t rank : slot.ranks) {
       if (roster_.members.empty() && is_done(slot, rank)) done.push_back(rank);
     }
     // Their work has gone with a dead store, which cannot resume without them.
     if (all_others_wait()) done.clear();
-    if (done.size() == slot.ranks) return;
+    if (done.size() == slot.ranks.size()) return;
     recall_reserve();
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;
@@ -167,7 +170,7 @@ class Dispatcher {
       roster_.evicted.push_back(slot.node);
       if (health_of(slot.node) != NodeHealth::kGone) roster_.reserves.push_back(slot.node);
     }
-    slot = {*spare, slot.first_rank, slot.ranks, slot.moves + 1, std::move(done)};
+    slot = {*spare, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);
     if (!roster_.members.empty()) moved_members_.insert(index / roster_.slots_per_member());
   }
@@ -220,9 +223,9 @@ class Dispatcher {
     roster_.awaited.clear();
     for (const Slot& slot : roster_.slots) {
       const bool will_move =
-          has_spare_to_come() && count_in(store.down, slot) == slot.ranks &&
+          has_spare_to_come() && count_in(store.down, slot) == slot.ranks.size() &&
           (health_of(slot.node) >= NodeHealth::kQuiet || count_in(store.silent, slot) > 0);
-      for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+      for (const uint32_t rank : slot.ranks) {
         if (!store.absent.contains(rank) || is_done(slot, rank)) continue;
         const bool is_starting = slot.moves > 0 && !slot.is_lost && !code_of(slot, rank) &&
                                  !store.restarted.contains(rank);
@@ -254,7 +257,7 @@ class Dispatcher {
       highest = std::max(highest, run.exit_code);
     }
     for (const Slot& slot : roster_.slots) {
-      for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+      for (const uint32_t rank : slot.ranks) {
         const std::optional<uint32_t> code = code_of(slot, rank);
         if (code != 0 && has_no_last_process(slot, rank)) {
           // Its work, which may go on after close, is undone though a spare was there for it.
@@ -282,9 +285,7 @@ class Dispatcher {
 
 }  // namespace
 
-Roster first_roster(const std::vector<std::pair<std::string, uint32_t>>& tasks_by_node,
-                    uint32_t spares, uint32_t members) {
-  const size_t nodes = tasks_by_node.size();
+void check_node_count(size_t nodes, uint32_t spares, uint32_t members) {
   if (spares >= nodes) {
     throw std::invalid_argument(
         fmt::format("the job has {} nodes, so --spares must be below that", nodes));
@@ -294,13 +295,26 @@ Roster first_roster(const std::vector<std::pair<std::string, uint32_t>>& tasks_b
         fmt::format("{} nodes, less {} spares, cannot be shared equally among {} members", nodes,
                     spares, members));
   }
+}
+
+Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares,
+                    uint32_t members) {
+  const size_t nodes = tasks_by_node.size();
+  check_node_count(nodes, spares, members);
   Roster roster{.members = std::vector<MemberRun>(members)};
+  std::vector<uint32_t> working;
   for (const auto& [node, tasks] : tasks_by_node) {
     if (roster.slots.size() == nodes - spares) {
       roster.spares.push_back(node);
     } else {
-      roster.slots.push_back({node, roster.slots.empty() ? 0 : roster.size(), tasks});
+      roster.slots.push_back({node, tasks});
+      working.insert(working.end(), tasks.begin(), tasks.end());
     }
+  }
+  std::ranges::sort(working);
+  for (Slot& slot : roster.slots) {
+    for (uint32_t& rank : slot.ranks)
+      rank = std::ranges::lower_bound(working, rank) - working.begin();
   }
   return roster;
 }

@@ -51,10 +51,17 @@ struct Evidence {
 inline constexpr uint32_t kRoundsToJudge = 3;
 inline constexpr uint32_t kMostMemberFailures = 3;
 
-// Numbers the ranks over all but the last `spares` nodes. Throws std::invalid_argument if the nodes
-// are too few, or cannot be shared out among the members.
-Roster first_roster(const std::vector<std::pair<std::string, uint32_t>>& tasks_by_node,
-                    uint32_t spares, uint32_t members);
+struct NodeTasks {
+  std::string node;
+  std::vector<uint32_t> tasks;  // As Slurm and MPI number them.
+};
+
+// Throws std::invalid_argument if the nodes are too few, or cannot be shared out among the members.
+void check_node_count(size_t nodes, uint32_t spares, uint32_t members);
+
+// Makes a rank of each task but those of the last `spares` nodes, in the order of their numbers.
+// Throws as above.
+Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares, uint32_t members);
 
 // Moves lost nodes' slots to spares, restarts members and ends the launch. Returns what it did.
 std::vector<std::string> dispatch(Roster& roster, const Evidence& evidence);

@@ -39,8 +39,12 @@ std::vector<std::string> shielded_from_srun(const Orders& orders) {
   if (orders.input.empty() && std::ranges::count(command, ":") == 0) return command;
   std::string script;
   if (!orders.input.empty()) {
+    const std::string skip =
+        orders.input_offset == 0
+            ? ""
+            : fmt::format("command -p dd bs=1 skip={} count=0 status=none; ", orders.input_offset);
     script = fmt::format(
-        "if [ -r {0} ]; then exec <{0}; else echo {1} >&2; fi; ", for_shell(orders.input),
+        "if [ -r {0} ]; then exec <{0}; {1}else echo {2} >&2; fi; ", for_shell(orders.input), skip,
         for_shell(
             fmt::format("holdfast: a task gets no standard input, as its node cannot read {:?}",
                         orders.input)));

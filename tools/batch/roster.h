@@ -32,31 +32,31 @@ struct Orders {
   std::string store_job;        // The ID of the batch job, as the store's record will have it.
   uint64_t earlier_launch = 0;  // That was on record before this one began.
   std::string input;            // The batch script's standard input, if that is a file.
+  uint64_t input_offset = 0;    // How much of it the script has read.
+  std::string cpus_per_task;    // Empty if the job asked for no number.
   uint32_t member_tasks_per_node = 1;
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file)
+                  stage_file, input_offset, cpus_per_task)
 };
 
 // The ranks that began on one node, and where they run now.
 struct Slot {
   std::string node;
-  uint32_t first_rank = 0;
-  uint32_t ranks = 0;
+  std::vector<uint32_t> ranks;  // Ascending, and never empty.
   uint32_t moves = 0;
   std::vector<uint32_t> done;  // Ranks that had exited with 0 before the last move.
   bool is_lost = false;        // Until its node answers again, or it moves.
   // One that runs on `node`, or has. Those that are done stayed behind.
   [[nodiscard]] uint32_t resident() const {
-    uint32_t rank = first_rank;
-    while (std::ranges::count(done, rank) > 0) ++rank;
-    return rank;
+    return *std::find_if(ranks.begin(), ranks.end() - 1,
+                         [&](uint32_t rank) { return std::ranges::count(done, rank) == 0; });
   }
   bool operator==(const Slot&) const = default;
-  HOLDFAST_FIELDS(node, first_rank, ranks, moves, done, is_lost)
+  HOLDFAST_FIELDS(node, ranks, moves, done, is_lost)
 };
 
 // One MPI job of an ensemble. The members share out the slots in order.
@@ -86,12 +86,16 @@ struct Roster {
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
                   evicted, reserves, awaited, has_stranded_ranks)
 
-  [[nodiscard]] uint32_t size() const { return slots.back().first_rank + slots.back().ranks; }
+  [[nodiscard]] uint32_t size() const {
+    size_t total = 0;
+    for (const Slot& slot : slots) total += slot.ranks.size();
+    return total;
+  }
   [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }
 };
 
 struct NodeReport {
-  uint32_t tasks = 0;
+  std::vector<uint32_t> tasks;  // Slurm's numbers for those of this node.
   uint64_t beat = 0;
   uint32_t step = 0;        // Slurm's number for it.
   bool is_cut_off = false;  // Ranks have moved here and have yet to open, and no rank answers it.

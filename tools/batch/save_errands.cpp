@@ -36,8 +36,9 @@ void do_without_the_dead(const Noticeboard& board, const Orders& orders, const R
   bool is_stuck = core::outage_of(*view).unavailable > 0;
   // A job that has lost its council with the batch node has no view that says so.
   for (const Slot& slot : roster.slots) {
-    for (uint32_t seat = 0; slot.node == orders.batch_node && seat < slot.ranks; ++seat) {
-      const core::Rank rank{slot.first_rank + seat};
+    if (slot.node != orders.batch_node) continue;
+    for (const uint32_t number : slot.ranks) {
+      const core::Rank rank{number};
       if (rank.value >= view->layout().size() || !view->is_up(rank)) continue;
       dead.push_back(rank.value);
       is_stuck = true;

@@ -125,7 +125,7 @@ class Script {
     for (size_t index = 0; index < names.size(); ++index) {
       nodes_.emplace_back(names[index], orders_.members > 0 ? 1 : counts[index]);
     }
-    first_roster(nodes_, orders_.spares, orders_.members);
+    check_node_count(nodes_.size(), orders_.spares, orders_.members);
     orders_.member_tasks_per_node = std::ranges::min(counts);
     orders_.period = std::max<core::Duration>(1s, nodes_.size() * kPeriodPerNode);
     const std::string mpi = variable("SLURM_MPI_TYPE");
@@ -141,7 +141,12 @@ class Script {
       if (!text.starts_with("SLURM_")) continue;
       orders_.slurm_variables.emplace_back(text.substr(0, equals), text.substr(equals + 1));
     }
-    if (!input_.path.empty()) orders_.input = input_.path;
+    orders_.input = input_.path;
+    orders_.input_offset = input_.offset;
+    // From Slurm 22.05, srun does not inherit this option. The user's own variable for it wins.
+    if (variable("SRUN_CPUS_PER_TASK").empty()) {
+      orders_.cpus_per_task = variable("SLURM_CPUS_PER_TASK");
+    }
   }
 
   void prepare_directory(const std::string& id) {
@@ -191,6 +196,8 @@ class Script {
     if (!uses_mpi_) words.emplace_back("--mpi=none");
     if (orders_.members > 0) {
       words.insert(words.end(), {"--mem=0", "--ntasks-per-node=1", "--cpu-bind=none"});
+    } else {
+      add_cpus_per_task(orders_, launch);
     }
     if (orders_.members > 0 || !left_out_.empty()) {
       uint32_t tasks = 0;
@@ -269,18 +276,19 @@ class Script {
     }
     if (!input_.content.empty()) write_file(orders_.input, input_.content);
     srun_.emplace(step());
-    std::vector<std::pair<std::string, uint32_t>> heard = nodes_;
-    size_t count = 0;
+    std::vector<NodeTasks> heard;
     for (const auto deadline = Clock::now() + kStepPatience;
          !srun_->exit_code() && Clock::now() < deadline && !has_warned_task(srun_->output());
          std::this_thread::sleep_for(kScriptTick)) {
-      for (; count < heard.size(); ++count) {
-        const std::optional<NodeReport> report = board_->report_of(heard[count].first);
+      while (heard.size() < nodes_.size()) {
+        const std::string& node = nodes_[heard.size()].first;
+        const std::optional<NodeReport> report = board_->report_of(node);
         if (!report) break;
-        heard[count].second = report->tasks;
+        heard.push_back({node, report->tasks});
         step_ = fmt::format("{}.{}", orders_.job, report->step);
       }
-      if (count == heard.size()) return first_roster(heard, orders_.spares, orders_.members);
+      if (heard.size() == nodes_.size())
+        return first_roster(heard, orders_.spares, orders_.members);
     }
     board_->post(Roster{.exit_code = 1});
     if (has_warned_task(srun_->output()) && ++warned_steps_ < kMostWarnedSteps) return std::nullopt;

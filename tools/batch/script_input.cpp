@@ -39,17 +39,28 @@ std::string peek_at_pipe() {
   return content;
 }
 
+ScriptInput peek_at_file() {
+  const auto offset = static_cast<uint64_t>(checked(lseek(STDIN_FILENO, 0, SEEK_CUR), kFailure));
+  // A small file is copied, as other nodes may have none of that name, or another.
+  std::error_code ignored;
+  if (const fs::path path = fs::read_symlink(kInput, ignored);
+      is_regular_file(path, ignored) && file_size(path, ignored) > offset + kLargestCopiedFile) {
+    return {.path = path, .offset = offset};
+  }
+  ScriptInput input;
+  for (std::array<char, 1 << 16> piece{};;) {
+    const auto from = static_cast<off_t>(offset + input.content.size());
+    const auto count = checked(pread(STDIN_FILENO, piece.data(), piece.size(), from), kFailure);
+    if (count == 0) return input;
+    input.content.append(piece.data(), count);
+  }
+}
+
 }  // namespace
 
 ScriptInput peek_at_input() {
   std::error_code ignored;
-  // A small file is copied, as other nodes may have none of that name, or another.
-  if (const fs::path path = fs::read_symlink(kInput, ignored);
-      is_regular_file(path, ignored) &&
-      (file_size(path, ignored) > kLargestCopiedFile || access(kInput, R_OK) != 0)) {
-    return {.path = path};
-  }
-  if (fs::is_regular_file(kInput, ignored)) return {.content = read_file(kInput)};
+  if (fs::is_regular_file(kInput, ignored)) return peek_at_file();
   if (fs::is_fifo(kInput, ignored)) return {.content = peek_at_pipe()};
   return {};
 }

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace holdfast::tools {
 
-// The standard input of `launch`, which ranks on other nodes can read only from a file.
+// What is left of the standard input of `launch`, which ranks on other nodes can read only from a
+// file.
 struct ScriptInput {
-  std::string path;     // If it is a file that has a name, and is too large to copy or unreadable.
+  std::string path;     // If it is a file that has a name, and is too large to copy.
+  uint64_t offset = 0;  // Where the unread part of that file begins.
   std::string content;  // Otherwise, as of a here-document.
 };
 

@@ -67,11 +67,17 @@ bool JobStatus::has_lost_script() const {
 
 std::string own_slurm_node() { return core::process_environment("SLURMD_NODENAME"); }
 
+void add_cpus_per_task(const Orders& orders, Launch& srun) {
+  if (!orders.cpus_per_task.empty())
+    srun.command.push_back("--cpus-per-task=" + orders.cpus_per_task);
+}
+
 Launch step_launch(const Orders& orders, const std::vector<std::string>& words) {
   Launch launch{.command = {"srun", "--overlap", "--mem=0", "--export=ALL"},
                 .environment = {orders.slurm_variables.begin(), orders.slurm_variables.end()},
                 .hidden = {"SLURM_"}};
   launch.environment.erase("SLURM_GPUS");  // A total for all nodes.
+  add_cpus_per_task(orders, launch);
   launch.command.insert(launch.command.end(), words.begin(), words.end());
   return launch;
 }

@@ -43,6 +43,7 @@ struct JobStatus {
 };
 
 std::string own_slurm_node();
+void add_cpus_per_task(const Orders& orders, Launch& srun);
 // An srun that shares the nodes with the ranks. Slurm's variables are those of the batch script, as
 // those of the caller's step would shape the new one.
 Launch step_launch(const Orders& orders, const std::vector<std::string>& words);

@@ -47,8 +47,8 @@ void add_standings(StoreNews& news, const core::ViewImage& view) {
 std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
   std::set<uint32_t> ranks;
   for (const Slot& slot : roster.slots) {
-    for (uint32_t seat = 0; slot.moves > 0 && seat < slot.ranks; ++seat) {
-      if (notes.has_opened(slot.first_rank + seat)) ranks.insert(slot.first_rank + seat);
+    for (const uint32_t rank : slot.ranks) {
+      if (slot.moves > 0 && notes.has_opened(rank)) ranks.insert(rank);
     }
   }
   return ranks;
@@ -57,7 +57,7 @@ std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
 DeadStoreWatch::Ranks ranks_to_watch(const Roster& roster, const Evidence& evidence) {
   DeadStoreWatch::Ranks ranks{roster.size()};
   for (const Slot& slot : roster.slots) {
-    for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+    for (const uint32_t rank : slot.ranks) {
       if (evidence.nodes.at(slot.node) == NodeHealth::kGone) {
         ranks.gone.insert(rank);
       } else if (std::ranges::count(slot.done, rank) > 0 ||
@@ -78,8 +78,8 @@ std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Ros
   std::vector<core::Member> moved;
   for (size_t index = 0; index < before.size(); ++index) {
     const Slot& slot = roster.slots[index];
-    for (uint32_t seat = 0; slot.moves != before[index].moves && seat < slot.ranks; ++seat) {
-      const uint32_t rank = slot.first_rank + seat;
+    if (slot.moves == before[index].moves) continue;
+    for (const uint32_t rank : slot.ranks) {
       moved.push_back(store.members.empty() ? core::Member{{rank}} : store.members.at(rank));
     }
   }
@@ -127,7 +127,7 @@ bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
   if (!store.is_running) return false;
   bool any_up = false;
   bool any_silent = false;
-  for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+  for (const uint32_t rank : slot.ranks) {
     any_up |= !store.down.contains(rank);
     any_silent |= store.silent.contains(rank);
   }
@@ -205,7 +205,7 @@ bool Supervisor::is_cut_off() const {
 bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) const {
   bool any = false;
   bool was_granted = false;
-  for (uint32_t rank = slot.first_rank; rank < slot.first_rank + slot.ranks; ++rank) {
+  for (const uint32_t rank : slot.ranks) {
     if (!store.drained.contains(rank) && !store.dead.contains(rank)) return false;
     any |= store.drained.contains(rank) || store.absent.contains(rank);
     was_granted |= store.drained.contains(rank);

@@ -1,7 +1,10 @@
 #include "tools/batch/task.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -38,6 +41,14 @@ constexpr core::Duration kObeysSignalWithin = 300s;
 
 uint32_t slurm_number(const char* name) {
   return static_cast<uint32_t>(std::stoul("0" + core::process_environment(name)));
+}
+
+std::vector<uint32_t> tasks_of_node() {
+  std::vector<uint32_t> tasks;
+  for (const auto word : absl::StrSplit(core::process_environment("SLURM_GTIDS"), ',')) {
+    tasks.push_back(static_cast<uint32_t>(std::stoul("0" + std::string(word))));
+  }
+  return tasks;
 }
 
 class Task {
@@ -139,8 +150,8 @@ class Task {
       if (seat == seat_ || (seat != 0 && is_held(name_of(seat)))) {
         seen_seats_.insert(seat);
       } else if (seen_seats_.contains(seat) && has_slot_ && slot != roster_->slots.end()) {
-        for (uint32_t place = seat; place < slot->ranks; place += tasks_) {
-          adopt({false, slot->first_rank + place, slot->moves});
+        for (uint32_t place = seat; place < slot->ranks.size(); place += tasks_) {
+          adopt({false, slot->ranks[place], slot->moves});
         }
       }
     }
@@ -158,7 +169,7 @@ class Task {
   void report() {
     if (Clock::now() < next_report_) return;
     next_report_ = Clock::now() + orders_.period / 2;
-    board_.post(node_, {tasks_, ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_});
+    board_.post(node_, {tasks_of_node(), ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_});
   }
 
   // Ranks that have moved here are down until their program opens the store, which may take long.
@@ -228,10 +239,11 @@ class Task {
     if (slot == roster_->slots.end()) return;
     has_slot_ = true;
     moves_ = slot->moves;
+    nodes_ranks_ = slot->ranks;
     evicted_.reset();
     waiting_.reset();
-    for (uint32_t seat = seat_; seat < slot->ranks; seat += tasks_) {
-      const uint32_t rank = slot->first_rank + seat;
+    for (uint32_t seat = seat_; seat < slot->ranks.size(); seat += tasks_) {
+      const uint32_t rank = slot->ranks[seat];
       Child child{{false, rank, slot->moves}, nullptr, slot->moves};
       if (std::ranges::count(slot->done, rank) > 0) {
         ended_.push_back(std::move(child));
@@ -270,6 +282,7 @@ class Task {
       return {{own_program(), "launch", "--board", board_.path(), "--member", number}};
     }
     const std::string size = std::to_string(roster_->size());
+    const auto place = std::ranges::find(nodes_ranks_, child.ending.number) - nodes_ranks_.begin();
     return {
         .command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
                                        : orders_.command,
@@ -277,7 +290,11 @@ class Task {
                         {"HOLDFAST_SIZE", size},
                         {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                         {"SLURM_PROCID", number},
-                        {"SLURM_NTASKS", size}},
+                        {"SLURM_LOCALID", std::to_string(place)},
+                        {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},
+                        {"SLURM_NTASKS", size},
+                        {"SLURM_NPROCS", size},
+                        {"SLURM_STEP_NUM_TASKS", size}},
         .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS="},  // Of a member that submitted the job.
         .group = signals_.group()};
   }
@@ -292,6 +309,7 @@ class Task {
                                   child.ending.is_member ? "member" : "rank", child.ending.number,
                                   orders_.input));
     }
+    if (input.get() >= 0) lseek(input.get(), static_cast<off_t>(orders_.input_offset), SEEK_SET);
     Launch launch = launch_of(child);
     launch.input = input.get();
     launch.output = output.get();
@@ -486,7 +504,7 @@ class Task {
   const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
-  const uint32_t tasks_ = std::ranges::count(core::process_environment("SLURM_GTIDS"), ',') + 1;
+  const uint32_t tasks_ = tasks_of_node().size();
   const Presence presence_{name_of(seat_)};
   std::optional<Presence> as_successor_;  // The name of a lead that was killed.
   std::optional<Presence> as_respawner_;
@@ -494,6 +512,7 @@ class Task {
   std::optional<Presence> evicted_;
   std::optional<Presence> stranded_;
   mutable std::map<std::string, core::PresenceWatch> watches_;
+  std::vector<uint32_t> nodes_ranks_;  // Of the slot that this node took last.
   std::set<uint32_t> seen_seats_;
   std::set<Ending> adopted_;
   std::optional<Roster> roster_;
