@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/boundary.h"
+#include "api/sigterm_hold.h"
 #include "cli/command.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
@@ -259,6 +260,7 @@ int serve(const Arguments& arguments) {
       return exit_code_of(store.close());
     }
   }
+  if (interrupts.last().si_signo == SIGTERM) core::await_end_of_hold(interrupts.last().si_pid);
   gives_up = [&, deadline = Clock::now() + kTimeToAgree] {
     const bool all_close = others_are_closing(store);
     // A kill may follow the signal, so the last snapshot must not wait for a drained rank's

@@ -9,6 +9,7 @@
 #include "api/failure.h"
 #include "api/open_stores.h"
 #include "api/outset.h"
+#include "api/sigterm_hold.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
@@ -172,6 +173,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   // The most needed threads come first, as there may not be room for all.
   if (plan.series.saves_itself()) session->start_saving(plan, config.log);
   writer->start(session->endpoint());
+  defer_sigterm_under_launch();
   session->start_tidying();
   note_opened(session);
   return session;

@@ -5,9 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
 
+#include "api/sigterm_hold.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -31,26 +30,6 @@ Item* shared_with_forks() {
       mmap(nullptr, sizeof(Item), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   checked(memory == MAP_FAILED ? -1 : 0, "cannot map memory");
   return new (memory) Item{};
-}
-
-// The processes between `task` and those below it that have a store open, and no handler for
-// SIGTERM.
-std::set<pid_t> wrappers_of_unguarded_ranks(const std::vector<Kin>& all, pid_t task) {
-  std::multimap<pid_t, pid_t> children;
-  for (const Kin& kin : all) children.emplace(kin.parent, kin.id);
-  std::set<pid_t> wrappers;
-  for (std::vector<std::vector<pid_t>> lines{{task}}; !lines.empty();) {
-    const std::vector<pid_t> line = std::move(lines.back());
-    lines.pop_back();
-    for (auto [child, end] = children.equal_range(line.back()); child != end; ++child) {
-      const pid_t id = child->second;
-      if (has_thread(id, "holdfast") && !has_handler(id, SIGTERM)) {
-        wrappers.insert(line.begin(), line.end());
-      }
-      lines.emplace_back(line).push_back(id);
-    }
-  }
-  return wrappers;
 }
 
 }  // namespace
@@ -123,6 +102,7 @@ void SignalRelay::work() {
       hold_.compare_exchange_strong(brief, Hold::kNone);
     }
     if (is_holding()) continue;
+    hold_sign_.reset();
     for (const Kin& kin : std::exchange(spared_, {})) {
       if (getpgid(kin.id) == kin.group) kill(kin.id, SIGTERM);
     }
@@ -141,30 +121,34 @@ void SignalRelay::pass_on(int number) {
     signal_groups(SIGCONT);
     return;
   }
+  if (number == SIGTERM) begin_hold();
   std::this_thread::sleep_for(kSignalSpread);
   if (Clock::now() > (*at_leader_)[number].load() + kSameSignalWithin) {
-    number == SIGTERM ? hold_sigterm() : signal_groups(number);
+    number == SIGTERM ? pass_sigterm_to_handlers() : signal_groups(number);
   }
   if (number == SIGTERM) has_sigterm_ = true;
 }
 
-void SignalRelay::hold_sigterm() {
+void SignalRelay::begin_hold() {
+  if (!hold_sign_) hold_sign_.emplace(core::sigterm_hold_name(task_));
+  if (is_holding()) return;
+  brief_hold_ends_ = Clock::now() + kBriefHold;
+  hold_ = Hold::kBrief;
+}
+
+void SignalRelay::pass_sigterm_to_handlers() {
   const std::vector<Kin> all = all_processes();
   if (all.empty()) signal_groups(SIGTERM);  // They cannot be listed.
   const std::vector<pid_t> others = strays();
-  const std::set<pid_t> wrappers = wrappers_of_unguarded_ranks(all, task_);
   spared_.clear();
   for (const Kin& kin : all) {
     if (kin.group != group() && std::ranges::count(others, kin.id) == 0) continue;
-    if (!holds_from_all_ && !wrappers.contains(kin.id) && has_handler(kin.id, SIGTERM)) {
+    if (!holds_from_all_ && has_handler(kin.id, SIGTERM)) {
       kill(kin.id, SIGTERM);
     } else {
       spared_.push_back(kin);
     }
   }
-  if (is_holding()) return;
-  brief_hold_ends_ = Clock::now() + kBriefHold;
-  hold_ = Hold::kBrief;
 }
 
 }  // namespace holdfast::tools

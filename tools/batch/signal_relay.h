@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/presence.h"
 #include "tools/system/process.h"
 #include "tools/system/process_tree.h"
 
@@ -20,8 +21,8 @@ sigset_t relayed_signals();
 // process group or to all its descendants, as the site has chosen. So the ranks have a group of
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
-// SIGTERM is held back from processes that have no handler for it, so that the job can be saved,
-// and from the wrappers of such ranks, which would pass it on.
+// SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
+// it only afterwards. Ranks that get it sooner wait for the hold themselves (api/sigterm_hold.h).
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.
@@ -49,7 +50,8 @@ class SignalRelay {
   void lead_group() const;
   void work();
   void pass_on(int number);
-  void hold_sigterm();
+  void begin_hold();
+  void pass_sigterm_to_handlers();
   std::vector<pid_t> strays();
   void signal_groups(int number);
 
@@ -60,6 +62,7 @@ class SignalRelay {
   std::mutex mutex_;
   std::vector<pid_t> ranks_;  // Under mutex_.
   std::vector<Kin> spared_;
+  std::optional<core::Presence> hold_sign_;
   Clock::time_point brief_hold_ends_;
   std::atomic<Hold> hold_ = Hold::kNone;
   std::atomic<bool> holds_from_all_ = false;

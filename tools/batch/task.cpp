@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/checksum.h"
+#include "config/launch_variables.h"
 #include "config/launcher.h"
 #include "guest/attach.h"
 #include "runtime/presence.h"
@@ -99,6 +100,8 @@ class Task {
 
   [[nodiscard]] bool is_lead() const { return seat_ == 0 || as_successor_; }
   [[nodiscard]] bool is_over() const {
+    // A rank may have outlived its wrapper, and the end of this task would kill it.
+    if (signals_.is_holding()) return false;
     if (roster_ && roster_->exit_code) return true;
     return children_.empty() && (is_terminated_ || has_lead_ended_);
   }
@@ -289,6 +292,7 @@ class Task {
         .environment = {{"HOLDFAST_RANK", number},
                         {"HOLDFAST_SIZE", size},
                         {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
+                        {core::kLaunchTaskVariable, std::to_string(getpid())},
                         {"SLURM_PROCID", number},
                         {"SLURM_LOCALID", std::to_string(place)},
                         {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},

@@ -43,13 +43,15 @@ class Interrupts {
   // The number of a signal that has arrived, or 0.
   int take() {
     const timespec now{};
-    const int number = sigtimedwait(&signals_, nullptr, &now);
+    const int number = sigtimedwait(&signals_, &last_, &now);
     return number > 0 ? number : 0;
   }
+  [[nodiscard]] const siginfo_t& last() const { return last_; }  // That was taken.
 
  private:
   sigset_t signals_{};
   sigset_t previous_{};
+  siginfo_t last_{};
 };
 
 }  // namespace holdfast::tools

@@ -1,6 +1,5 @@
 """Where Slurm signals all of a step's processes, ranks die of its SIGTERM unsaved when the batch node is set down."""
 
-# Expected to fail in some runs: bug 271.
 # Needs: slurm.
 # Slurm 26.05 does not end the job. In the control Slurm tracks only process groups.
 
