@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "fake_job.h"
 #include "snapshot/series_entries.h"
 
