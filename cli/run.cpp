@@ -9,6 +9,7 @@
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/nesting.h"
 #include "tools/launcher/respawn.h"
+#include "tools/launcher/stand_ins.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
@@ -50,6 +51,20 @@ class Respawner {
   Respawner(tools::Job& job, uint64_t earlier_launch)
       : job_(job), notes_(job.directory(), earlier_launch) {}
 
+  // Gives the exits as they count, each once its stand-in, if any, has ended too.
+  std::vector<tools::Exit> settle(const std::vector<tools::Exit>& exits) {
+    stand_ins_.tend();
+    unsettled_.insert(unsettled_.end(), exits.begin(), exits.end());
+    std::vector<tools::Exit> settled;
+    std::erase_if(unsettled_, [&](const tools::Exit& exit) {
+      const std::optional<int> code = stand_ins_.settle(exit.rank.value, exit.code);
+      if (code) settled.push_back({exit.rank, *code, exit.signal});
+      return code.has_value();
+    });
+    return settled;
+  }
+  [[nodiscard]] bool has_unsettled_exits() const { return !unsettled_.empty(); }
+
   bool restarts(const tools::Exit& exit) {
     const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
     if (exit.ok() || !notes_.may_restart(exit.rank.value) ||
@@ -82,8 +97,9 @@ class Respawner {
     for (const auto& [rank, exit] : ended_) ranks.ended.insert(rank.value);
     if (!dead_store_.review(job_.directory(), ranks)) return;
     tools::say("holdfast: {}\n", tools::DeadStoreWatch::kNews);
-    for (const auto& [rank, budget] : budgets_) {
-      if (notes_.is_stranded(rank.value)) job_.signal(rank, SIGKILL);
+    for (core::Rank rank; rank.value < size; rank = rank.next()) {
+      if (ended_.contains(rank) || !notes_.is_stranded(rank.value)) continue;
+      if (!stand_ins_.take_over(rank.value, job_.next_launch(rank))) job_.signal(rank, SIGKILL);
     }
     std::erase_if(ended_, [&](const auto& entry) {
       if (!notes_.is_stranded(entry.first.value)) return false;
@@ -110,6 +126,9 @@ class Respawner {
   tools::Job& job_;
   tools::JobNotes notes_;
   tools::DeadStoreWatch dead_store_;
+  tools::StandIns stand_ins_{notes_,
+                             [](std::string_view line) { tools::say("holdfast: {}\n", line); }};
+  std::vector<tools::Exit> unsettled_;
   const core::Presence presence_{core::LauncherMarks(job_.directory()).respawner_name()};
   std::map<core::Rank, tools::RespawnBudget> budgets_;
   std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
@@ -152,9 +171,10 @@ int run(const Arguments& arguments) {
   ExitCode code;
   std::optional<Respawner> respawner;
   if (respawns) respawner.emplace(job, start.earlier_launch());
-  while (job.running() > 0) {
+  while (job.running() > 0 || (respawner && respawner->has_unsettled_exits())) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    for (tools::Exit exit : job.reap(50ms)) {
+    const std::vector<tools::Exit> exits = job.reap(50ms);
+    for (tools::Exit exit : respawner ? respawner->settle(exits) : exits) {
       if (respawner && respawner->restarts(exit)) continue;
       if (respawner) exit = respawner->what_counts(exit);
       if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));

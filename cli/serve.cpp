@@ -7,6 +7,7 @@
 #include "api/boundary.h"
 #include "api/sigterm_hold.h"
 #include "cli/command.h"
+#include "config/carried_settings.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
 #include "holdfast/store.h"
@@ -15,6 +16,7 @@
 #include "snapshot/series.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
+#include "tools/launcher/stand_ins.h"
 #include "tools/launcher/work_watch.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
@@ -34,6 +36,7 @@ constexpr auto kPollPerRank = 1ms;  // So all ranks look for the note 1,000 time
 struct Arguments {
   std::string dir;
   bool stop = false;
+  std::string stand_in_for;  // The life of a process that has left; see tools::StandIns.
 };
 
 // Its meeting goes once the job has a record.
@@ -223,11 +226,35 @@ void note_if_saved(core::Session& session, const std::string& dir) {
   if (launch) tools::JobNotes(dir).note_saved(*launch);
 }
 
+// Whether the store has resumed from a snapshot that was taken after that process left.
+bool has_writes_of(Store& store, const std::string& life) {
+  std::string source;
+  rank_of(store).inspect([&](const core::Peer& peer) { source = peer.view().plan().source.path; });
+  if (source.empty()) return false;
+  return std::ranges::any_of(core::read_leavers(source), [&](core::Member who) {
+    if (who.rank != rank_of(store).self().rank) return false;
+    const std::optional<core::SnapshotOrigin> origin = core::read_origin(source);
+    return origin && core::life_name(origin->lineage.launch, who.incarnation) == life;
+  });
+}
+
+int stand_in(const Arguments& arguments) {
+  const auto rank = static_cast<uint32_t>(std::stoul(core::process_environment("HOLDFAST_RANK")));
+  core::adopt_settings(core::LauncherMarks(arguments.dir).settings_of_leaver({rank}));
+  holdfast_store* opened = nullptr;
+  Result(holdfast_open(nullptr, &opened)).check();
+  Store store(opened);
+  const bool is_saved = has_writes_of(store, arguments.stand_in_for);
+  store.leave();
+  return is_saved ? 0 : tools::kExitLeaveNotSaved;
+}
+
 int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
 
   tools::block_warning_signals();
+  if (!arguments.stand_in_for.empty()) return stand_in(arguments);
   tools::Interrupts interrupts;
   const Options options{.dir = arguments.dir};
   holdfast_options raw = options.raw();
@@ -278,6 +305,7 @@ int serve(const Arguments& arguments) {
 void declare(CLI::App& app, Arguments& given) {
   app.add_option("--dir", given.dir, "The job's directory")->envname("HOLDFAST_DIR");
   app.add_flag("--stop", given.stop, "Tell all such ranks of the running job to close");
+  app.add_option("--stand-in-for", given.stand_in_for)->group("");  // For the launchers.
   app.footer(
       "Rank and size come from the launcher, as for any rank. On SIGTERM or SIGINT it closes if\n"
       "all ranks do, and otherwise hands its copies over and leaves.");

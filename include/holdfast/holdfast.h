@@ -11,7 +11,8 @@
  *          calls end with HOLDFAST_CLOSED. So do calls in a child made by fork().
  *          pthread_cancel takes effect only in waits for a key, task, queue, barrier or claim.
  *          A thread's floating-point traps and modes do not apply, and its flags do not change.
- * The library never aborts, writes to stdout or installs a signal handler. */
+ * The library never aborts or writes to stdout. It installs a signal handler only under `holdfast
+ * launch`, for a SIGTERM that has none, so that the job can be saved first (docs/slurm.md). */
 #ifndef HOLDFAST_HOLDFAST_H
 #define HOLDFAST_HOLDFAST_H
 

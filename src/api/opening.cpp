@@ -10,6 +10,7 @@
 #include "api/open_stores.h"
 #include "api/outset.h"
 #include "api/sigterm_hold.h"
+#include "config/carried_settings.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
@@ -126,6 +127,8 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     if (is_shown) log_to_stderr(line);
   };
 
+  if (config.restarts) LauncherMarks(config.dir).forget_left({config.rank});
+
   Tenancy tenancy;
   const OutsetChooser outset(options, tenancy);
   outset.configure(config);
@@ -139,8 +142,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();
       is_restoring = peer.view().restoring();
-      life = std::to_string(plan.lineage.launch) + "." +
-             std::to_string(peer.view().member({config.rank}).incarnation.value);
+      life = life_name(plan.lineage.launch, peer.view().member({config.rank}).incarnation);
     });
     note_joined(options, *started, plan, life);
     if (is_restoring) {
@@ -164,10 +166,12 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
       {.retry_for = retry_for_of(given, process_environment), .knows_lost = knows_lost});
   session->set_place(options.itself);
   session->log_to(config.log);
-  if (config.restarts.value_or(0) > 0) {
+  if (config.restarts) {
     std::error_code ignored;
     session->on_leaving([marks = LauncherMarks(std::filesystem::absolute(config.dir, ignored)),
-                         self = Rank{config.rank}, life] { marks.mark_left(self, life); });
+                         self = Rank{config.rank}, life, settings = settings_to_carry(given)] {
+      marks.mark_left(self, life, settings);
+    });
   }
   news->start();
   // The most needed threads come first, as there may not be room for all.

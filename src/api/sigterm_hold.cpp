@@ -96,7 +96,8 @@ void defer_sigterm_under_launch() noexcept {
     if (task == 0 || !would_die_of_sigterm()) return;
     if (deferring_process.exchange(getpid()) != getpid()) {
       sem_init(&sigterm_arrived, 0, 0);
-      Thread("holdfast-term", [task] { die_after_hold(task); }).detach();
+      // It outlives the store, and a thread named holdfast* shows that one is open.
+      Thread("hf-sigterm", [task] { die_after_hold(task); }).detach();
       pthread_atfork(nullptr, nullptr, drop_handler_in_child);
     }
     struct sigaction action {};

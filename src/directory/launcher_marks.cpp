@@ -1,6 +1,9 @@
 #include "directory/launcher_marks.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -13,9 +16,10 @@ constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
 constexpr const char* kUnusedMark = "unused";
 constexpr const char* kOpenStoreSuffix = ".opened";
+constexpr std::string_view kLeftMark = "left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
-std::string left_mark(Rank rank) { return fmt::format("left.{}", rank.value); }
+std::string left_mark(Rank rank) { return fmt::format("{}{}", kLeftMark, rank.value); }
 std::string found_dead_mark(Rank rank) { return fmt::format("found-dead.{}", rank.value); }
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
   return fmt::format("lived.{:016x}.{}", launch, restarts);
@@ -23,6 +27,10 @@ std::string lived_mark(uint64_t launch, uint32_t restarts) {
 std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", launch); }
 
 }  // namespace
+
+std::string life_name(uint64_t launch, Incarnation incarnation) {
+  return fmt::format("{}.{}", launch, incarnation.value);
+}
 
 void LauncherMarks::mark(const std::string& name, const std::string& text) const {
   if (directory_.empty()) return;
@@ -59,12 +67,35 @@ void LauncherMarks::mark_opened(Rank rank, const std::string& life) const {
 bool LauncherMarks::has_opened(Rank rank) const { return is_marked(opened_mark(rank)); }
 void LauncherMarks::forget_opened(Rank rank) const { forget(opened_mark(rank)); }
 
-void LauncherMarks::mark_left(Rank rank, const std::string& life) const {
-  mark(left_mark(rank), life);
+std::string LauncherMarks::life_that_opened(Rank rank) const { return text_of(opened_mark(rank)); }
+
+void LauncherMarks::mark_left(Rank rank, const std::string& life,
+                              const std::string& settings) const {
+  mark(left_mark(rank), life + '\n' + settings);
 }
-bool LauncherMarks::has_left(Rank rank) const {
-  const std::string life = text_of(left_mark(rank));
-  return !life.empty() && life == text_of(opened_mark(rank));
+void LauncherMarks::forget_left(Rank rank) const { forget(left_mark(rank)); }
+std::string LauncherMarks::life_that_left(Rank rank) const { return text_of(left_mark(rank)); }
+
+std::vector<Rank> LauncherMarks::marked_as_left() const {
+  std::vector<Rank> ranks;
+  std::error_code missing;
+  for (const auto& file : std::filesystem::directory_iterator(directory_ / kMarksFolder, missing)) {
+    const std::string name = file.path().filename();
+    if (Rank rank; name.starts_with(kLeftMark) &&
+                   absl::SimpleAtoi(name.substr(kLeftMark.size()), &rank.value)) {
+      ranks.push_back(rank);
+    }
+  }
+  return ranks;
+}
+
+std::string LauncherMarks::settings_of_leaver(Rank rank) const {
+  const std::filesystem::path path = directory_ / kMarksFolder / left_mark(rank);
+  if (struct stat facts{}; lstat(path.c_str(), &facts) != 0 || facts.st_uid != geteuid()) return {};
+  std::ifstream file(path);
+  std::string life;
+  std::getline(file, life);
+  return {std::istreambuf_iterator<char>(file), {}};
 }
 
 void LauncherMarks::mark_found_dead(Rank rank) const { mark(found_dead_mark(rank)); }

@@ -10,6 +10,9 @@
 // A failure to write or remove one is ignored.
 namespace holdfast::core {
 
+// Names one membership of a rank, as LAUNCH.INCARNATION.
+std::string life_name(uint64_t launch, Incarnation incarnation);
+
 class LauncherMarks {
  public:
   explicit LauncherMarks(std::filesystem::path directory) : directory_(std::move(directory)) {}
@@ -21,15 +24,18 @@ class LauncherMarks {
   [[nodiscard]] bool is_unused() const;
 
   // A restart that has not opened the store by the time that the job finishes has come too late.
-  // `life` names this membership of the rank, and no earlier one.
   void mark_opened(Rank rank, const std::string& life) const;
   void forget_opened(Rank rank) const;
   [[nodiscard]] bool has_opened(Rank rank) const;
+  [[nodiscard]] std::string life_that_opened(Rank rank) const;
 
-  // A restart has left the store, and may work on. It counts only for the life that opened last, as
-  // a process that has been replaced may leave later.
-  void mark_left(Rank rank, const std::string& life) const;
-  [[nodiscard]] bool has_left(Rank rank) const;
+  // A process has left the store, and may work on. Its stand-in needs the `settings` that it had.
+  void mark_left(Rank rank, const std::string& life, const std::string& settings) const;
+  void forget_left(Rank rank) const;
+  [[nodiscard]] std::vector<Rank> marked_as_left() const;
+  [[nodiscard]] std::string life_that_left(Rank rank) const;
+  // Empty unless this user wrote them.
+  [[nodiscard]] std::string settings_of_leaver(Rank rank) const;
 
   // A restart has proved the store dead, and then failed to start a new one with the others.
   void mark_found_dead(Rank rank) const;

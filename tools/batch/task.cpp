@@ -20,6 +20,7 @@
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
+#include "tools/launcher/stand_ins.h"
 
 namespace holdfast::tools {
 namespace {
@@ -74,6 +75,7 @@ class Task {
           run_round();
         }
         if (has_slot_ && is_held(name_of(0) + kEvicted)) give_slot_up();
+        stand_ins_.tend();
         reap();
         signals_.follow(running_ranks());
         end_latecomers();
@@ -260,6 +262,7 @@ class Task {
     has_slot_ = false;
     children_.clear();
     ended_.clear();
+    stand_ins_.clear();
   }
 
   // A member's srun runs on the first of its nodes, so that it shares their fate and no other's.
@@ -335,7 +338,9 @@ class Task {
         ++child;
         continue;
       }
-      const std::optional<int> code = child->process ? child->process->exit_code() : kCannotRun;
+      std::optional<int> code = child->process ? child->process->exit_code() : kCannotRun;
+      if (code && !child->ending.is_member && !is_terminated_)
+        code = stand_ins_.settle(child->ending.number, *code);
       if (!code) {
         ++child;
       } else if (deserves_respawn(*child, *code)) {
@@ -384,7 +389,9 @@ class Task {
 
   void end_stranded() {
     for (const Child& child : children_) {
-      if (child.process && !child.ending.is_member && notes_.is_stranded(child.ending.number)) {
+      if (child.process && !child.ending.is_member && notes_.is_stranded(child.ending.number) &&
+          !stand_ins_.take_over(child.ending.number,
+                                launch_of({child.ending, nullptr, child.restarts + 1}))) {
         child.process->signal(SIGKILL);
       }
     }
@@ -506,6 +513,7 @@ class Task {
   const Noticeboard board_;
   const Orders orders_;
   const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
+  StandIns stand_ins_{notes_, [this](std::string_view line) { board_.announce(line); }};
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = tasks_of_node().size();

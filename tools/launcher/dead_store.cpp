@@ -70,6 +70,7 @@ size_t ranges_without_copy(const core::View& view, const std::vector<Rank>& dead
 // What has become of a job's first processes, by the launcher's notes.
 struct Census {
   std::vector<Rank> running;  // Those that have opened the store.
+  std::set<uint32_t> absent;  // Those that have ended or left, and so will not come by themselves.
   bool has_waiters = false;
   bool have_all_died = true;
   bool have_all_just_died = true;  // Since the store was last settled.
@@ -78,15 +79,18 @@ struct Census {
 Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
                    const std::set<uint32_t>& unsettled) {
   Census census;
+  const std::set<uint32_t> left = notes.ranks_that_left();
   const std::set<uint32_t> respawned = notes.respawned_ranks();
   for (uint32_t rank = 0; rank < ranks.size; ++rank) {
-    if (ranks.ended.contains(rank) || ranks.gone.contains(rank)) continue;
+    if (ranks.gone.contains(rank)) continue;
+    if (ranks.ended.contains(rank) || left.contains(rank)) {
+      census.absent.insert(rank);
+      continue;
+    }
     const bool waits = respawned.contains(rank) && !notes.has_opened(rank);
     if (!waits) census.running.push_back({rank});
     census.has_waiters |= waits;
-    // A restart that has left the store must run to its end, like a first process.
-    census.have_all_died =
-        census.have_all_died && respawned.contains(rank) && (waits || !notes.has_left(rank));
+    census.have_all_died &= respawned.contains(rank);
     census.have_all_just_died &= unsettled.contains(rank);
   }
   return census;
@@ -156,7 +160,7 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   const auto is_watched = [&](Rank rank) { return !ranks.silent.contains(rank.value); };
   notes.note_held_up(census.has_waiters && std::ranges::any_of(census.running, is_watched));
   const bool revives =
-      !ranks.ended.empty() && revived_in_ != job->launch().value && !has_failed_to_start(files);
+      !census.absent.empty() && revived_in_ != job->launch().value && !has_failed_to_start(files);
   if (census.running.empty() && !(revives && census.has_waiters)) return false;
   if (census.has_waiters && !census.have_all_died) return false;
 
@@ -172,7 +176,7 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   for (const Rank rank : census.running) notes.note_stranded(rank.value);
   if (revives) {
     revived_in_ = job->launch().value;
-    for (const uint32_t rank : ranks.ended) notes.note_stranded(rank);
+    for (const uint32_t rank : census.absent) notes.note_stranded(rank);
   }
   stuck_in_.reset();
   return true;

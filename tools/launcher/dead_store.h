@@ -12,8 +12,9 @@ namespace holdfast::tools {
 // A store resumes from its snapshot only once every rank is a restart that waits. But a restart may
 // have rejoined before the last rank died, and keep alive a store that has lost its data. And a
 // rank may have ended for good before the others died. This tells the launcher to start such ranks
-// again (JobNotes::is_stranded). A rank that has left the store may also run on, and its work must
-// not be cut short. This tells the launcher not to give the others up meanwhile (is_held_up).
+// again (JobNotes::is_stranded). So it does for one that has left the store and runs on, which gets
+// a stand-in. While any other process runs on, as a drained one may, this tells the launcher not to
+// give the rest up (is_held_up).
 class DeadStoreWatch {
  public:
   struct Ranks {

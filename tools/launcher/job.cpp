@@ -73,18 +73,25 @@ Job::Job(JobOptions options) : options_(std::move(options)) {
   }
 }
 
-void Job::start(Rank rank) {
+Launch Job::next_launch(Rank rank) const {
   Launch launch{options_.command, options_.environment};
-  launch.environment.insert({{"HOLDFAST_DIR", directory()},
-                             {"HOLDFAST_RANK", std::to_string(rank.value)},
-                             {"HOLDFAST_SIZE", std::to_string(shape().ranks())},
-                             {"HOLDFAST_NODE", sites_[rank.value].node},
-                             {"HOLDFAST_DOMAIN", sites_[rank.value].domain},
-                             {"HOLDFAST_RESTARTS", std::to_string(starts_[rank]++)}});
+  launch.environment.insert(
+      {{"HOLDFAST_DIR", directory()},
+       {"HOLDFAST_RANK", std::to_string(rank.value)},
+       {"HOLDFAST_SIZE", std::to_string(shape().ranks())},
+       {"HOLDFAST_NODE", sites_[rank.value].node},
+       {"HOLDFAST_DOMAIN", sites_[rank.value].domain},
+       {"HOLDFAST_RESTARTS", std::to_string(is_local(rank) ? starts_.at(rank) : 0)}});
   launch.environment[core::kLaunchDirVariable] = directory();
   launch.hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS="};  // A rank is no member of an ensemble.
   if (options_.local_nodes == 0) launch.environment.try_emplace("HOLDFAST_ADDRESS", "127.0.0.1");
   if (options_.adjust) options_.adjust(shape().node_of(rank), launch);
+  return launch;
+}
+
+void Job::start(Rank rank) {
+  const Launch launch = next_launch(rank);
+  ++starts_[rank];
   processes_.try_emplace(rank, launch);
 }
 

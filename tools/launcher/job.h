@@ -65,6 +65,8 @@ class Job {
   void signal_all(int number);
   void restart(core::Rank rank);  // Kills it first if need be. Does nothing if it is not local.
 
+  [[nodiscard]] Launch next_launch(core::Rank rank) const;
+
   // The ranks that have ended since the last call; waits up to `timeout` for the first.
   std::vector<Exit> reap(core::Duration timeout);
   [[nodiscard]] bool is_local(core::Rank rank) const { return starts_.contains(rank); }

@@ -219,6 +219,28 @@ bool JobNotes::is_held_up(uint32_t rank) const {
   return marks_.has_found_dead({rank}) && !has_opened(rank) && exists_afresh(note(kHeldUp));
 }
 
+uint64_t JobNotes::launch() const {
+  const auto job = own_job();
+  return job ? job->launch().value : 0;
+}
+
+std::string JobNotes::life_that_left(uint32_t rank) const {
+  std::string life = marks_.life_that_left({rank});
+  std::error_code ignored;
+  const bool is_restart = fs::exists(note(kRespawned) / std::to_string(rank), ignored);
+  // A process that has been replaced may leave after its restart has opened.
+  if (is_restart && life != marks_.life_that_opened({rank})) return {};
+  return life.starts_with(fmt::format("{}.", launch())) ? life : "";
+}
+
+std::set<uint32_t> JobNotes::ranks_that_left() const {
+  std::set<uint32_t> ranks;
+  for (const core::Rank rank : marks_.marked_as_left()) {
+    if (!life_that_left(rank.value).empty()) ranks.insert(rank.value);
+  }
+  return ranks;
+}
+
 bool JobNotes::came_too_late(uint32_t rank) const {
   if (has_opened(rank)) return false;
   const auto job = own_job();

@@ -51,7 +51,10 @@ class JobNotes {
   // Whether the rank is a restart that could not start a new store for lack of such a process.
   [[nodiscard]] bool is_held_up(uint32_t rank) const;
   [[nodiscard]] bool has_opened(uint32_t rank) const { return marks_.has_opened({rank}); }
-  [[nodiscard]] bool has_left(uint32_t rank) const { return marks_.has_left({rank}); }
+  // Names the rank's present process if that has left the store on record; else it is empty.
+  [[nodiscard]] std::string life_that_left(uint32_t rank) const;
+  [[nodiscard]] std::set<uint32_t> ranks_that_left() const;
+  [[nodiscard]] uint64_t launch() const;  // Of the store on record, or 0.
   // Whether the rank's restart has nothing left to join, and would wait for a new job.
   [[nodiscard]] bool came_too_late(uint32_t rank) const;
 

@@ -2,11 +2,12 @@
 
 # Needs: slurm.
 # Rank 0 ends only once another rank has been restarted five times. In the control it ends at once.
+# The mark of its leave is lost, as on a full disk, so it gets no stand-in.
 
 from slurm import CONTROL, give_up, play, verdict
 
 MODEL = f"""
-import holdfast, os, sys, time
+import holdfast, os, pathlib, sys, time
 restarts = os.environ["HOLDFAST_RESTARTS"]
 open("life" + restarts, "w").close()
 store = holdfast.open(retry_for=20, timeout=30 if restarts == "0" or os.path.exists("ended") else 1.5)
@@ -15,6 +16,7 @@ if restarts != "0":
     sys.exit(store.close())
 if store.rank == 0:
     store.leave()
+    pathlib.Path("holdfast-1/holdfast.marks/left.0").unlink(missing_ok=True)
     open("left", "w").close()
     while {not CONTROL} and not os.path.exists("life5"): time.sleep(0.05)
     sys.exit(open("ended", "w").close())

@@ -1,7 +1,5 @@
 """A job whose ranks have all died does not resume if a rank that has left waits for their results."""
 
-# Expected to fail: bug 750.
-
 import contextlib
 import subprocess
 

@@ -16,10 +16,10 @@ with holdfast.open(retry_for=30) as store:
 """
 
 
-def set_down(node, settings, nodes=6, closes_at_sigterm=False):
+def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
     """Gives the verdict. The job may go on or run again, but must have its counter."""
     output = play(
-        f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={nodes} job.sbatch "$PYTHON" rank.py
+        f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={nodes} job.sbatch {wrapper} "$PYTHON" rank.py
         await test -e ready; sleep 3; scontrol update nodename={node} state=down reason=dimm
         sleep 3; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
         if is_requeued; then echo REQUEUED; release_requeued; fi; await job_has_ended
@@ -35,3 +35,36 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False):
     if node == "n0" and release < "25.11" and "REQUEUED" not in output:
         give_up("this Slurm did not end the job with its batch node, so no save was needed")
     verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")
+
+
+MEMBER = """
+import holdfast, os, pathlib, time
+with holdfast.attach(retry_for=30) as store:
+    if int(os.environ.get("SLURM_RESTART_COUNT", 0)):
+        print("FINDS", (item := store.get("state")) and item.value, flush=True)
+    else:
+        pathlib.Path("ready").touch(), time.sleep(100)
+"""
+FILL = """
+import holdfast
+with holdfast.attach(retry_for=30) as store:
+    for index in range(300): store.put(f"block/{index}", bytes(1 << 20))
+"""
+
+
+def set_drained_node_down(settings, skips_drain=False):
+    """The same for an ensemble whose batch node is drained first."""
+    output = play(
+        f"""sbatch --nodes=7 job.sbatch --members 2 --spares 1 $PYTHON member.py; await test -e ready
+        export HOLDFAST_DIR=holdfast-1; holdfast put state kept; $PYTHON fill.py
+        {"true" if skips_drain else "holdfast drain n0; await grep -q 'restarted empty' slurm-1.out"}; sleep 5
+        scontrol update nodename=n0 state=down reason=dimm
+        release_requeued; await job_has_ended; cat holdfast-1/launch.out""",
+        {"member.py": MEMBER, "fill.py": FILL},
+        ["KillWait=10", *settings],
+        timeout=90,
+    )
+    print("\n".join(line[:200] for line in output.splitlines()))
+    if "FINDS" not in output:
+        give_up("the job did not run again")
+    verdict("FINDS b'kept'" not in output and "the job ran again without its acknowledged writes")
