@@ -8,6 +8,7 @@
 #include "api/sigterm_hold.h"
 #include "cli/command.h"
 #include "config/carried_settings.h"
+#include "config/launch_variables.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
 #include "holdfast/store.h"
@@ -36,7 +37,6 @@ constexpr auto kPollPerRank = 1ms;  // So all ranks look for the note 1,000 time
 struct Arguments {
   std::string dir;
   bool stop = false;
-  std::string stand_in_for;  // The life of a process that has left; see tools::StandIns.
 };
 
 // Its meeting goes once the job has a record.
@@ -238,13 +238,14 @@ bool has_writes_of(Store& store, const std::string& life) {
   });
 }
 
-int stand_in(const Arguments& arguments) {
+// See tools::StandIns.
+int stand_in(const Arguments& arguments, const std::string& life) {
   const auto rank = static_cast<uint32_t>(std::stoul(core::process_environment("HOLDFAST_RANK")));
   core::adopt_settings(core::LauncherMarks(arguments.dir).settings_of_leaver({rank}));
   holdfast_store* opened = nullptr;
   Result(holdfast_open(nullptr, &opened)).check();
   Store store(opened);
-  const bool is_saved = has_writes_of(store, arguments.stand_in_for);
+  const bool is_saved = has_writes_of(store, life);
   store.leave();
   return is_saved ? 0 : tools::kExitLeaveNotSaved;
 }
@@ -254,7 +255,9 @@ int serve(const Arguments& arguments) {
   if (arguments.stop) return stop_servers(arguments.dir);
 
   tools::block_warning_signals();
-  if (!arguments.stand_in_for.empty()) return stand_in(arguments);
+  if (const std::string life = core::process_environment(core::kStandInVariable); !life.empty()) {
+    return stand_in(arguments, life);
+  }
   tools::Interrupts interrupts;
   const Options options{.dir = arguments.dir};
   holdfast_options raw = options.raw();
@@ -305,7 +308,6 @@ int serve(const Arguments& arguments) {
 void declare(CLI::App& app, Arguments& given) {
   app.add_option("--dir", given.dir, "The job's directory")->envname("HOLDFAST_DIR");
   app.add_flag("--stop", given.stop, "Tell all such ranks of the running job to close");
-  app.add_option("--stand-in-for", given.stand_in_for)->group("");  // For the launchers.
   app.footer(
       "Rank and size come from the launcher, as for any rank. On SIGTERM or SIGINT it closes if\n"
       "all ranks do, and otherwise hands its copies over and leaves.");

@@ -1,6 +1,6 @@
 # With a rendezvous, a rank that was cut off while the job closed waited until it was killed
 
-Rank: 2. Status: partly fixed. Tests: `cases.membership.cut_off_rank_misses_end_at_rendezvous`, `cases.membership.reset_rank_misses_end_at_rendezvous`.
+Rank: 2. Status: fixed, with a stated limit. Tests: `cases.membership.cut_off_rank_misses_end_at_rendezvous`, `cases.membership.reset_rank_misses_end_at_rendezvous`.
 
 **Found by** reading the manual, which said so.
 
@@ -29,7 +29,7 @@ The first fix could end a live job: [bug 640](640-stale-notice-ends-recovered-jo
 
 **Cost.** In a job on several hosts with a rendezvous or MPI: about four more sockets for each rank, and that wait in `open`. A notice to a host that stays off costs its sender's kernel a socket, and a packet every 2 minutes, for a day.
 
-**Left.** The rank waits as before if both notices are lost: to a firewall that resets their connections or has forgotten them, with senders that die or leave during the cut, or with their hosts. By the last row, Linux also gives up early on data
+**The limit.** No protocol can tell an ended job from a firewall, and [the manual](../../docs/recovery.md#when-a-job-closes) says so. The rank waits as before if both notices are lost: to a firewall that resets their connections or has forgotten them, with senders that die or leave during the cut, or with their hosts. By the last row, Linux also gives up early on data
 that it has no route for. None is sent if the job closes without a council, or to a rank that `recover` has declared dead. Nothing of the job is then left anywhere, and the argument above holds. No data is at stake, as the job has ended.
 
 | Other options | Why not |

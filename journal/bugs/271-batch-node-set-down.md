@@ -1,6 +1,6 @@
 # Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost
 
-Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.operator.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.operator.forwarding_wrapper_beats_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.operator.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.operator.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.operator.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.operator.forwarding_wrapper_beats_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`, `cases.snapshots.wrapped_ranks_die_where_slurm_signals_them`, `cases.snapshots.servers_close_where_slurm_signals_them`.
 
 **Found by** a model testing the operator's tools, before the last release. A model that tried to break the first fix found the small job and the ensemble.
 
@@ -14,7 +14,7 @@ Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses
 |---|---|
 | Ranks die of SIGTERM, or are `serve`, which closes | They get Slurm's signals through their task ([bug 620](620-ranks-miss-signals-under-cgroups.md)), which holds SIGTERM back until the save has ended |
 | Ranks have a handler, and close | They get it at once, so that what the handler stores is saved too. `close` waits for the batch node's dead ranks. If those have moved to a spare, each node's first task holds the signal back from handlers too |
-| A wrapper traps SIGTERM, and passes it on | It is held back too from the ancestors of a process that has a store open and no handler. The library's thread shows which that is. A model that tried to break the fix found this form |
+| A wrapper passes SIGTERM on, or Slurm signals the ranks itself (`proctrack/linuxproc`, `SignalChildrenProcesses=yes`) | The rank [defers it](../deferred-sigterm.md) until its task ends the hold, and so does `serve`. Of those two settings only the first was run |
 | Too few nodes are left to serve | While the save waits, the saver runs `recover` for the ranks that are down. None will return to a job that is ending, and `recover` refuses ranks that answer and copies that may be old |
 
 **Cost.** A process with no handler dies of a warning SIGTERM 2 s later. What is written after the save's instant is lost, as after any requeue.
@@ -22,14 +22,4 @@ Rank: 1. Status: partly fixed. Tests: `cases.snapshots.batch_node_set_down_loses
 **What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
 This file used to argue that no fix was possible for ranks that die of SIGTERM, as Slurm sends it to the ranks themselves. That was true only because `launch` had put them in its own process group.
 
-**Still open** where Slurm signals all descendants of a task: with `proctrack/linuxproc`, on which the fix was tried and fails, or `SignalChildrenProcesses=yes`. These ways were reasoned, not tried.
-
-| Way | What stops it |
-|---|---|
-| Keep the script alive, move it, or keep its end from being reported | It gets SIGKILL with no notice, and `slurmstepd` runs as root |
-| Start the ranks with SIGTERM blocked | That disables the program's own handler |
-| Start them with it ignored | A wrapper script could not trap it, and a program could not terminate its own children |
-| Trace the ranks, and hold the signal there | No debugger could attach |
-| Keep ranks outside Slurm's tracking | A process cannot leave its cgroup |
-
-The runbook has the safe way to take that node out.
+**A stated limit.** A save that takes longer than `KillWait` is cut short by SIGKILL, and the job resumes from its newest snapshot. The runbook has the safe way to take that node out.

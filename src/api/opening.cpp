@@ -11,6 +11,7 @@
 #include "api/outset.h"
 #include "api/sigterm_hold.h"
 #include "config/carried_settings.h"
+#include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/event_log.h"
@@ -92,7 +93,7 @@ void note_joined(const RankOptions& options, const LocalRank& rank, const SavePl
 void note_loaded(const RankOptions& options, const SavePlan& plan) {
   const RankConfig& config = options.config;
   if (config.rank != 0) return;
-  if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0) {
+  if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0 && !config.is_stand_in) {
     LauncherMarks(config.dir).mark_lived(plan.lineage.launch, restarts);
   }
   if (!options.launch_notes.empty()) note_open_store(options.launch_notes);
@@ -127,6 +128,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     if (is_shown) log_to_stderr(line);
   };
 
+  config.is_stand_in = !process_environment(kStandInVariable).empty();
   if (config.restarts) LauncherMarks(config.dir).forget_left({config.rank});
 
   Tenancy tenancy;

@@ -54,6 +54,7 @@ struct RankConfig {
   std::function<Outset(const std::optional<DeadJob>& dead)> choose_outset;
   // Whether a restart could help to load the job's snapshot. If unset, snapshot_id says so.
   std::function<bool(const RestoreSource&)> has_snapshot;
+  bool is_stand_in = false;  // For a process that had left; see tools/launcher/stand_ins.h.
   Duration open_timeout = std::chrono::seconds(120);
   std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 

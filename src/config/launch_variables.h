@@ -24,6 +24,8 @@ inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
 inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 inline constexpr const char* kLaunchDirVariable = "HOLDFAST_LAUNCH_DIR";
 inline constexpr const char* kLaunchJobVariable = "HOLDFAST_LAUNCH_JOB";
+// For a `holdfast serve` that stands in for a process which has left: the name of that life.
+inline constexpr const char* kStandInVariable = "HOLDFAST_LAUNCH_STAND_IN";
 
 inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
 

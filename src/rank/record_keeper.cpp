@@ -156,6 +156,9 @@ void RecordKeeper::confirm_end(const View& view) {
 }
 
 void RecordKeeper::post(JobRecord record, const View& view) {
+  // A store that only stand-ins have outlived has died. It must not pass for finished, or the
+  // launcher would not resume it.
+  if (record.finished && config_.is_stand_in) return;
   record.identity = {config_.batch_job, view.plan().source.id};
   // With a rendezvous, rank 0 has recorded the launch only on its own host.
   const bool is_first = view.epoch() == Epoch{} && !config_.rendezvous.empty() && !record.finished;

@@ -65,6 +65,32 @@ TEST_F(CutsTest, PagesShowTheInstantOfTheCutWhateverIsWrittenBetweenThem) {
   }
 }
 
+TEST_F(CutsTest, ASecondReaderSeesTheSameInstantUntilMemoryIsShort) {
+  const auto overwrite_all = [&] {
+    for (int key = 0; key < 100; ++key) commit(std::to_string(key));
+  };
+  const auto read_from = [&](Cursor from) -> std::optional<Rows> {
+    Rows found;
+    const auto add = [&](uint64_t, const Row& row) {
+      return found.emplace(row.key(), row.version()).second;
+    };
+    return cuts.walk("cut", table, from, add) ? std::optional(found) : std::nullopt;
+  };
+  overwrite_all();
+  const Rows expected = rows;
+  cuts.take(ask(1), last, now);
+  cuts.check(ask(1));
+  const std::optional<Rows> rest = read_from(Cursor::at("50"));
+  overwrite_all();
+  EXPECT_EQ(read_from(Cursor()), expected);
+  cuts.tick(now, /*is_short_of_memory=*/true);
+  overwrite_all();
+  EXPECT_EQ(read_from(Cursor()), std::nullopt);
+  EXPECT_EQ(read_from(Cursor::at("50")), rest) << "the first reader goes on";
+  cuts.tick(now, /*is_short_of_memory=*/true);
+  EXPECT_EQ(read_from(Cursor::at("50")), std::nullopt);
+}
+
 TEST_F(CutsTest, ACommitBeforeTheCheckSpoilsTheCutAndOneAfterItDoesNot) {
   cuts.take(ask(1), last, now);
   commit("a");

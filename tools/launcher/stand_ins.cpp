@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "config/launch_variables.h"
+
 namespace holdfast::tools {
 namespace {
 
@@ -15,7 +17,8 @@ bool StandIns::take_over(uint32_t rank, Launch restart) {
   if (!all_.contains(rank)) {
     const std::string life = notes_.life_that_left(rank);
     if (life.empty()) return false;
-    restart.command = {own_program(), "serve", "--stand-in-for", life};
+    restart.command = {own_program(), "serve"};
+    restart.environment[core::kStandInVariable] = life;
     all_[rank].launch = std::move(restart);
   }
   schedule(rank, all_[rank]);
