@@ -98,6 +98,9 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   Launch launch = step_launch(*orders, words);
   launch.environment["HOLDFAST_MEMBER"] = std::to_string(member);
   launch.environment["HOLDFAST_MEMBERS"] = std::to_string(roster->members.size());
+  // Names the life of the member's checkpoints. It rises with each srun, and no two members share
+  // one.
+  uint64_t life = (uint64_t{attempt} << 44) + member;
   // No step starts while Slurm's controller is down, which is no failure of the member's.
   for (uint32_t restarts = attempt;; restarts = std::max(attempt, 1U)) {
     if (restarts > 0) {
@@ -105,6 +108,7 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       cancel_steps_named(name, *orders);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
+    launch.environment["HOLDFAST_LIFE"] = std::to_string(life += uint64_t{1} << 24);
     const int code = shell_code_of(Process(launch).wait());
     if (code == 0 || !await_controller(*orders)) return code;
     board.announce(fmt::format("Slurm answers again; restarting member {}", member));

@@ -289,21 +289,21 @@ class Task {
     }
     const std::string size = std::to_string(roster_->size());
     const auto place = std::ranges::find(nodes_ranks_, child.ending.number) - nodes_ranks_.begin();
-    return {
-        .command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
-                                       : orders_.command,
-        .environment = {{"HOLDFAST_RANK", number},
-                        {"HOLDFAST_SIZE", size},
-                        {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
-                        {core::kLaunchTaskVariable, std::to_string(getpid())},
-                        {"SLURM_PROCID", number},
-                        {"SLURM_LOCALID", std::to_string(place)},
-                        {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},
-                        {"SLURM_NTASKS", size},
-                        {"SLURM_NPROCS", size},
-                        {"SLURM_STEP_NUM_TASKS", size}},
-        .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS="},  // Of a member that submitted the job.
-        .group = signals_.group()};
+    return {.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
+                                           : orders_.command,
+            .environment = {{"HOLDFAST_RANK", number},
+                            {"HOLDFAST_SIZE", size},
+                            {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
+                            {core::kLaunchTaskVariable, std::to_string(getpid())},
+                            {"SLURM_PROCID", number},
+                            {"SLURM_LOCALID", std::to_string(place)},
+                            {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},
+                            {"SLURM_NTASKS", size},
+                            {"SLURM_NPROCS", size},
+                            {"SLURM_STEP_NUM_TASKS", size}},
+            // Of a member that submitted the job.
+            .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE="},
+            .group = signals_.group()};
   }
 
   // Output goes to a file, as it would block on its way to a batch node that has gone silent.
