@@ -304,16 +304,16 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
 }
 
 void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
+  const JobNotes notes(board_.job_directory());
   const bool may_resume = evidence.store.launch != 0 && (orders_.respawns || orders_.members > 0);
   if (!may_resume ||
       !dead_store_.review(board_.job_directory(), ranks_to_watch(roster_, evidence))) {
-    if (evidence.store.launch != roster_.launch) roster_.has_stranded_ranks = false;
+    roster_.has_stranded_ranks = roster_.has_stranded_ranks && notes.has_stranded_ranks();
     return;
   }
   board_.announce(DeadStoreWatch::kNews);
   roster_.has_stranded_ranks = true;
   // The work of those that had ended has gone with the store.
-  const JobNotes notes(board_.job_directory());
   for (Slot& slot : roster_.slots) {
     std::erase_if(slot.done, [&](uint32_t rank) { return notes.is_stranded(rank); });
   }

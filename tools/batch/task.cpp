@@ -307,9 +307,13 @@ class Task {
   }
 
   // Output goes to a file, as it would block on its way to a batch node that has gone silent.
-  void start(Child& child) {
+  [[nodiscard]] Descriptor output_of(const Child& child) const {
     const std::filesystem::path path = output_path(board_.job_directory(), child.ending);
-    const Descriptor output(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  }
+
+  void start(Child& child) {
+    const Descriptor output = output_of(child);
     const Descriptor input(open(orders_.input.c_str(), O_RDONLY | O_CLOEXEC));
     if (input.get() < 0 && !orders_.input.empty()) {
       board_.announce(fmt::format("{} {} gets no standard input, as this node cannot read {:?}",
@@ -391,7 +395,8 @@ class Task {
     for (const Child& child : children_) {
       if (child.process && !child.ending.is_member && notes_.is_stranded(child.ending.number) &&
           !stand_ins_.take_over(child.ending.number,
-                                launch_of({child.ending, nullptr, child.restarts + 1}))) {
+                                launch_of({child.ending, nullptr, child.restarts + 1}),
+                                output_of(child))) {
         child.process->signal(SIGKILL);
       }
     }

@@ -13,12 +13,14 @@ constexpr std::chrono::seconds kWaitForStranded{10};
 
 }  // namespace
 
-bool StandIns::take_over(uint32_t rank, Launch restart) {
+bool StandIns::take_over(uint32_t rank, Launch restart, std::optional<Descriptor> output) {
   if (!all_.contains(rank)) {
     const std::string life = notes_.life_that_left(rank);
     if (life.empty()) return false;
     restart.command = {own_program(), "serve"};
     restart.environment[core::kStandInVariable] = life;
+    if (output) restart.output = output->get();
+    all_[rank].output = std::move(output);
     all_[rank].launch = std::move(restart);
   }
   schedule(rank, all_[rank]);

@@ -6,6 +6,7 @@
 
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/respawn.h"
+#include "tools/system/files.h"
 #include "tools/system/process.h"
 
 namespace holdfast::tools {
@@ -22,7 +23,7 @@ class StandIns {
 
   // For a stranded rank whose process runs, and whose restart would be `restart`. False if that
   // process has not left the store, and so must be restarted itself.
-  bool take_over(uint32_t rank, Launch restart);
+  bool take_over(uint32_t rank, Launch restart, std::optional<Descriptor> output = {});
   void tend();  // Call it often.
   void clear() { all_.clear(); }
 
@@ -34,6 +35,7 @@ class StandIns {
   using Clock = std::chrono::steady_clock;
   struct StandIn {
     Launch launch;
+    std::optional<Descriptor> output;
     std::optional<Process> process;
     std::optional<Clock::time_point> start_by;
     RespawnBudget budget;
