@@ -51,8 +51,9 @@ class Respawner {
   Respawner(tools::Job& job, uint64_t earlier_launch)
       : job_(job), notes_(job.directory(), earlier_launch) {}
 
-  // Gives the exits as they count, each once its stand-in, if any, has ended too.
-  std::vector<tools::Exit> settle(const std::vector<tools::Exit>& exits) {
+  // Like Job::reap, but gives each exit as it counts, and only once its stand-in has ended too.
+  std::vector<tools::Exit> reap(core::Duration timeout) {
+    const std::vector<tools::Exit> exits = job_.reap(timeout);
     stand_ins_.tend();
     unsettled_.insert(unsettled_.end(), exits.begin(), exits.end());
     std::vector<tools::Exit> settled;
@@ -173,16 +174,18 @@ int run(const Arguments& arguments) {
   if (respawns) respawner.emplace(job, start.earlier_launch());
   while (job.running() > 0 || (respawner && respawner->has_unsettled_exits())) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    const std::vector<tools::Exit> exits = job.reap(50ms);
-    for (tools::Exit exit : respawner ? respawner->settle(exits) : exits) {
+    const std::vector<tools::Exit> exits = respawner ? respawner->reap(50ms) : job.reap(50ms);
+    for (tools::Exit exit : exits) {
       if (respawner && respawner->restarts(exit)) continue;
       if (respawner) exit = respawner->what_counts(exit);
       if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
       code.note(exit);
       start.note(exit);
     }
-    if (respawner) respawner->end_latecomers();
-    if (respawner) respawner->end_stranded(options.shape.ranks());
+    if (respawner) {
+      respawner->end_latecomers();
+      respawner->end_stranded(options.shape.ranks());
+    }
     start.review(job.directory());
   }
   return code.get();

@@ -67,4 +67,11 @@ Stand-ins alone would not do: all ranks run the same program, so all reach the l
 
 ## Measured
 
-MEASURED
+The finders' scripts, once each on three busy cores. Their slow disks are mocks.
+
+| Trigger | Now |
+|---|---|
+| A disk that needs 660 s | Saved in 674 s, with no stall logged |
+| One file that syncs in 70 s | Saved in 60 s, at the first try |
+| Rank 0 killed 21 times in 25 s | 7 saves |
+| `pids.max` filled | Saved |

@@ -14,13 +14,9 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` (partly fixed) |
-| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (partly fixed) |
 | [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
 | [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
-| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (partly fixed) |
-| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (partly fixed) |
-| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs (partly fixed) |
 | [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing (partly fixed) |
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
@@ -165,6 +161,7 @@ Numbers are not consecutive. All testers were models.
 | [266](266-savers-own-disk-hangs.md) | 1 | If the saver's own disk hung, no other rank took over |
 | [267](267-restart-in-last-save-gets-full.md) | 1 | A rank that was restarted during the last save got `Full` from a store with ample room |
 | [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (a limit remains) |
 | [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
 | [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
 | [295](295-lopsided-job-has-worse-odds.md) | 1 | A lopsided job's default copies left odds of loss of up to 1 in 160 |
@@ -267,6 +264,12 @@ Numbers are not consecutive. All testers were models.
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
+| [1140](1140-slow-sync-loses-snapshot.md) | 1 | On a disk that was slow but never stopped, a job closed without its last snapshot |
+| [1142](1142-restarting-saver.md) | 1 | While rank 0 kept restarting, the job saved nothing and logged no failure |
+| [1143](1143-thread-limit-loses-snapshot.md) | 1 | A rank at its limit of threads cost the job its last snapshot |
+| [1146](1146-savers-undo-each-other.md) | 1 | The saver and its deputy could end each other's save |
+| [1147](1147-cyclic-job-has-two-rank-numbers.md) | 1 | With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's |
+| [1150](1150-ranks-reread-scripts-input.md) | 1 | Ranks got the input that the batch script had already read |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -278,6 +281,7 @@ Numbers are not consecutive. All testers were models.
 | [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
 | [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
 | [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
+| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (a limit remains) |
 | [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
 | [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
 | [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
@@ -347,6 +351,7 @@ Numbers are not consecutive. All testers were models.
 | [411](411-second-launch-waits-for-dead-spare.md) | 2 | After an idle spare had died, a script's next `launch` stood still for 300 s |
 | [442](442-polling-model-never-saves.md) | 2 | After one kill, a model whose writer called `latest` could never save again |
 | [446](446-member-loses-its-counter.md) | 2 | `member.f90` could not start again once its count of lives was lost |
+| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (a limit remains) |
 | [462](462-dead-store-without-spare.md) | 2 | A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued |
 | [468](468-warning-during-start-ends-launch.md) | 2 | A warning SIGTERM ended `launch` while it started its step |
 | [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
@@ -376,6 +381,7 @@ Numbers are not consecutive. All testers were models.
 | [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
 | [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
 | [745](745-lost-half-with-all-deaths-never-resumes.md) | 2 | After the loss of half the nodes and the death of the other ranks, `launch` moved ranks to spares, but the job never resumed |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
 | [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
 | [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
 | [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
@@ -399,6 +405,8 @@ Numbers are not consecutive. All testers were models.
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
+| [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
+| [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -507,3 +515,7 @@ Numbers are not consecutive. All testers were models.
 | [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
+| [1144](1144-whole-snapshot-reported-failed.md) | 3 | A whole snapshot was reported as failed if its directory could not be listed |
+| [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
+| [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
+| [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
