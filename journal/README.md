@@ -17,6 +17,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [hops-or-direct](hops-or-direct.md) | Two hops on lasting links, or direct links | |
 | [hot-keys](hot-keys.md) | Merged reads | [moving-blocks](moving-blocks.md): the tree for blocks |
 | [topology](topology.md) | Reading failure domains from files | |
+| [csv-tables](csv-tables.md) | Reading a spreadsheet's export, and comparing names | |
 | [node-names](node-names.md) | Machines with one name | [restarts-in-numbers](restarts-in-numbers.md): containers |
 | [versions-of-an-era](versions-of-an-era.md) | Versions after a restore or a forced recovery | |
 
@@ -33,6 +34,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [data-path-limits](data-path-limits.md) | What the data path cannot promise, and why | |
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
+| [default-budget](default-budget.md) | How ranks share the memory limits that they are under | |
 | [fragmentation](fragmentation.md) | Gaps between stored values | |
 | [refused-memory](refused-memory.md) | Memory that the system refuses | [one-way-out](one-way-out.md): `new` handlers. [standing-still](standing-still.md): it never gives up |
 | [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
@@ -102,6 +104,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [checkpoint-room](checkpoint-room.md) | Keeping room for the oldest unfinished step | |
 | [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
+| [failed-tasks](failed-tasks.md) | A task that crashes its owners, and who may try it again | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |

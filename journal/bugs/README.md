@@ -264,6 +264,9 @@ Numbers are not consecutive. All testers were models.
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
+| [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
+| [1121](1121-retired-ledger-looks-unfinished.md) | 1 | A retired ledger's results looked unfinished, and the manual's example failed after a pause |
+| [1124](1124-spreadsheet-cells-are-misread.md) | 1 | A line break, `#` or apostrophe in a table's cell changed its hosts or domains |
 | [1140](1140-slow-sync-loses-snapshot.md) | 1 | On a disk that was slow but never stopped, a job closed without its last snapshot |
 | [1142](1142-restarting-saver.md) | 1 | While rank 0 kept restarting, the job saved nothing and logged no failure |
 | [1143](1143-thread-limit-loses-snapshot.md) | 1 | A rank at its limit of threads cost the job its last snapshot |
@@ -405,6 +408,7 @@ Numbers are not consecutive. All testers were models.
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
+| [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
@@ -515,6 +519,7 @@ Numbers are not consecutive. All testers were models.
 | [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
+| [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
 | [1144](1144-whole-snapshot-reported-failed.md) | 3 | A whole snapshot was reported as failed if its directory could not be listed |
 | [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |

@@ -1,0 +1,79 @@
+# A task that crashes its owners
+
+## The problem
+
+A model testing the manual's ledger loop made one task segfault. The ledger gave it to the next idle rank at once, and ranks hold the data: 49 of 64 ranks died in 2 s.
+A Python exception does the same more slowly, as each owner leaves in turn (6 of 6 ranks at b9d89b05). Four demands pull against each other: stop after two
+deaths, never fail an innocent task for a pause or one lost chassis, keep every range on its floor, and add nothing to the cost of 40 million ordinary tasks.
+
+## What counts as a crash
+
+| Option | Result |
+|---|---|
+| Count claims, as a user can with `add` | Tried by that model: 2 deaths, and 8 with four bad tasks. But pauses and short leases count too |
+| Count the owner if it is dead at the takeover | By reasoning: a process that writes a core file is silent first, and one that outlasts its lease is up. Neither would ever count |
+| Count distinct domains | A job of one domain never fails a task |
+| **Keep the earlier owners in the page, and judge them all at each takeover** | Kept |
+
+A restart, and an exit without `close`, count as crashes. Fortran's `stop` exits with 0, so the status is no guide. A drain, a close and the end of a job do not count.
+Owners that overlapped in one domain count once, as do those of a domain that is wholly down. A rank of the dead owner's domain leaves the task to others for 5 s.
+That is a timer, because a chassis that dies node by node and a bad task that only one chassis works on look the same.
+
+No view knows about guests. Asking whether a guest is still connected was rejected, as guests move between gateways. A guest now tells its gateway when it moves or closes,
+and the gateway remembers the last 1,024 that vanished without doing so.
+
+## Second tries
+
+| Option | Result |
+|---|---|
+| One lock for the job | A chassis's 512 tasks would run one after another |
+| Each rank checks only its own ranges | Two bad tasks can go to two holders of one range |
+| **One list of the ranks on second tries; a rank enters if the store can lose them all** | Kept. Only takeovers touch it, by a bit in the claim's ID |
+
+Where no repair can make a rank spare, the floor and the innocent task cannot both be kept. After failures in one domain the task is tried, since a job of four nodes
+has always survived a killed worker. A crash then stops ranges, but loses nothing. After failures in several domains it is set aside.
+
+## Failed tasks
+
+A page with a failed task is never marked as done, so putting the task back changes only that page. Marking it would have needed a new tree of 1.25 million pages for each retry.
+The last watchers find that only failed tasks are left, and pass that down the seats. The news names a page's version, so a retry voids it.
+An index of pages keeps `failed` and `retry_failed` under 20 calls together among 40 million tasks.
+
+`result` of a retired ledger was `None`, like an unfinished task's, and the shipped example then printed a total of 0. It is now the error `Retired`.
+
+## Figures
+
+Simulated, one run each: `holdfast sim ensemble --nodes N --slow-task 3 --lose-domain kill|power`. Each rank has one task of 3 s, and an eighth of the nodes fail.
+The figure is how much later the ledger ended than it could have.
+
+| Ranks | Power lost, first version | Power lost, final | Killed |
+|---|---|---|---|
+| 512 | 2.54 s | 0.03 s | 3.05 s; 10.06 s with tasks of 10 s |
+| 4,000 | 3.08 s | 0.05 s | 3.22 s (first version) |
+
+So killing a domain's processes costs one more round of tasks, as not all second tries fit at once. A calm ledger of 40 million tasks on 256 simulated ranks makes the same
+35,072 calls for 16,384 tasks as before, and a claim takes 327 us against 326. A page is one byte longer.
+
+On 16 real processes in four domains, with 4,000 tasks and each rank checking its puts and gets, one run each:
+
+| Faults | Crashes by tasks | Failed | Finished twice, or wrong values |
+|---|---|---|---|
+| One bad task | 2 | That one | 0 |
+| Three bad tasks | 6 | Those three | 0 |
+| Ten pauses of up to 3 s | 0 | None | 0 |
+| A chassis killed over 1.2 s | 0 | None | 0 |
+| That, and a bad task | 2 | That one | 0 |
+
+## Wrong guesses
+
+- Every silent owner was first given 2 s to turn out dead. That cost each power loss as much. A node or domain that is silent as a whole is now taken over at once.
+- A restarted rank was kept from its own old task as a neighbour. An existing test caught that. A restart shows that the domain is not going down.
+- A silent rank's second try blocked the others for its whole lease, which may be endless.
+
+## Left
+
+- **A crash within 30 s of a silence stalls its task until the silent ranks' copies are replaced**, if that leaves no spare rank. `holdfast demo` has just that sequence.
+  Its ensemble stands for about 24 s, and it took 86 s against 61 s. The stall of plain calls is unchanged (250 and 263 ms). The likely cure, not tried, is for repair to stop keeping a silent rank's place once another rank has died.
+- First tries are not limited, so many bad tasks at once can still take the store.
+- A task that outlasts its lease runs in several processes, which may all crash before two are counted.
+- A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, and later ones wait 8 s, 32 s and so on.
