@@ -36,7 +36,8 @@ Asking users for a rising number moved the hard part to them: `member.f90` neede
 `resume_all` ends the old life before it waits, because a refused put is how survivors hear of a restarted rank. It leaves one small key for each life.
 "Wait until all parts have called" was rejected: guests of two starts could fill that between them.
 
-A step of one part cannot mix, so such a model still needs no call. Its first put begins a life.
+A step of one part cannot mix, so such a model still needs no call. Its first put begins a life. At first any `latest` let a replaced handle begin again. A search of 40,000 orders then
+found a replaced writer that only polled, and overwrote its successor's step. So the handle must also have been refused, or have read a step. `resume_alone` leaves no such doubt.
 
 ## What was deleted: inferred lives
 

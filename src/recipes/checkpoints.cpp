@@ -169,7 +169,12 @@ void Checkpoints::put(int64_t step, int64_t part, const ArrayShape& shape, const
   if (!writer_) begin_by_put();
   const std::shared_ptr<CheckpointWriter> writer = writer_;
   lock.unlock();
-  writer->put(step, index, shape, elements);
+  try {
+    writer->put(step, index, shape, elements);
+  } catch (const CallFailed& failed) {
+    if (failed.outcome.status == Status::kConflict) refused_life_ = writer->life();
+    throw;
+  }
 }
 
 // A step of one part cannot mix two lives, so its writer need not resume.
@@ -198,6 +203,7 @@ void Checkpoints::begin_by_put() {
     state.begin(next);
     return true;
   });
+  seen_life_ = next.id;
   writer_ = std::make_shared<CheckpointWriter>(series_, keep_, std::exchange(own_life_, 0),
                                                /*is_alone=*/true);
 }
@@ -208,9 +214,10 @@ std::optional<int64_t> Checkpoints::latest() {
   Record record = series_.read();
   if (!client_.is_snapshot()) series_.drop_broken_steps(record);
   if (lock && !has_resumed_) {
-    // The handle's next put takes over from this life, and from no later one.
+    // A first put takes over from this life, and from no later one. A replaced writer may only be
+    // polling, so it starts afresh only once it has been refused, or has also read a step.
     seen_life_ = record->life.id;
-    if (writer_ && writer_->life() != seen_life_) writer_.reset();
+    if (writer_ && writer_->life() == refused_life_) writer_.reset();
   }
   // A reset may have taken parts and left the record. A snapshot does not say if there was one.
   CheckpointRecord state = *record;
@@ -219,6 +226,11 @@ std::optional<int64_t> Checkpoints::latest() {
     state.drop(step->id);
   }
   return std::nullopt;
+}
+
+void Checkpoints::forget_replaced_writer() {
+  const std::scoped_lock lock(mutex_);
+  if (!has_resumed_ && writer_ && writer_->life() != seen_life_) writer_.reset();
 }
 
 Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
@@ -236,7 +248,9 @@ Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
     try {
       const Version version =
           get_array(client_, series_.key_of(found->key_of(index), index), array);
-      if (version != 0) return version;
+      if (version == 0) continue;
+      if (series_.parts() == 1 && keep_ > 0) forget_replaced_writer();
+      return version;
     } catch (const CallFailed& failed) {
       if (!failed.outcome.is_lost || series_.read()->find(tried) != nullptr) throw;
     }

@@ -47,6 +47,7 @@ class Checkpoints {
   ModelLife enter(const CheckpointRecord& state);
   void write_in(uint64_t life, bool is_alone);
   void begin_by_put();
+  void forget_replaced_writer();
 
   Client& client_;
   const CheckpointSeries series_;
@@ -59,8 +60,9 @@ class Checkpoints {
   uint64_t awaited_life_ = 0;  // Of a resume_all that has not ended well.
   std::vector<Rank> ranks_;
   // For a handle of one part that does not resume:
-  std::optional<uint64_t> seen_life_;  // At its last `latest`.
-  uint64_t own_life_ = 0;              // That it last tried to begin.
+  std::optional<uint64_t> seen_life_;  // At its last `latest`, or its own.
+  std::atomic<uint64_t> refused_life_ = 0;
+  uint64_t own_life_ = 0;  // That it last tried to begin.
 };
 
 }  // namespace holdfast::core

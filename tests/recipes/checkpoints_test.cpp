@@ -291,6 +291,18 @@ TEST_F(SavedModel, AWriterThatResumesAloneSharesItsLifeWithNobody) {
   EXPECT_EQ(alone.put(2, 1, {3}), Status::kConflict);
 }
 
+TEST_F(SavedModel, AReplacedWriterOfOnePartDoesNotTakeOverByPolling) {
+  ModelProcess first(job_, 1);
+  ModelProcess second(job_, 1);
+  EXPECT_EQ(first.put(1, 0, {1}), Status::kOk);
+  EXPECT_EQ(second.put(second.latest() + 1, 0, {2}), Status::kOk);
+  first.latest();
+  EXPECT_EQ(first.put(2, 0, {1}), Status::kConflict);
+  EXPECT_EQ(first.put(first.latest() + 1, 0, {3}), Status::kOk);
+  second.get(second.latest(), 0);
+  EXPECT_EQ(second.put(4, 0, {4}), Status::kOk);
+}
+
 TEST_F(SavedModel, AMemberResumesOnceInEachStart) {
   ModelProcess process(job_, 2);
   process.process.at([](const Call& call) { return is_write(call.op); },
