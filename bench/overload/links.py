@@ -10,7 +10,7 @@ from .stage import NoNamespaces, Stage
 
 FRAME = 1514
 PAYLOAD = 1448  # Of a full frame, after Ethernet, IP and TCP with timestamps.
-BYTES_A_SECOND = {"10m": 10e6 / 8, "100m": 100e6 / 8, "1g": 1e9 / 8, "20kpps": 20_000 * FRAME}
+BYTES_A_SECOND = {"m": 1e6 / 8, "g": 1e9 / 8, "kpps": 1000 * FRAME}  # By a link's unit.
 DELAYED_MTU = 60_000  # The delay line copies each packet, and keeps up only with large ones.
 LARGEST_SEND = 80_000  # The kernel passes up to 64 KiB with their headers as one piece.
 
@@ -20,12 +20,21 @@ def _run(namespace: str, *command: str, text: str = "") -> str:
     return subprocess.run(words, input=text, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
+def _rate_of(link: str) -> float:
+    if link == "loopback":
+        return 0
+    unit = link.lstrip("0123456789.")
+    if unit == link or unit not in BYTES_A_SECOND:
+        raise ValueError(f"{link!r} is no link's rate, as 80m, 2.5g or 20kpps would be")
+    return float(link.removesuffix(unit)) * BYTES_A_SECOND[unit]
+
+
 class Links:
     """They start at full speed, so that a job can be loaded quickly."""
 
     def __init__(self, stage: Stage, case: Case) -> None:
         self._stage = stage
-        self._rate = BYTES_A_SECOND.get(case.link, 0)
+        self._rate = _rate_of(case.link)
         self._queue_bytes = self._rate * case.queue / 1000
         self._by_packets = case.link.endswith("pps")
         is_wired = self._rate or case.round_trip

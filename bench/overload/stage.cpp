@@ -25,6 +25,7 @@ class Stage {
     if (verb == "launch") return launch(order);
     if (verb == "one_range") return keys_in_one_range(order.at("prefix"), order.at("count"));
     if (verb == "ranges") return ranges();
+    if (verb == "holders") return holders_of(order.at("keys"));
     if (verb == "start") {
       tools::Launch launch{order.at("command"), order.at("environment")};
       place({order.at("node")}, launch);
@@ -76,6 +77,22 @@ class Stage {
     return {{"names", names}};
   }
 
+  [[nodiscard]] core::Placement launch_holders(core::RangeId range) const {
+    return core::place(layout_.value(), range, [](core::Rank) { return true; });
+  }
+
+  // For each key, the ranks that hold it at launch, its primary first.
+  [[nodiscard]] Json holders_of(const std::vector<std::string>& keys) const {
+    Json holders = Json::array();
+    for (const std::string& key : keys) {
+      Json& ranks = holders.emplace_back();
+      for (const core::Rank rank : launch_holders(layout_.value().range_of(key))) {
+        ranks.push_back(rank.value);
+      }
+    }
+    return {{"holders", holders}};
+  }
+
   // For each range, one of its keys and the nodes that hold it at launch.
   [[nodiscard]] Json ranges() const {
     const core::Layout& layout = layout_.value();
@@ -85,7 +102,7 @@ class Stage {
       const core::RangeId range = layout.range_of(key);
       if (!ranges[range.value].is_null()) continue;
       Json nodes = Json::array();
-      for (const core::Rank rank : core::place(layout, range, [](core::Rank) { return true; })) {
+      for (const core::Rank rank : launch_holders(range)) {
         nodes.push_back(rank.value / (layout.size() / layout.node_count()));
       }
       ranges[range.value] = {{"key", key}, {"nodes", nodes}};
