@@ -131,7 +131,9 @@ core::Value Workload::value_for(std::string_view key) {
     size = static_cast<size_t>(static_cast<double>(size) * std::pow(spread, random_.fraction()));
   }
   if (options_.hollow && size >= core::kLargeValueBytes) {
-    return core::Value::hollow(make_value(key, ++stamp_, kStampBytes).bytes(), size);
+    core::Value value = core::Value::hollow(make_value(key, ++stamp_, kStampBytes).bytes(), size);
+    value.set_digest(value.checksum());
+    return value;
   }
   return make_value(key, ++stamp_, size);
 }

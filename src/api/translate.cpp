@@ -136,7 +136,7 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
   if (outcome.is_lost) return tagged(lost_result(knows_lost), shape.tag);
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
-  result.number = outcome.number;
+  if (outcome.status != Status::kUnavailable) result.number = outcome.number;
   if (outcome.status == Status::kUnknown) result.ticket = outcome.ticket;
   result = reported(shape, result);
   if (outcome.status == Status::kInvalid) {

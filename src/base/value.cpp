@@ -67,7 +67,7 @@ class StoredValues {
 
 // Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
 struct Value::Block {
-  enum class Kind : uint8_t { kOwner, kSlice, kRefused };
+  enum class Kind : uint8_t { kOwner, kHollowWithDigest, kSlice, kRefused };
 
   std::atomic<uint32_t> owners;
   uint32_t checksum;
@@ -214,6 +214,15 @@ void Value::note_stored() const {
   if (link != nullptr && !link->is_stored.exchange(true)) StoredValues::all().add(*link);
 }
 
+bool Value::was_stored() const {
+  const StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  return link != nullptr && link->is_stored;
+}
+
+bool Value::is_shared() const {
+  return block_ != nullptr && block_->owners.load(std::memory_order_relaxed) > 1;
+}
+
 void Value::note_lent() const {
   if (StoredLink* link = block_ != nullptr ? block_->owner_link() : nullptr) link->is_lent = true;
 }
@@ -234,13 +243,16 @@ std::string_view Value::bytes() const {
 size_t Value::size() const { return block_ == nullptr ? 0 : block_->size; }
 uint32_t Value::checksum() const { return block_ == nullptr ? 0 : block_->checksum; }
 uint64_t Value::digest() const {
-  const StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  if (block_ == nullptr) return 0;
+  if (block_->kind == Block::Kind::kHollowWithDigest) return checksum();
+  const StoredLink* link = block_->link();
   return link != nullptr ? link->digest : 0;
 }
 
 void Value::set_digest(uint64_t digest) {
   block_->checksum = static_cast<uint32_t>(digest);
   if (StoredLink* link = block_->link()) link->digest = digest;
+  if (large() && block_->kept < kLargeValueBytes) block_->kind = Block::Kind::kHollowWithDigest;
 }
 
 bool Value::is_refused() const {

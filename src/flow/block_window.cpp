@@ -22,13 +22,20 @@ BlockWindow::BlockWindow(uint32_t sharers, uint64_t seed)
 
 Time BlockWindow::room_at(uint64_t bytes, uint64_t digest) const {
   if (flights_ >= 2 && used_ + std::min(bytes, size_ / 2) > size_) return kNever;
-  if (bytes <= size_ || pause_ == Duration{}) return Time::min();
-  if (flights_ > 0) return kNever;
-  // A value that is put again goes on from the pieces that have arrived, so no try is wasted.
-  return digest != 0 && digest == last_late_ ? Time::min() : last_began_ + pause_;
+  if (bytes <= size_ || pause_ == Duration{} || is_repeat(digest)) return Time::min();
+  return flights_ > 0 ? kNever : last_began_ + pause_;
+}
+
+bool BlockWindow::is_repeat(uint64_t digest) const {
+  return digest != 0 && std::ranges::count(failed_, digest) > 0;
 }
 
 BlockWindow::Flight BlockWindow::take(uint64_t bytes, Time now, uint64_t digest) {
+  if (is_repeat(digest)) {
+    *std::ranges::find(failed_, digest) = 0;
+    repeats_until_ = now + kExpectedBack;
+    pause_ = {};
+  }
   const uint64_t charge = std::min(bytes, size_ / 2);
   used_ += charge;
   most_used_ = flights_ == 0 ? used_ : std::max(most_used_, used_);
@@ -50,17 +57,18 @@ void BlockWindow::on_done(Flight& flight, Time now) {
   pause_ = pause_ * std::min(3 * delay, kCallDeadline * 7 / 8).count() / kCallDeadline.count();
   if (pause_ < delay / 2) pause_ = {};
   if (pause_ == Duration{}) shrunk_at_ = Time::min();
+  flight.digest = 0;
   abandon(flight);
 }
 
 // One late round may be a hiccup. A second shows that even two blocks from each rank are too many,
-// as with many ranks on a port. The pause is random, to keep those ranks apart.
+// as with many ranks on a port. The pause is random, to keep those ranks apart. A caller that
+// repeats its puts needs none, as no byte of a late block is then wasted.
 void BlockWindow::on_late(Flight& flight, Time now) {
   if (flight.charge == 0) return;
-  last_late_ = flight.digest;
   const Duration delay = now - flight.began;
   if (flight.began >= shrunk_at_) {
-    if (shrunk_at_ != Time::min()) {
+    if (shrunk_at_ != Time::min() && now >= repeats_until_) {
       const Duration least = std::min(std::max(pause_, delay), 2 * kCallDeadline);
       pause_ = least + least * (random_() % 1024) / 512;
     }
@@ -71,7 +79,9 @@ void BlockWindow::on_late(Flight& flight, Time now) {
 }
 
 void BlockWindow::abandon(Flight& flight) {
-  if (flight.charge > 0) --flights_;
+  if (flight.charge == 0) return;
+  --flights_;
+  if (flight.digest != 0) failed_[failures_++ % failed_.size()] = flight.digest;
   used_ -= std::exchange(flight.charge, 0);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <random>
 
 #include "flow/timing.h"
@@ -32,15 +33,19 @@ class BlockWindow {
   void abandon(Flight& flight);
 
  private:
+  [[nodiscard]] bool is_repeat(uint64_t digest) const;
+
   std::minstd_rand random_;
   uint64_t size_;
   uint64_t used_ = 0;
   uint64_t most_used_ = 0;  // Since it was last empty.
   uint32_t flights_ = 0;
   Time last_began_;
-  uint64_t last_late_ = 0;        // The digest of the last block that was late.
-  Time shrunk_at_ = Time::min();  // For a late block, if none has been in time since.
-  Duration pause_{};              // Between the starts of blocks that are larger than the window.
+  std::array<uint64_t, 64> failed_{};  // The digests of the last blocks that failed.
+  size_t failures_ = 0;
+  Time repeats_until_ = Time::min();  // The caller counts as one that repeats such blocks.
+  Time shrunk_at_ = Time::min();      // For a late block, if none has been in time since.
+  Duration pause_{};  // Between the starts of blocks that are larger than the window.
 };
 
 }  // namespace holdfast::core

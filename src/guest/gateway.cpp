@@ -264,9 +264,10 @@ void Gateway::admit(const ClientPtr& guest, uint64_t number) {
     on_value(weak.lock(), number, value, arrival == BlockReceiver::Arrival::kWhole);
   };
   note_transfers(guest);
-  if (!guest->link.fetch(
-          *handle,
-          {.deadline = asked.deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
+  if (!guest->link.fetch(*handle, {.deadline = asked.deadline,
+                                   .is_write = true,
+                                   .is_wanted = is_wanted,
+                                   .on_arrival = on_arrival})) {
     refuse(guest, number, Status::kInvalid);
   }
 }

@@ -1,5 +1,6 @@
 // A guest's calls: when each is sent, and how it ends. They wait here, where giving up is certain.
 #include "guest/guest.h"
+#include "wire/late_answer.h"
 
 namespace holdfast::core {
 namespace {
@@ -339,7 +340,8 @@ void Guest::pull_answer(CallId id, const BlockHandle& handle) {
     // The caller may keep its values for ever, so they must not use up the reserve.
     if (value.is_refused() || reserve::is_critical()) {
       if (!is_patient(own.call.retry_for) && arrival != BlockReceiver::Arrival::kLost) {
-        return give_up(id);
+        const bool is_late = arrival == BlockReceiver::Arrival::kTooLate && !job_ended_;
+        return is_late ? finish(id, late_answer(handle.size)) : give_up(id);
       }
       gateway_->send(GuestDone{id});
       return send_again(id);

@@ -1,5 +1,7 @@
 #include "peer/block_arrivals.h"
 
+#include "wire/late_answer.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -14,6 +16,35 @@ BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
 
 }  // namespace
 
+BlockArrivals::BlockArrivals(const Context& context, BlockReceiver& receiver,
+                             const BlockSender& sender, Ranges& ranges, Replier& replier,
+                             Origin& origin, Dispatch dispatch, OnReply on_reply)
+    : context_(context),
+      receiver_(receiver),
+      sender_(sender),
+      ranges_(ranges),
+      replier_(replier),
+      origin_(origin),
+      dispatch_(std::move(dispatch)),
+      on_reply_(std::move(on_reply)) {
+  receiver.set_room_to_keep([this] { return room_to_keep(); });
+}
+
+// Half of the room for data. The other half is for the blocks that are under way.
+uint64_t BlockArrivals::room_to_keep() const {
+  Stats stats{.memory_budget = context_.settings.memory_budget};
+  ranges_.add_to(stats);
+  const uint64_t limit = for_user_data(stats.memory_budget);
+  return (limit - std::min(limit, stats.memory_bytes)) / 2;
+}
+
+// A hop only passes a write's value on.
+bool BlockArrivals::is_write_here(const Carrier& carrier) const {
+  const auto* request = std::get_if<Request>(&carrier);
+  return request != nullptr ? request->target == context_.self.rank
+                            : std::holds_alternative<Stage>(carrier);
+}
+
 void BlockArrivals::pull_answer(Reply&& reply) {
   const BlockHandle block = *std::exchange(reply.block, {});
   const uint64_t number = reply.path.number;
@@ -27,7 +58,7 @@ void BlockArrivals::pull_answer(Reply&& reply) {
     if (how == Arrival::kWhole) {
       whole.outcome.value = value;
     } else if (how == Arrival::kTooLate && !is_lasting) {
-      whole.outcome = {Status::kUnavailable};
+      whole.outcome = late_answer(block.size);
     } else {
       // Another reader's failure is no reason to pause before asking again.
       whole.verdict = block.is_referral ? Verdict::kOversize : Verdict::kRefused;
@@ -95,9 +126,20 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   };
   receiver_.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
                                  .deadline = deadline,
+                                 .is_write = is_write_here(*carrier),
                                  .is_wanted = [=, this] { return ranges_.wants(*carrier); },
                                  .has_room = std::move(has_room),
-                                 .on_arrival = on_arrival});
+                                 .on_arrival = on_arrival,
+                                 .on_slow = [=, this] { report_arriving(*carrier); }});
+}
+
+// Without this word the primary would take the link that the value comes over for cut.
+void BlockArrivals::report_arriving(const Carrier& carrier) const {
+  const auto* stage = std::get_if<Stage>(&carrier);
+  if (stage == nullptr || stage->term.range.value >= context_.layout().size()) return;
+  const std::optional<Member> primary = context_.view->primary(stage->term.range);
+  if (!primary || *primary == context_.self) return;
+  context_.send(*primary, Staged{stage->term, stage->id, StageResult::kArriving});
 }
 
 // A staged value has its room from the primary, and a learner has made room for its whole copy.

@@ -17,15 +17,7 @@ class BlockArrivals {
 
   BlockArrivals(const Context& context, BlockReceiver& receiver, const BlockSender& sender,
                 Ranges& ranges, Replier& replier, Origin& origin, Dispatch dispatch,
-                OnReply on_reply)
-      : context_(context),
-        receiver_(receiver),
-        sender_(sender),
-        ranges_(ranges),
-        replier_(replier),
-        origin_(origin),
-        dispatch_(std::move(dispatch)),
-        on_reply_(std::move(on_reply)) {}
+                OnReply on_reply);
 
   // The answer to one of this rank's reads.
   void pull_answer(Reply&& reply);
@@ -38,6 +30,9 @@ class BlockArrivals {
   using Arrival = BlockReceiver::Arrival;
 
   std::function<bool()> ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
+  [[nodiscard]] uint64_t room_to_keep() const;
+  [[nodiscard]] bool is_write_here(const Carrier& carrier) const;
+  void report_arriving(const Carrier& carrier) const;
   bool may_carry(const BlockHandle& block);
   void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival);
 

@@ -310,12 +310,15 @@ void Origin::hand_on(Request&& request, Pending& pending) {
   }
 }
 
-// A write goes as a block in all of its attempts, or in none.
+// A write goes as a block in all of its attempts, or in none. They offer it under one name, so a
+// holder that has it already does not pull it again.
 void Origin::note_attempt(Pending& pending) {
   const bool is_first = ++pending.attempts == 1;
   if (!pending.call.value.large()) return;
   const auto size = static_cast<uint32_t>(pending.call.value.size());
-  if (is_first && size > pending.permit.credit) pending.has_left = std::make_shared<bool>(false);
+  if (is_first && size > pending.permit.credit) {
+    pending.has_left = blocks_.make_watcher(pending.call.value);
+  }
   pending.permit.credit = pending.is_block() ? 0 : size;
 }
 

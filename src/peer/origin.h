@@ -137,7 +137,7 @@ class Origin : private CallGate::Caller {
   void start(uint64_t number, Pending&& pending, CallGate::Permit permit);
   void send(uint64_t number, Pending& pending);
   void hand_on(Request&& request, Pending& pending);
-  static void note_attempt(Pending& pending);
+  void note_attempt(Pending& pending);
   void on_held(Pending& pending);
   [[nodiscard]] bool goes_round(const Pending& pending) const;
   [[nodiscard]] bool doubts_link_to_target(const Pending& pending) const;

@@ -45,6 +45,10 @@ bool Staging::on(Member from, const Staged& staged) {
   const auto found = pending_.find(staged.id);
   if (found == pending_.end()) return false;
   Pending& pending = found->second;
+  if (staged.result == StageResult::kArriving) {
+    if (!contains(pending.arriving_at, from)) pending.arriving_at.push_back(from);
+    return false;
+  }
   Request& request = pending.request;
   if (staged.result == StageResult::kKept) {
     if (!contains(pending.kept_by, from)) pending.kept_by.push_back(from);
@@ -125,11 +129,13 @@ void Staging::send(WriteId id, Pending& pending) {
 }
 
 // If a block stopped between two followers, later ones begin at the second. They then do not cross
-// that link, which may be cut and which no path test covers.
+// that link, which may be cut and which no path test covers. A link that is only full is no reason,
+// as the usual order loads the links more evenly.
 void Staging::turn_chain(const Pending& pending) {
   const auto stop = std::ranges::find_if(
       pending.chain, [&](Member each) { return !contains(pending.kept_by, each); });
-  if (stop != pending.chain.begin() && stop != pending.chain.end()) chain_head_ = *stop;
+  if (stop == pending.chain.begin() || stop == pending.chain.end()) return;
+  if (!contains(pending.arriving_at, *stop)) chain_head_ = *stop;
 }
 
 void Staging::doubt_followers(Pending& pending) {

@@ -43,6 +43,7 @@ class Staging {
     std::shared_ptr<void> name;  // See BlockSender::hold_name.
     Members sent_to;             // Since send_again_at last came.
     Members kept_by;
+    Members arriving_at;        // They have had the offer.
     std::vector<Member> chain;  // As it was first sent.
     Time send_again_at = kNever;
     Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.

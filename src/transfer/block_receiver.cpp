@@ -8,11 +8,6 @@ namespace {
 // A reader that was referred has another source to turn to, so it asks and gives up sooner.
 constexpr Duration kReferralSilence = kResendBackstop / 6;
 
-bool matches(const BlockHandle& handle, uint64_t hash) {
-  return static_cast<uint32_t>(hash) == handle.checksum &&
-         (handle.digest == 0 || hash == handle.digest);
-}
-
 }  // namespace
 
 bool BlockReceiver::is_any_wanted(const std::vector<Claim>& claims) {
@@ -52,14 +47,18 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
   const auto [entry, is_new] = blocks_.try_emplace(id);
   Block& block = entry->second;
   if (is_new) {
+    const Time due = std::min(claim.deadline, now + kCallDeadline);
     block = {.handle = handle,
              .priority = claim.priority,
              .offers = handle.is_referral ? 0U : 1U,
              .lot = static_cast<uint32_t>(random_()),
-             .turn = std::min(claim.deadline, now + kCallDeadline),
+             .offered = now,
+             .due = due,
+             .turn = due,
              .deadline = claim.deadline,
              .heard = now,
              .judged = now};
+    look_for_earlier_try(block);
     sender_.on_expected(id);
     if (handle.is_referral) host_.send(handle.source, Pull{id});
   } else {
@@ -71,7 +70,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
   }
   enter(block);
   block.claims.push_back(std::move(claim));
-  if (block.is_filling) block.claims.back().on_arrival(block.progress.value, Arrival::kBegun);
+  if (block.is_filling) block.claims.back().on_arrival(block.pieces.value(), Arrival::kBegun);
   review(id);
 }
 
@@ -80,7 +79,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
 void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
   if (handle.is_referral) return;
   if (handle.source != block.handle.source) {
-    if (handle.ready <= block.progress.received) {
+    if (handle.ready <= block.pieces.received()) {
       return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
     change_source(block, handle.source);
@@ -108,8 +107,8 @@ void BlockReceiver::judge_referral(Block& block) {
   const Time now = host_.now();
   const BlockHandle& handle = block.handle;
   if (!handle.is_referral || now < block.judged + kHeadStart) return;
-  const uint32_t received = block.progress.received;
-  const double pace = std::chrono::duration<double>(block.turn - kReferralSilence - now) /
+  const uint32_t received = block.pieces.received();
+  const double pace = std::chrono::duration<double>(block.due - kReferralSilence - now) /
                       (now - std::exchange(block.judged, now));
   const double to_come = pace * (received - std::exchange(block.judged_bytes, received));
   if (received + to_come < handle.size && handle.source != handle.block.first_sender &&
@@ -137,6 +136,7 @@ void BlockReceiver::review(BlockId id) {
 }
 
 void BlockReceiver::on(Member from, const Ready& ready) {
+  if (ready.supply != Supply::kSteady) kept_.on_last_piece(from, ready.block);
   if (from == ready.block.first_sender && ready.supply == Supply::kInterrupted) {
     on_second_place(from, ready);
   }
@@ -149,7 +149,7 @@ void BlockReceiver::on(Member from, const Ready& ready) {
     rewind(block);
   }
   // A source that stays without more bytes is as good as silent: it may be waiting for this rank.
-  if (block.handle.is_referral || ready.ready > block.progress.received) block.heard = host_.now();
+  if (block.handle.is_referral || ready.ready > block.pieces.received()) block.heard = host_.now();
   block.pulled_since = block.pulls.empty() ? kNever : host_.now();
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
@@ -158,42 +158,36 @@ Value BlockReceiver::room_for(Member from, const Piece& piece) {
   const auto found = blocks_.find(piece.block);
   if (found == blocks_.end()) return {};
   Block& block = found->second;
-  const uint32_t received = block.progress.received;
+  const uint32_t received = block.pieces.received();
   const bool is_next = from == block.handle.source && piece.offset == received &&
                        piece.bytes.size() <= block.asked - received;
-  if (!is_next || !allocate(block)) return {};
-  return block.progress.value.slice(piece.offset, piece.bytes.size());
+  if (!is_next || !block.pieces.allocate(block.handle)) return {};
+  return block.pieces.room_for(piece);
 }
 
 void BlockReceiver::on(Member from, const Piece& piece) {
+  kept_.on(from, piece);
   const auto found = blocks_.find(piece.block);
   if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
   if (!block.has_begun) return;
   if (!block.is_filling && !start_filling(block)) return end(block, Arrival::kWhole);
-  auto& [value, hash, received] = block.progress;
-  // A piece from before a rewind may overlap those pulled since.
-  const uint64_t reach = piece.offset + piece.bytes.size();
-  if (piece.offset > received || reach <= received || reach > value.size()) return;
+  if (!block.pieces.is_continued_by(piece)) return;
   if (piece.bytes.is_refused()) return end(block, Arrival::kWhole);
-  Value room = value.slice(received, reach - received);
-  const Value fresh = piece.bytes.slice(received - piece.offset, room.bytes().size());
-  if (fresh.bytes().data() != room.bytes().data())
-    fresh.bytes().copy(room.writable().data(), room.bytes().size());
-  hash->add(room.bytes());
-  received = reach;
+  block.pieces.add(piece);
+  const uint32_t received = block.pieces.received();
   block.asked = std::max(block.asked, received);
   block.handle.ready = std::max(block.handle.ready, received);
   block.heard = host_.now();
-  for (; !block.pulls.empty() && block.pulls.front().end <= reach;
+  for (; !block.pulls.empty() && block.pulls.front().end <= received;
        block.pulls.erase(block.pulls.begin())) {
     block.pulls.front().window->window.on_answer(block.pulls.front().ticket, block.heard);
-    early_bytes_ -= block.pulls.front().early_bytes;
+    forget_pull(block.pulls.front());
   }
   block.pulled_since = block.pulls.empty() ? kNever : block.heard;
-  const bool is_whole = received == block.handle.size;
-  if (is_whole && block.handle.kept > 0 && !matches(block.handle, hash->result())) {
-    received = 0;
+  const bool is_whole = block.pieces.is_whole();
+  if (is_whole && !block.pieces.is_intact()) {
+    block.pieces = {};
     return end(block, Arrival::kLost);
   }
   sender_.on_filled(piece.block, received);
@@ -225,36 +219,44 @@ void BlockReceiver::on_link_lost(Member peer) {
 void BlockReceiver::rewind(Block& block) {
   if (!block.pulls.empty()) host_.count("pieces_pulled_again");
   drop_pulls(block);
-  block.asked = block.progress.received;
+  block.asked = block.pieces.received();
+  block.is_probing = false;
+}
+
+// The answer makes this rank ask again for all that has not come, so no pull may follow it closely.
+void BlockReceiver::probe(Block& block) {
+  block.probed = host_.now();
+  block.is_probing = true;
+  host_.send(block.handle.source, Pull{block.handle.block});
 }
 
 void BlockReceiver::drop_pulls(Block& block) {
   for (Pulled& pulled : block.pulls) {
     pulled.window->window.abandon(pulled.ticket);
-    early_bytes_ -= pulled.early_bytes;
+    forget_pull(pulled);
   }
   block.pulls.clear();
 }
 
 Time BlockReceiver::tick() {
   const Time now = host_.now();
-  std::erase_if(unfinished_, [&](const Unfinished& each) { return now >= each.kept_until; });
   while (!deadlines_.empty() && now >= deadlines_.begin()->first) {
     triage_.on_late(now);
     end(blocks_.at(deadlines_.begin()->second), Arrival::kTooLate);
   }
   if (now >= sweep_at_) sweep();
+  kept_.tick();
 
   room_at_ = kNever;
   first_in_line_.reset();
   if (!blocks_.empty()) {
     windows_.begin_pass(/*is_urgent=*/!line(Priority::kUrgent).empty());
     windows_.review();
+    resume_blocks();
   }
   while (Block* block = next_block()) advance(*block);
 
-  Time forget_at = kNever;
-  for (const Unfinished& each : unfinished_) forget_at = std::min(forget_at, each.kept_until);
+  const Time forget_at = kept_.tick();  // Blocks may have ended since.
   sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
   if (blocks_.empty()) return forget_at;
   return std::min({forget_at, sweep_at_, room_at_, windows_.review(),
@@ -265,20 +267,18 @@ void BlockReceiver::end(Block& block, Arrival arrival) {
   const BlockId id = block.handle.block;
   if (arrival != Arrival::kWhole)
     host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
-  drop_pulls(block);
   filling_.erase(id);
-  const bool is_whole = block.progress.received == block.handle.size;
-  const bool has_pieces = arrival != Arrival::kWhole && block.progress.received > 0;
-  const bool may_resume = has_pieces && std::ranges::any_of(block.claims, &Claim::may_resume);
+  resumable_.erase(id);
+  const bool is_whole = block.pieces.is_whole();
+  const bool may_resume = arrival != Arrival::kWhole && block.pieces.received() > 0 &&
+                          std::ranges::any_of(block.claims, &Claim::may_resume);
+  const Value value = is_whole ? block.pieces.value() : Value::refused(block.handle.size);
+  keep_pieces(block, arrival);
+  drop_pulls(block);
   if (!is_whole) sender_.on_abandoned(id, may_resume || arrival == Arrival::kLost);
   host_.send(block.handle.source, Release{id, block.handle.series, block.offers, may_resume});
   leave(block);
 
-  const Value value = is_whole ? block.progress.value : Value::refused(block.handle.size);
-  // What came quickly can come again.
-  if (may_resume || (has_pieces && host_.now() >= block.began + kHoldUp)) {
-    keep_pieces(block, may_resume);
-  }
   const std::vector<Claim> claims = std::move(block.claims);
   blocks_.erase(id);
   for (const Claim& claim : claims) claim.on_arrival(value, arrival);
@@ -303,6 +303,10 @@ void BlockReceiver::sweep() {
     if (block.has_begun && now >= block.began + kHeadStart) {
       windows_.on_still_slow(block.handle.source);
     }
+    if (now >= block.probed + kHeadStart) block.is_probing = false;
+    for (Claim& claim : block.claims) {
+      if (claim.on_slow && now >= block.offered + kHeadStart) std::exchange(claim.on_slow, {})();
+    }
     judge_referral(block);
     const Duration silence = block.handle.is_referral ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
@@ -310,8 +314,7 @@ void BlockReceiver::sweep() {
     } else if (now >= block.heard + kSilentBackstops * (silence + slack) || is_cut_off(block)) {
       ended.emplace_back(id, Arrival::kLost);
     } else if (now >= std::max(block.heard, block.probed) + silence) {
-      block.probed = now;
-      host_.send(block.handle.source, Pull{id});
+      probe(block);
     }
   }
   for (const auto& [id, arrival] : ended) {

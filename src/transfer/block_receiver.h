@@ -1,27 +1,29 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <random>
 
-#include "base/checksum.h"
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "transfer/block_sender.h"
+#include "transfer/kept_blocks.h"
 #include "transfer/pull_windows.h"
 
 namespace holdfast::core {
 
-// Pulls the values that this process is offered, under a window that their senders share. The
-// oldest goes first, and those that are under way have a head start.
+// Pulls the values that this process is offered, under a window that their senders share. It
+// spreads the window over the senders' nodes, so that its own link does not idle while one of
+// theirs is busy. Of one node's blocks the oldest goes first, and those under way have a head
+// start.
 //
-// It makes no forecast. A block is tried, and cancelled when its time is up. Only after that has
-// happened, and for a moment after, do blocks that are under way go before all others, and
-// are those that have waited long turned away.
+// It makes no forecast. A block is tried, and cancelled when its time is up. If its call is
+// repeated, it keeps its pieces and its place in the line. For a moment after a block was late,
+// first tries go one at a time, and those that have waited long are turned away.
 class BlockReceiver {
  public:
   enum class Arrival : uint8_t {
@@ -44,16 +46,20 @@ class BlockReceiver {
     Priority priority = Priority::kNew;
     Time deadline = kNever;
     bool may_resume = false;  // If it fails, it is likely to be made again.
+    bool is_write = false;    // It can still be cancelled once all of its value is here.
     std::function<bool()> is_wanted;
     // Whether it may begin, if its owner bounds its memory. Otherwise the receiver does.
     std::function<bool()> has_room;
     std::function<void(const Value&, Arrival)> on_arrival;
+    std::function<void()> on_slow;  // If it is set, it is called once the block has taken a while.
   };
 
   // `sharers` processes use this one's port, itself included.
   BlockReceiver(TransferHost& host, BlockSender& sender, uint32_t sharers, const Lateness& lateness,
                 uint64_t seed)
       : host_(host), sender_(sender), windows_(host, sharers, lateness), random_(seed) {}
+
+  void set_room_to_keep(std::function<uint64_t()> room) { kept_.set_room(std::move(room)); }
 
   void fetch(const BlockHandle& handle, Claim claim);
   // Ends the block if none of its claims is wanted any more.
@@ -75,17 +81,16 @@ class BlockReceiver {
   // always has some under way for other primaries.
   static constexpr Duration kHeadStart = milliseconds(250);
 
-  // The pieces that have arrived.
-  struct Progress {
-    Value value;
-    std::unique_ptr<RunningHash> hash;
-    uint32_t received = 0;
-  };
+  // Blocks that go one after the other: those from one node, or all that are at risk.
+  using Group = uint32_t;
+  static constexpr Group kAtRisk = UINT32_MAX;
+
   struct Pulled {
     uint32_t end = 0;
     PullWindows::Ptr window;
     Window::Ticket ticket = Window::kNoTicket;
     uint32_t early_bytes = 0;  // In place of a ticket, if the source did not have them yet.
+    Group group = 0;
   };
   struct Block {
     BlockHandle handle;
@@ -93,11 +98,14 @@ class BlockReceiver {
     Priority priority = Priority::kNew;
     uint32_t offers = 0;  // From the source.
     uint32_t lot = 0;
-    Time turn;  // Its deadline, or that of an ordinary call of its age if that is sooner.
+    Time offered;
+    Time due;   // Its deadline, or that of an ordinary call of its age if that is sooner.
+    Time turn;  // When its first try was due.
     Time deadline;
     Time heard;
     Time probed = Time::min();
-    Progress progress;
+    bool is_probing = false;  // The answer to that is expected.
+    PartialValue pieces;
     uint32_t asked = 0;
     Time pulled_since = kNever;  // With no word from the source, even if the link has broken.
     absl::InlinedVector<Pulled, 4> pulls;
@@ -106,13 +114,10 @@ class BlockReceiver {
     uint32_t judged_bytes = 0;
     bool has_begun = false;
     Time began;
-    bool is_filling = false;  // It has its memory, and its claims have been told.
-  };
-  struct Unfinished {
-    BlockId id;
-    bool is_answer;
-    Progress progress;
-    Time kept_until;
+    bool is_filling = false;             // It has its memory, and its claims have been told.
+    std::optional<BlockId> earlier_try;  // If that was still receiving pieces at the offer.
+
+    [[nodiscard]] bool is_repeat() const { return turn < due; }
   };
   // Blocks of one turn go in random order, or all receivers would turn to one sender first.
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;
@@ -130,19 +135,26 @@ class BlockReceiver {
   void judge_referral(Block& block);
   void on_second_place(Member from, const Ready& ready);
   Block* next_block();
-  Block* first_of(Priority priority);
+  Block* best_of(Priority priority);
+  [[nodiscard]] bool can_advance(const Block& block) const;
+  [[nodiscard]] bool is_at_risk(const Block& block) const;
+  [[nodiscard]] Group group_of(const Block& block) const;
+  [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // Of its group.
   [[nodiscard]] bool has_room(const Block& block) const;
   void advance(Block& block);
   [[nodiscard]] bool may_pull_early(const Block& block) const;
   void pull(Block& block, uint32_t bytes);
+  void forget_pull(const Pulled& pulled);
   void drop_pulls(Block& block);
   [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
-  static bool allocate(Block& block);
   bool start_filling(Block& block);
-  void keep_pieces(Block& block, bool is_answer);
-  Progress resume(const BlockHandle& handle);
+  void look_for_earlier_try(Block& block);
+  [[nodiscard]] bool awaits_earlier_try(const Block& block) const;
+  void resume_blocks();
+  void keep_pieces(Block& block, Arrival arrival);
   void rewind(Block& block);
+  void probe(Block& block);
   void end(Block& block, Arrival arrival);
   [[nodiscard]] bool is_cut_off(const Block& block) const;
   void sweep();
@@ -156,12 +168,14 @@ class BlockReceiver {
   std::map<BlockId, Block> blocks_;
   std::array<Line, 4> lines_;  // By priority.
   absl::btree_set<std::pair<Time, BlockId>> deadlines_;
-  std::vector<Unfinished> unfinished_;  // Oldest first.
+  KeptBlocks kept_{host_};
+  absl::btree_set<BlockId> resumable_;  // They have yet to begin, and have pieces to go on from.
   bool copies_turn_ = false;
   Triage triage_;
   // The values that have begun, and whose memory no owner bounds, with their sources and sizes.
   std::map<BlockId, std::pair<Member, uint32_t>> filling_;
   uint64_t early_bytes_ = 0;
+  absl::flat_hash_map<Group, uint32_t> pulls_out_;  // Without the early ones.
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;
 };

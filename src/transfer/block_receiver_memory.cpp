@@ -1,16 +1,10 @@
-// The memory of blocks that are arriving, and the pieces that are kept of those that failed.
+// The memory of blocks that are arriving, and how they go on from earlier tries.
 #include <algorithm>
 
 #include "transfer/block_receiver.h"
 
 namespace holdfast::core {
 namespace {
-
-constexpr int kMostUnfinishedAnswers = 2;
-// Of other values, unless there is only one. They are kept for long, as their writer may be held
-// back or cut off.
-constexpr uint64_t kMostUnfinishedBytes = uint64_t{16} << 20;
-constexpr Duration kUnfinishedLife = kExpectedBack;
 
 bool is_given_room(const BlockReceiver::Claim& claim) { return claim.has_room && claim.has_room(); }
 
@@ -32,11 +26,12 @@ bool BlockReceiver::has_room(const Block& block) const {
          (of_source == 0 || of_source + block.handle.size <= kMostFillingBytes / 2);
 }
 
-// These three return false if there is no memory for the block.
+// These two return false if there is no memory for the block.
 bool BlockReceiver::begin(Block& block) {
   block.has_begun = true;
-  block.progress = resume(block.handle);
-  block.asked = block.progress.received;
+  block.pieces = kept_.take(block.handle);
+  resumable_.erase(block.handle.block);
+  block.asked = block.pieces.received();
   block.began = host_.now();
   if (std::ranges::none_of(block.claims, is_given_room)) {
     filling_[block.handle.block] = {block.handle.source, block.handle.size};
@@ -48,61 +43,73 @@ bool BlockReceiver::begin(Block& block) {
   return (is_answer && block.asked == 0) || start_filling(block);
 }
 
-bool BlockReceiver::allocate(Block& block) {
-  if (block.progress.hash != nullptr) return true;
-  const BlockHandle& handle = block.handle;
-  Value value = Value::or_refused(
-      handle.size, [&] { return Value::uninitialized(handle.size, handle.checksum, handle.kept); });
-  if (value.is_refused()) return false;
-  if (handle.digest != 0) value.set_digest(handle.digest);
-  block.progress = {std::move(value), std::make_unique<RunningHash>()};
-  return true;
-}
-
 bool BlockReceiver::start_filling(Block& block) {
-  if (!allocate(block)) return false;
+  if (!block.pieces.allocate(block.handle)) return false;
   block.is_filling = true;
   const BlockId id = block.handle.block;
-  sender_.on_filling(id, block.progress.value);
-  if (block.progress.received > 0) sender_.on_filled(id, block.progress.received);
-  for (const Claim& claim : block.claims) claim.on_arrival(block.progress.value, Arrival::kBegun);
+  sender_.on_filling(id, block.pieces.value());
+  if (block.pieces.received() > 0) sender_.on_filled(id, block.pieces.received());
+  for (const Claim& claim : block.claims) claim.on_arrival(block.pieces.value(), Arrival::kBegun);
   return true;
 }
 
-// Where there are too many, the answer that is oldest goes, or the other value that has got least
-// far. So one of several writers that keep trying gets through, and then the next.
-void BlockReceiver::keep_pieces(Block& block, bool is_answer) {
-  unfinished_.push_back({block.handle.block, is_answer, std::move(block.progress),
-                         host_.now() + (is_answer ? kResumeWithin : kUnfinishedLife)});
-  if (std::ranges::count(unfinished_, true, &Unfinished::is_answer) > kMostUnfinishedAnswers) {
-    unfinished_.erase(std::ranges::find(unfinished_, true, &Unfinished::is_answer));
+// Call it before the block enters its line.
+void BlockReceiver::look_for_earlier_try(Block& block) {
+  block.earlier_try = kept_.find_awaiting(block.handle);
+  for (const auto& [deadline, id] : deadlines_) {
+    if (deadline > host_.now() + kHoldUp) break;
+    const Block& other = blocks_.at(id);
+    if (!other.has_begun || !kept_.may_repeat(block.handle, other.handle, deadline)) continue;
+    block.earlier_try = id;
+    block.turn = std::min(block.turn, other.turn);
   }
-  uint64_t bytes = 0;
-  for (const Unfinished& each : unfinished_) {
-    bytes += each.is_answer ? 0 : each.progress.value.size();
-  }
-  while (bytes > kMostUnfinishedBytes &&
-         std::ranges::count(unfinished_, false, &Unfinished::is_answer) > 1) {
-    const auto least = std::ranges::min_element(unfinished_, {}, [](const Unfinished& each) {
-      return std::pair(each.is_answer, each.progress.received);
-    });
-    bytes -= least->progress.value.size();
-    unfinished_.erase(least);
+  const KeptBlocks::Try* kept = kept_.find(block.handle);
+  if (kept != nullptr) block.turn = std::min(block.turn, kept->turn);
+  if (block.earlier_try || (kept != nullptr && kept->pieces.received() > 0)) {
+    resumable_.insert(block.handle.block);
   }
 }
 
-// A put that is repeated has a new name, so that its pieces can never complete the earlier write.
-BlockReceiver::Progress BlockReceiver::resume(const BlockHandle& handle) {
-  const auto found = std::ranges::find_if(unfinished_, [&](const Unfinished& each) {
-    const Value& value = each.progress.value;
-    return value.size() == handle.size &&
-           (each.id == handle.block || (handle.digest != 0 && value.digest() == handle.digest));
-  });
-  if (found == unfinished_.end()) return {};
-  host_.count("block_resumed");
-  Progress progress = std::move(found->progress);
-  unfinished_.erase(found);
-  return progress;
+bool BlockReceiver::awaits_earlier_try(const Block& block) const {
+  if (!block.earlier_try) return false;
+  const BlockId id = *block.earlier_try;
+  return kept_.awaits_pieces(id) || (id != block.handle.block && blocks_.contains(id));
+}
+
+// They do not wait for room in a window, as the next in their chain may lack what this rank has.
+void BlockReceiver::resume_blocks() {
+  for (const BlockId id : std::vector(resumable_.begin(), resumable_.end())) {
+    if (!resumable_.contains(id)) continue;
+    Block& block = blocks_.at(id);
+    if (awaits_earlier_try(block) || !has_room(block)) continue;
+    if (!is_any_wanted(block.claims)) {
+      end(block, Arrival::kTooLate);
+    } else if (!begin(block)) {
+      end(block, Arrival::kWhole);
+    } else if (block.asked + 1 == block.handle.size && !block.handle.is_referral) {
+      pull(block, 1);
+    }
+  }
+}
+
+void BlockReceiver::keep_pieces(Block& block, Arrival arrival) {
+  const bool is_whole = block.pieces.is_whole();
+  const bool is_answer = std::ranges::any_of(block.claims, &Claim::may_resume);
+  KeptBlocks::Try ended{
+      .handle = block.handle,
+      .is_answer = is_answer,
+      .turn = block.turn,
+      .deadline = block.deadline,
+      .worth_keeping_from = is_answer || block.is_repeat()
+                                ? block.offered
+                                : std::min(block.offered + kHoldUp, block.deadline - kHoldUp),
+      .pieces = std::move(block.pieces)};
+  if (arrival != Arrival::kWhole) {
+    kept_.keep(std::move(ended));
+    if (arrival == Arrival::kTooLate && !block.pulls.empty()) kept_.await_pieces(block.handle);
+  } else if (is_whole && std::ranges::any_of(block.claims, &Claim::is_write)) {
+    kept_.watch(std::move(ended));
+  }
 }
 
 }  // namespace holdfast::core

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kPiecesPerWindow = 4;
 // A larger piece would be out of the cache by the time that it is hashed.
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
+// This bounds the work for each piece, however many blocks wait.
+constexpr int kMostBlocksCompared = 32;
 
 // Pulls that a rank's earlier process never answers say nothing of its next one.
 Window::Destination destination_of(Member source) {
@@ -20,29 +22,58 @@ Window::Destination destination_of(Member source) {
 
 BlockReceiver::Block* BlockReceiver::next_block() {
   if (blocks_.empty()) return nullptr;
-  if (Block* urgent = first_of(Priority::kUrgent)) return urgent;
-  Block* const copy = first_of(Priority::kCopy);
+  if (Block* urgent = best_of(Priority::kUrgent)) return urgent;
+  Block* const copy = best_of(Priority::kCopy);
   if (copy != nullptr && copies_turn_) return copy;
-  Block* const under_way = first_of(Priority::kUnderWay);
-  if (under_way != nullptr && triage_.is_overloaded(host_.now())) return under_way;
-  Block* const fresh = first_of(Priority::kNew);
-  if (fresh != nullptr && (under_way == nullptr || fresh->turn + kHeadStart < under_way->turn)) {
-    return fresh;
-  }
-  return under_way != nullptr ? under_way : copy;
+  Block* const under_way = best_of(Priority::kUnderWay);
+  Block* const fresh = best_of(Priority::kNew);
+  if (fresh == nullptr) return under_way != nullptr ? under_way : copy;
+  if (under_way == nullptr) return fresh;
+  // In an overload a first try that has waited long would only be late too.
+  const Duration head_start = is_at_risk(*fresh) ? kCallDeadline : kHeadStart;
+  const bool is_first = std::pair(pulls_out(*fresh), fresh->turn + head_start) <
+                        std::pair(pulls_out(*under_way), under_way->turn);
+  return is_first ? fresh : under_way;
 }
 
-// The first in its line that has a piece to pull, and whose window is not known to be full.
-BlockReceiver::Block* BlockReceiver::first_of(Priority priority) {
+// The oldest in its line, of those whose group has the fewest pulls out.
+BlockReceiver::Block* BlockReceiver::best_of(Priority priority) {
+  Block* best = nullptr;
+  uint32_t fewest = UINT32_MAX;
+  int compared = 0;
   for (const auto& [turn, lot, id] : line(priority)) {
     Block& block = blocks_.at(id);
-    const BlockHandle& handle = block.handle;
-    if (windows_.of(handle.source)->is_full) continue;
-    if (block.asked >= handle.ready && !may_pull_early(block)) continue;
-    if (window_for(block).is_stuck(destination_of(handle.source))) continue;
-    if (block.has_begun || has_room(block)) return &block;
+    if (!can_advance(block)) continue;
+    if (const uint32_t out = pulls_out(block); out < fewest) {
+      best = &block;
+      fewest = out;
+    }
+    if (fewest == 0 || ++compared == kMostBlocksCompared) break;
   }
-  return nullptr;
+  return best;
+}
+
+// Whether it has a piece to pull, and its window is not known to be full.
+bool BlockReceiver::can_advance(const Block& block) const {
+  const BlockHandle& handle = block.handle;
+  if (block.is_probing || windows_.of(handle.source)->is_full) return false;
+  if (block.asked >= handle.ready && !may_pull_early(block)) return false;
+  if (window_for(block).is_stuck(destination_of(handle.source))) return false;
+  return block.has_begun || (!awaits_earlier_try(block) && has_room(block));
+}
+
+// Whether the block may well be late, with no sign that its call would then go on.
+bool BlockReceiver::is_at_risk(const Block& block) const {
+  return triage_.is_overloaded(host_.now()) && !block.is_repeat() && block.deadline == block.due;
+}
+
+BlockReceiver::Group BlockReceiver::group_of(const Block& block) const {
+  return is_at_risk(block) ? kAtRisk : host_.node_of(block.handle.source).value;
+}
+
+uint32_t BlockReceiver::pulls_out(const Block& block) const {
+  const auto found = pulls_out_.find(group_of(block));
+  return found == pulls_out_.end() ? 0 : found->second;
 }
 
 void BlockReceiver::advance(Block& block) {
@@ -90,6 +121,7 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
   if (pulled.end > handle.ready) {
     early_bytes_ += pulled.early_bytes = bytes;
   } else {
+    ++pulls_out_[pulled.group = group_of(block)];
     pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
                                            host_.path_to(handle.source));
   }
@@ -97,8 +129,16 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
   block.asked = pulled.end;
 }
 
+// After its ticket has ended.
+void BlockReceiver::forget_pull(const Pulled& pulled) {
+  early_bytes_ -= pulled.early_bytes;
+  if (pulled.early_bytes == 0 && --pulls_out_.at(pulled.group) == 0) pulls_out_.erase(pulled.group);
+}
+
 bool BlockReceiver::gives_way(const Block& block) {
-  if (block.priority != Priority::kNew || block.deadline == kNever) return false;
+  if (block.priority != Priority::kNew || block.deadline == kNever || block.is_repeat()) {
+    return false;
+  }
   const auto work_of = [](Time end) {
     return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
   };
@@ -118,12 +158,12 @@ void BlockReceiver::test_holder_of_window() {
   const Member suspect = first->second.handle.source;
   for (const Line& each : lines_) {
     for (const auto& [turn, lot, id] : each) {
-      const Block& block = blocks_.at(id);
+      Block& block = blocks_.at(id);
       const Member source = block.handle.source;
       if (host_.node_of(source) == host_.node_of(suspect) || !block.pulls.empty() ||
           !windows_.is_shared(source))
         continue;
-      host_.send(source, Pull{id});
+      probe(block);
       return windows_.on_test_sent(id, suspect);
     }
   }

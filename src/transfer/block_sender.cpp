@@ -84,11 +84,17 @@ bool BlockSender::has_left(BlockId id) const {
   return block == blocks_.end() || block->second.sent == block->second.value.size();
 }
 
-void BlockSender::watch(const Value& value, std::shared_ptr<bool> has_left) {
+std::shared_ptr<bool> BlockSender::make_watcher(const Value& value) {
+  const auto owner =
+      std::make_shared<std::pair<bool, std::shared_ptr<void>>>(false, hold_name(value));
+  return {owner, &owner->first};
+}
+
+void BlockSender::watch(const Value& value, const std::shared_ptr<bool>& has_left) {
   Block& block = blocks_.at(ids_.at(value.bytes().data()));
   if (block.sent == value.size()) *has_left = true;
-  if (std::ranges::count(block.watchers, has_left) == 0) {
-    block.watchers.push_back(std::move(has_left));
+  if (std::ranges::count(block.watchers, has_left, &std::weak_ptr<bool>::lock) == 0) {
+    block.watchers.push_back(has_left);
   }
 }
 
@@ -111,7 +117,8 @@ void BlockSender::on_replaced(const Value& value, uint64_t limit) {
 
 void BlockSender::withdraw(const Value& value) {
   const auto id = ids_.find(value.bytes().data());
-  if (id != ids_.end()) on_abandoned(id->second, /*may_resume=*/false);
+  if (id == ids_.end() || blocks_.at(id->second).state != State::kWhole) return;
+  on_abandoned(id->second, /*may_resume=*/false);
 }
 
 Value BlockSender::find_whole(BlockId id) const {
@@ -196,7 +203,9 @@ void BlockSender::on(Member from, const Pull& pull) {
 void BlockSender::answer(Member to, Block& block, const Pull& pull) {
   block.sent = std::max(block.sent, pull.offset + pull.bytes);
   if (block.sent == block.value.size()) {
-    for (const auto& has_left : std::exchange(block.watchers, {})) *has_left = true;
+    for (const auto& watcher : std::exchange(block.watchers, {})) {
+      if (const std::shared_ptr<bool> has_left = watcher.lock()) *has_left = true;
+    }
   }
   host_.send(to, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
 }
@@ -259,8 +268,10 @@ void BlockSender::drop_receivers(
   }
 }
 
+// The bytes may have a newer name by now, if their put has been repeated.
 BlockSender::Blocks::iterator BlockSender::forget(Blocks::iterator block) {
-  ids_.erase(block->second.value.bytes().data());
+  const auto id = ids_.find(block->second.value.bytes().data());
+  if (id != ids_.end() && id->second == block->first) ids_.erase(id);
   return blocks_.erase(block);
 }
 

@@ -27,8 +27,10 @@ class BlockSender {
   [[nodiscard]] std::shared_ptr<void> hold_name(const Value& value);
   // False only if some of the bytes have certainly never been sent.
   [[nodiscard]] bool has_left(BlockId id) const;
+  // A flag for watch(), which also holds the value's name.
+  [[nodiscard]] std::shared_ptr<bool> make_watcher(const Value& value);
   // Sets the flag once the last byte of an offered value has been sent to anybody.
-  void watch(const Value& value, std::shared_ptr<bool> has_left);
+  void watch(const Value& value, const std::shared_ptr<bool>& has_left);
   // The table has let go of a value. It stays on offer to its readers only if all such values but
   // the largest fit `limit`. Otherwise they ask again, and get the new one.
   void on_replaced(const Value& value, uint64_t limit);
@@ -74,7 +76,7 @@ class BlockSender {
     bool is_replaced = false;  // Only they keep it in memory.
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
-    std::vector<std::shared_ptr<bool>> watchers;
+    std::vector<std::weak_ptr<bool>> watchers;
   };
   using Kept = std::pair<BlockId, Time>;
   using Blocks = absl::btree_map<BlockId, Block>;

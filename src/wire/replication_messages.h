@@ -98,7 +98,8 @@ struct Stage {
   HOLDFAST_FIELDS(term, id, value, onward, time_left)
 };
 
-enum class StageResult : uint8_t { kKept, kNoMemory, kTooLate, kLast = kTooLate };
+// After kArriving, which only a slow value causes, another result follows.
+enum class StageResult : uint8_t { kKept, kNoMemory, kTooLate, kArriving, kLast = kArriving };
 
 struct Staged {
   Term term;
