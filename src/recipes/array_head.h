@@ -12,6 +12,7 @@ namespace holdfast::core {
 struct ArrayHead {
   static constexpr uint64_t kMostInlineBytes = uint64_t{8} << 20;
   static constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
+  static constexpr size_t kChunkWindow = 4;  // So many chunks of one call are under way.
 
   ArrayShape shape;
   uint64_t upload = 0;       // Names the chunks. 0 if the elements follow the head.

@@ -2,23 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/guard.h"
+#include "recipes/chunked_put.h"
 #include "recipes/uploads.h"
+#include "wire/late_answer.h"
 
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kChunkWindow = 4;
 constexpr uint32_t kMostReadTries = 32;
-constexpr Duration kUploadRenewal = std::chrono::seconds(1);
-
-// For work that does not decide the outcome. What it leaves is freed by an UploadSweep.
-void tidy(absl::FunctionRef<void()> work) {
-  try {
-    work();
-  } catch (const CallFailed&) {  // NOLINT(bugprone-empty-catch)
-  }
-}
+// A read ends if its chunks keep arriving too slowly for any to be whole in this time.
+constexpr Duration kLongestChunkRead = std::chrono::seconds(60);
 
 // Makes a write of each key, and frees the chunks of the arrays that this replaces. The lists of
 // chunks are read beside the writes, so a key that never held a large array costs one round trip.
@@ -40,6 +36,7 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
           take(index / 2, std::move(outcome));
         });
     for (const size_t index : with_chunks) {
+      end_unfinished_puts(client, keys[index]);
       Uploads uploads(client, keys[index]);
       uploads.sweep(
           [&](const Upload& open) { return gives_up_writers || uploads.seems_stopped(open); });
@@ -70,92 +67,40 @@ size_t erase_with_chunks(Client& client, std::span<const std::string> keys, bool
   return erased;
 }
 
-// One call that puts an array in chunks.
-class ChunkedPut {
- public:
-  ChunkedPut(Client& client, const std::string& key, const ArrayShape& shape,
-             std::string_view elements)
-      : client_(client),
-        key_(key),
-        elements_(elements),
-        head_{shape, 0, ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()},
-        uploads_(client, key) {}
-
-  Version run() {
-    tidy([&] { uploads_.sweep(); });  // What a dead writer left may be the room that this needs.
-    for (bool is_first_try = true;; is_first_try = false) {
-      if (const std::optional<Version> version = upload(is_first_try)) return *version;
-    }
-  }
-
- private:
-  struct ClosedByAnother : std::exception {};
-
-  // Returns nothing if another process has closed the upload.
-  std::optional<Version> upload(bool is_first_try) {
-    head_.upload = client_.random();
-    std::optional<Version> version;
-    WriteFate commit;
-    try {
-      uploads_.begin(head_.upload, head_.chunks(), is_first_try);
-      if (store_chunks()) version = uploads_.commit(head_, commit);
-    } catch (CallFailed& failed) {
-      end_upload();
-      // Only the commit changes the array, whatever became of another write.
-      if (failed.outcome.status == Status::kUnknown && commit.status != Status::kUnknown) {
-        failed.outcome = {Status::kUnavailable};
-      }
-      throw;
-    }
-    end_upload();
-    return version;
-  }
-
-  // Returns false as soon as it finds the upload closed.
-  bool store_chunks() {
-    Time renewed = client_.now();
-    const auto put_chunk = [&](size_t index) {
-      if (client_.now() - renewed >= kUploadRenewal) {
-        if (!uploads_.renew(head_.upload)) throw ClosedByAnother();
-        renewed = client_.now();
-      }
-      return Call{Op::kPut, chunk_key(key_, head_.upload, index),
-                  Value::copy_of(elements_.substr(index * head_.chunk_bytes, head_.chunk_bytes))};
+// Gets the chunks. One that was arriving when its get ran out of time is asked for again, which
+// goes on from its pieces. If the whole read failed instead, its repeat would begin with the first
+// chunk.
+void get_chunks(Client& client, const std::string& key, const ArrayHead& head,
+                std::set<uint64_t> needed, absl::FunctionRef<void(uint64_t, Outcome&&)> take) {
+  for (Time last_arrival = client.now(); !needed.empty();) {
+    const std::vector<uint64_t> asked(needed.begin(), needed.end());
+    const auto ask = [&](size_t place) {
+      return Call{Op::kGet, chunk_key(key, head.upload, asked[place])};
     };
     try {
-      client_.run_all(head_.chunks(), kChunkWindow, put_chunk, [](size_t, Outcome&&) {});
-      return true;
-    } catch (const ClosedByAnother&) {
-      return false;
+      client.run_all(asked.size(), ArrayHead::kChunkWindow, ask, [&](size_t place, Outcome&& got) {
+        last_arrival = client.now();
+        needed.erase(asked[place]);
+        take(asked[place], std::move(got));
+      });
+    } catch (const CallFailed& failed) {
+      if (!was_arriving(failed.outcome) || client.now() - last_arrival >= kLongestChunkRead) throw;
     }
   }
-
-  void end_upload() {
-    tidy([&] { uploads_.end(head_.upload, head_.chunks()); });
-  }
-
-  Client& client_;
-  const std::string& key_;
-  std::string_view elements_;
-  ArrayHead head_;
-  Uploads uploads_;
-};
+}
 
 // Returns false if a chunk is gone. A read that `is_hurried` keeps the chunks until it has all, so
 // that a slow transposition gives no writer the time to replace them.
 bool read_chunks(Client& client, const std::string& key, const ArrayHead& head,
                  const Selection& selection, char* out, bool is_hurried) {
   std::vector<std::pair<uint64_t, Value>> kept;
-  std::vector<uint64_t> needed;
+  std::set<uint64_t> needed;
   for (uint64_t index = 0; index < head.chunks(); ++index) {
-    if (selection.needs(index * head.chunk_bytes, head.chunk_bytes)) needed.push_back(index);
+    if (selection.needs(index * head.chunk_bytes, head.chunk_bytes)) needed.insert(index);
   }
   bool is_whole = true;
-  const auto ask = [&](size_t index) {
-    return Call{Op::kGet, chunk_key(key, head.upload, needed[index])};
-  };
-  client.run_all(needed.size(), kChunkWindow, ask, [&](size_t index, Outcome&& chunk) {
-    const uint64_t offset = needed[index] * head.chunk_bytes;
+  get_chunks(client, key, head, std::move(needed), [&](uint64_t index, Outcome&& chunk) {
+    const uint64_t offset = index * head.chunk_bytes;
     is_whole &= chunk.value.size() == std::min(head.chunk_bytes, head.shape.bytes() - offset);
     if (is_whole && is_hurried)
       kept.emplace_back(offset, std::move(chunk.value));
@@ -172,8 +117,7 @@ bool read_chunks(Client& client, const std::string& key, const ArrayHead& head,
 Version put_array(Client& client, const std::string& key, const ArrayShape& shape,
                   const char* elements) {
   const std::string_view bytes(elements, shape.bytes());
-  if (bytes.size() > ArrayHead::kMostInlineBytes)
-    return ChunkedPut(client, key, shape, bytes).run();
+  if (bytes.size() > ArrayHead::kMostInlineBytes) return put_in_chunks(client, key, shape, bytes);
   return overwrite_one(client, {Op::kPut, key, ArrayHead{shape}.with(bytes)});
 }
 
@@ -191,13 +135,12 @@ size_t erase_arrays_for_good(Client& client, std::span<const std::string> keys) 
 
 bool is_intact(Client& client, const std::string& key) {
   const std::optional<ArrayHead> head = ArrayHead::of(client.get(key).value);
-  bool has_all = head.has_value();
-  client.run_all(
-      head && head->upload != 0 ? head->chunks() : 0, kChunkWindow,
-      [&](size_t index) {
-        return Call{Op::kGet, chunk_key(key, head->upload, index)};
-      },
-      [&](size_t, Outcome&& chunk) { has_all &= chunk.status == Status::kOk; });
+  if (!head || head->upload == 0) return head.has_value();
+  std::set<uint64_t> all;
+  while (all.size() < head->chunks()) all.insert(all.size());
+  bool has_all = true;
+  get_chunks(client, key, *head, std::move(all),
+             [&](uint64_t, Outcome&& chunk) { has_all &= chunk.status == Status::kOk; });
   return has_all;
 }
 

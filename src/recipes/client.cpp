@@ -117,7 +117,8 @@ void Client::note_outcomes(const Flight::Arrivals& arrived, const std::vector<si
   }
 }
 
-void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFate* fate) {
+void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFate* fate,
+                     absl::FunctionRef<void()> while_idle) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
   std::vector<size_t> key_hashes;  // Of the calls that have been made.
@@ -132,7 +133,9 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
       const size_t first = std::exchange(started, key_hashes.size());
       if (!calls.empty()) flight->start(first, std::move(calls));
       if (failure ? ended == started : started < std::min(count, ended + window)) continue;
-      for (auto& [index, outcome] : note_unknown(flight->collect(kCallDeadline))) {
+      Flight::Arrivals arrived = note_unknown(flight->collect(kCallDeadline));
+      if (arrived.empty() && !failure) while_idle();
+      for (auto& [index, outcome] : arrived) {
         ++ended;
         if (is_answer(outcome.status)) {
           take(index, std::move(outcome));

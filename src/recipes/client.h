@@ -15,6 +15,7 @@
 #include "recipes/crew.h"
 #include "recipes/finish_turns.h"
 #include "recipes/idle_looks.h"
+#include "recipes/unfinished_uploads.h"
 #include "recipes/unsettled_writes.h"
 #include "recipes/untold_claims.h"
 #include "recipes/write_fate.h"
@@ -96,7 +97,10 @@ class Client {
   [[nodiscard]] bool has_happened(WriteFate& fate);
   Outcome get(std::string key) { return run({.op = Op::kGet, .key = std::move(key)}); }
   // Makes `count` calls, `window` at a time. After a failure, those under way are awaited.
-  void run_all(size_t count, size_t window, Make make, Take take, WriteFate* fate = nullptr);
+  // `while_idle` is called now and then while none ends.
+  void run_all(
+      size_t count, size_t window, Make make, Take take, WriteFate* fate = nullptr,
+      absl::FunctionRef<void()> while_idle = [] {});
   void erase_all(size_t count, absl::FunctionRef<std::string(size_t index)> key_of);
 
   struct Watch {
@@ -126,6 +130,7 @@ class Client {
   IdleLooks& idle_looks() { return idle_looks_; }
   UntoldClaims& untold_claims() { return untold_claims_; }
   FinishTurns& finish_turns() { return finish_turns_; }
+  UnfinishedUploads& unfinished_uploads() { return unfinished_uploads_; }
 
  protected:
   // From the newest view at hand. One that is older than `wanted` is worth fetching again.
@@ -145,6 +150,7 @@ class Client {
 
   std::mutex epoch_mutex_;
   Epoch newest_epoch_;  // That an answer has shown.
+  UnfinishedUploads unfinished_uploads_;
   UnsettledWrites unsettled_;
   IdleLooks idle_looks_;
   UntoldClaims untold_claims_;

@@ -44,6 +44,7 @@ class Uploads {
   Uploads(Client& client, std::string array);
 
   void begin(uint64_t upload, uint64_t chunks, bool is_first_try);
+  void refresh() { record_.read(); }  // For an upload that an earlier call began.
   // These two fail if the upload has been closed.
   [[nodiscard]] bool renew(uint64_t upload);
   [[nodiscard]] std::optional<Version> commit(const ArrayHead& head, WriteFate& fate);

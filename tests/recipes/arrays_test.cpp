@@ -182,6 +182,89 @@ TEST_F(LargeArray, AWriterStopsAnUploadThatWasClosed) {
   EXPECT_EQ(job_.keys_with("chunk/").size(), kChunks);
 }
 
+class RepeatedPut : public LargeArray {
+ protected:
+  // Only the first chunk of the call gets through.
+  Status put_slowly(const std::string& elements, const std::string& key = "a") {
+    writer_.before_call = [&, puts = 0](const Call& call) mutable {
+      if (call.op != Op::kPut || !is_chunk(call)) return Fault::kNone;
+      if (puts++ > 0) return Fault::kUnavailable;
+      ++chunks_sent_;
+      return Fault::kNone;
+    };
+    const Status status = status_of([&] {
+      put_array(writer_, key, {"u1", false, {elements.size()}}, elements.data());
+    });
+    writer_.before_call = nullptr;
+    return status;
+  }
+  void expect_stored_in_the_end(const std::string& elements) {
+    for (int tries = 0; put_slowly(elements) != Status::kOk;) ASSERT_LT(++tries, 5);
+    EXPECT_TRUE(get_as_one_value(other_, "a").value.bytes().starts_with(elements));
+    EXPECT_EQ(job_.keys_with("chunk/").size(), elements.size() / ArrayHead::kChunkBytes + 1);
+  }
+
+  std::string elements_ = std::string(kBytes, 'a');
+  size_t chunks_sent_ = 0;
+};
+
+TEST_F(RepeatedPut, ItSendsEachChunkOnceAndNothingShowsBefore) {
+  ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
+  EXPECT_EQ(get(), '-');
+  expect_stored_in_the_end(elements_);
+  EXPECT_EQ(chunks_sent_, kChunks);
+}
+
+TEST_F(RepeatedPut, ItStoresTheElementsOfItsLastCall) {
+  for (const size_t bytes : {kBytes, kBytes + 1, kBytes + ArrayHead::kChunkBytes}) {
+    ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
+    std::string changed(bytes, 'a');
+    changed[1] = 'b';
+    expect_stored_in_the_end(changed);
+  }
+}
+
+TEST_F(RepeatedPut, ItSendsAgainWhatHasGoneMeanwhile) {
+  const std::vector<std::function<void()>> meanwhile{
+      [&] { collect({}); },
+      [&] { erase_prefix(); },
+      [&] { job_.reset([](const std::string& key) { return ChunkName::of(key).has_value(); }); },
+      [&] { put(other_, 'o'); },
+  };
+  for (const auto& happen : meanwhile) {
+    ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
+    happen();
+    expect_stored_in_the_end(elements_);
+  }
+}
+
+TEST_F(RepeatedPut, WithoutItTheChunksAreFreed) {
+  ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
+  EXPECT_EQ(erase(writer_), Status::kOk);
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+  ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
+  collect({});
+  EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(RepeatedPut, ItsChunksGiveTheirRoomToTheWritersNextArray) {
+  job_.room = kBytes + ArrayHead::kChunkBytes / 2;
+  ASSERT_EQ(put_slowly(elements_, "given up"), Status::kUnavailable);
+  EXPECT_EQ(put(writer_, 'a'), Status::kOk);
+}
+
+TEST_F(LargeArray, AReadAsksAgainOnlyForAChunkThatWasArriving) {
+  put(writer_, 'a');
+  size_t gets = 0;
+  other_.before_call = [&](const Call& call) {
+    return is_chunk(call) && ++gets == kChunks ? Fault::kLateAnswer : Fault::kNone;
+  };
+  EXPECT_GT(get_as_one_value(other_, "a").value.size(), kBytes);
+  EXPECT_EQ(gets, kChunks + 1);
+  other_.at(is_chunk, [] { return Fault::kUnavailable; });
+  EXPECT_EQ(status_of([&] { get(); }), Status::kUnavailable);
+}
+
 TEST_F(LargeArray, AnEraseGivesItsVersion) {
   put(writer_, 'a');
   const Version before = head().version;

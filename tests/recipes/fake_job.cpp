@@ -5,6 +5,7 @@
 #include "membership/view/reset.h"
 #include "replication/decide.h"
 #include "wire/codec.h"
+#include "wire/late_answer.h"
 #include "wire/stats.h"
 
 namespace holdfast::core {
@@ -138,6 +139,7 @@ Outcome FakeProcess::answer(const Call& call) {
   if (call.op == Op::kSettle) return settled_.at(call.argument);
   const Fault fault = before_call ? before_call(call) : Fault::kNone;
   if (fault == Fault::kNone) return job_.apply(call);
+  if (fault == Fault::kLateAnswer) return late_answer(1);
   if (fault == Fault::kUnavailable || !is_write(call.op)) return {Status::kUnavailable};
   const uint64_t ticket = ++job_.last_number;
   settled_[ticket] =

@@ -43,7 +43,13 @@ class FakeJob {
 // A rank of it, or a guest.
 class FakeProcess final : public Client {
  public:
-  enum class Fault : uint8_t { kNone, kUnavailable, kUnknownButDone, kUnknownAndNotDone };
+  enum class Fault : uint8_t {
+    kNone,
+    kUnavailable,
+    kLateAnswer,
+    kUnknownButDone,
+    kUnknownAndNotDone
+  };
 
   explicit FakeProcess(FakeJob& job, std::optional<Member> member = {})
       : job_(job), member_(member), name_(++job.last_number) {}
