@@ -58,4 +58,4 @@ def seconds_for(links: Links, flows: Mapping[tuple[int, int], int]) -> float:
             began = time.monotonic()
             for end in [threads.submit(*each) for each in ends]:
                 end.result()
-            return time.monotonic() - began
+    return time.monotonic() - began

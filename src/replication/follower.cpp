@@ -5,6 +5,8 @@ namespace {
 
 // A value whose write is never ordered is dropped after this. The primary can send it again.
 constexpr Duration kStagedLife = std::chrono::seconds(10);
+// The time that the write has left is added, up to this, as a slower follower may need all of it.
+constexpr Duration kLongestStaging = std::chrono::minutes(10);
 
 // Keeps the lesser of two reports of room, both now and once the tails have committed.
 void lower_room(auto& report, const auto& other) {
@@ -164,7 +166,8 @@ void Follower::on(Stage&& stage) {
   }
   lacks_value_ = false;
   if (wants(stage)) {
-    const Time expires = services_.context.now + kStagedLife;
+    const Time expires =
+        services_.context.now + kStagedLife + std::min(stage.time_left.span, kLongestStaging);
     staged_[stage.id] = {std::move(stage.value), expires};
     next_expiry_ = std::min(next_expiry_, expires);
   }

@@ -17,10 +17,10 @@ Job burst_job(uint32_t nodes, uint32_t ranks_per_node, uint64_t budget = uint64_
   return job;
 }
 
-void expect_near_the_links_limit(const BlockBurst::Figures& figures, double slowdown = 1.25) {
+void expect_near_the_links_limit(const BlockBurst::Figures& figures) {
   EXPECT_EQ(figures.left, 0);
   EXPECT_LT(figures.bytes_ratio, 1.01);
-  EXPECT_LT(figures.seconds, slowdown * figures.busiest_link_bytes / kBurstLinkBytesPerSecond);
+  EXPECT_LT(figures.seconds, 1.25 * figures.busiest_link_bytes / kBurstLinkBytesPerSecond);
 }
 
 TEST(BlockBursts, EachByteCrossesEachLinkOnceAndTheLinksStayBusy) {
@@ -46,6 +46,20 @@ TEST(BlockBursts, AStoreThatIsNearlyFullIsOverwritten) {
   BlockBurst burst(job, {.blocks = 3, .block_bytes = 4 << 20});
   ASSERT_EQ(burst.run(Op::kPut, 60s).left, 0);
   expect_near_the_links_limit(burst.run(Op::kPut, 60s));
+}
+
+TEST(BlockBursts, AllBlocksAreStoredThroughAFaultOfAnyNode) {
+  for (const FaultKind fault : {FaultKind::kPause, FaultKind::kPartition}) {
+    for (uint32_t node = 0; node < 6; ++node) {
+      Script job(burst_job(6, 4));
+      BlockBurst burst(job, {.blocks = 2, .block_bytes = 4 << 20});
+      job.cluster.agenda().after(1400ms + node * 100ms, [&] {
+        job.faults.apply(fault, job.faults.ranks_of(std::vector{NodeId{node}}), 2s);
+      });
+      EXPECT_EQ(burst.run(Op::kPut, 60s).left, 0) << node;
+      EXPECT_EQ(burst.run(Op::kGet, 60s).left, 0) << node;
+    }
+  }
 }
 
 // The primary has all of the value, and the last follower only a part.
