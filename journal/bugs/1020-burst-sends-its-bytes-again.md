@@ -1,6 +1,6 @@
 # In a burst of large puts the links carried the same bytes again and again
 
-Rank: 2. Status: fixed. Tests: `sim.BlockBursts.EachByteCrossesEachLinkOnceAndTheLinksStayBusy`, `sim.BlockBursts.HoldersThatHadAllOfALatePutKeepIt`, `sim.BlockBursts.SoItIsForGets`.
+Rank: 2. Status: fixed. Tests: `sim.BlockBursts.AStoreThatIsNearlyFullIsOverwritten`, `sim.BlockBursts.HoldersThatHadAllOfALatePutKeepIt`, `sim.BlockBursts.GetsCrossEachLinkOnceAndKeepItBusy`.
 
 On 256 ranks, 60 GiB in blocks of up to 8 MiB were never stored. A model testing stress reproduced it on 48 ranks.
 
