@@ -21,7 +21,7 @@ The aim was 1.25 times what plain TCP needs for the same bytes between the same 
 | Part of a value | 16 MiB of puts, and two answers | Also half of the free budget. The other half is for blocks under way |
 | A whole value whose write was cancelled | Dropped | Kept. The receiver watches it, and keeps it if its other owners let go without storing it |
 | Pieces on their way at the deadline | Dropped | Added. The repeat waits for them, for at most 0.4 s |
-| Pieces that were pulled just after an empty pull | Pulled twice: 0.5 to 0.8% of all | No pull follows until its answer |
+| Pieces that were pulled just after an empty pull | Pulled twice: up to 0.8% of all | No pull follows until its answer |
 | A value that its origin offers again | Pulled again by all ([bug 1022](bugs/1022-patient-put-is-sent-twice.md)) | It keeps its name |
 | A staged value, while a slower follower pulls | Dropped after 10 s | Kept for the write's time |
 
@@ -40,7 +40,7 @@ Simulated time over the busiest link's limit, without the probes of path tests. 
 
 | Rule | Mean | 5 nodes of 4, batches | 8 nodes of 1, `retry_for` |
 |---|---|---|---|
-| Oldest first, as before (two runs) | 1.29 | 1.25 | 1.78 |
+| Oldest first, as before (two runs) | 1.30 | 1.25 | 1.78 |
 | That, with no head start for blocks under way | 1.31 | 1.25 | 1.76 |
 | That, and origins offer all their blocks at once | 1.34 | 1.30 | 1.90 |
 | Oldest first, and chains never turn or change source | 1.27 | 1.26 | 1.75 |

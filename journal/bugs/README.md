@@ -411,6 +411,8 @@ Numbers are not consecutive. All testers were models.
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
+| [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
+| [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -524,3 +526,4 @@ Numbers are not consecutive. All testers were models.
 | [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
+| [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
