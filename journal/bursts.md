@@ -74,5 +74,6 @@ block has been offered to it, and the chain turns only without that word.
 |---|---|
 | Repeat a late chunk's put within the call | A chunk that its own rank turned away looks like one whose range is down, so errors would come late |
 | **Leave the upload open for the writer's next put** | Chosen. It costs the chunks' room for 60 s if there is none. The writer frees them sooner if another of its arrays ends `Full` |
+| End the upload if no chunk was stored yet | Tried. The next one's chunks have other holders, so the kept pieces were useless: 2.45 times the bytes at 80 Mbit/s |
 | Compare the kept chunks at the start of each try | Quadratic in the array's size. Only the try that commits compares them, by hash and by version, which also finds a chunk that a recovery lost |
 | Keep a failed read's chunks | Twice the array's memory, with nothing to free it. A read asks again within the call, but only for a chunk that was arriving |

@@ -70,7 +70,7 @@ class ChunkedPut {
     } catch (const ClosedByAnother&) {  // NOLINT(bugprone-empty-catch)
     } catch (CallFailed& failed) {
       const bool may_be_committed = commit.status == Status::kUnknown;
-      if (!may_be_committed && ran_out_of_time(failed.outcome) && !indexes_of(kStored).empty()) {
+      if (!may_be_committed && ran_out_of_time(failed.outcome) && has_sent_chunks()) {
         client_.unfinished_uploads().add(std::move(progress_));
       } else {
         end_upload(client_, progress_);
@@ -147,6 +147,12 @@ class ChunkedPut {
       renew_if_due();
       if (progress_.chunks[index].hash != hash_of(bytes_of(index))) progress_.chunks[index] = {};
     }
+  }
+
+  // Even if none is stored, their holders keep pieces. A new upload's chunks would have other
+  // holders.
+  [[nodiscard]] bool has_sent_chunks() const {
+    return std::ranges::any_of(progress_.chunks, [](const auto& chunk) { return chunk.hash != 0; });
   }
 
   enum Presence : uint8_t { kMissing, kStored };

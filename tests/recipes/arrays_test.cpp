@@ -215,6 +215,17 @@ TEST_F(RepeatedPut, ItSendsEachChunkOnceAndNothingShowsBefore) {
   EXPECT_EQ(chunks_sent_, kChunks);
 }
 
+TEST_F(RepeatedPut, ItUsesTheSameKeysThoughNoChunkWasStored) {
+  std::set<std::string> keys;
+  writer_.before_call = [&](const Call& call) {
+    if (call.op != Op::kPut || !is_chunk(call)) return Fault::kNone;
+    keys.insert(call.key);
+    return Fault::kUnavailable;
+  };
+  for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(put(writer_, 'a'), Status::kUnavailable);
+  EXPECT_EQ(keys.size(), kChunks);
+}
+
 TEST_F(RepeatedPut, ItStoresTheElementsOfItsLastCall) {
   for (const size_t bytes : {kBytes, kBytes + 1, kBytes + ArrayHead::kChunkBytes}) {
     ASSERT_EQ(put_slowly(elements_), Status::kUnavailable);
