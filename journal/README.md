@@ -27,7 +27,8 @@ The last column names the entries that supersede a part of one. Read those first
 |---|---|---|
 | [replication](replication.md) | One log a range, on all holders | [repair-under-load](repair-under-load.md): how a copy is made |
 | [reads](reads.md) | Confirmed, leased or quorum reads | |
-| [repair-under-load](repair-under-load.md) | Repair outranks load | |
+| [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
+| [serve-first](serve-first.md) | New members take writes before they have the rows | |
 | [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |
 | [moving-blocks](moving-blocks.md) | One way to move a block, and readers that pull from each other | [fast-blocks](fast-blocks.md): the order of blocks |
 | [fast-blocks](fast-blocks.md) | Sending without a copy, and small calls beside blocks | |

@@ -60,7 +60,7 @@ Only the last one in each group was built.
 ## The rules, and why each is needed
 
 `tests/replication/fill_model.cpp` tries every order of writes, pauses, crashes, joins, finished and unfinished copies, and resets, for one key, four members and a floor of two.
-The test allows two writes and three faults. One run with four faults, of any member, had 35 million states and took 99 s. Neither found a fault. Members 0 and 1 begin as the holders.
+The test allows two writes and three faults, which makes 5.5 million states. One run with four faults, of any member, had 35 million states and took 99 s. Neither found a fault. Members 0 and 1 begin as the holders.
 
 | Without the rule | A shortest counterexample |
 |---|---|
@@ -89,6 +89,67 @@ reserves to their parts of the log after every answer and view, and half of its 
 | A filler was listed for entries that it lacked ([1001](bugs/1001-filler-listed-for-entries-it-lacked.md)) | Places in the view count as committed |
 | Every member of a range with no holder counted as a last copy, which blocked a needed restart ([1002](bugs/1002-filler-taken-for-a-last-copy.md)) | One rule for all three kinds of member |
 | A lost page held up a filler's rounds ([1003](bugs/1003-page-holds-up-a-fillers-rounds.md)) | Its rows take the bulk lane |
+
+## Results
+
+Real processes in network namespaces: 12 nodes of 0.2 Gbit/s in four chassis, on six cores that a search of seeds shared. Each rank makes 67 small calls a second,
+and one on a value of 100 KB every two seconds. A stall is the longest that any call took, repeats included. In these tables no call of the new build failed, and no answer was wrong.
+
+| 24 ranks, 4 copies, two holders killed | Stall, s | Rows on three nodes again, s | Failed small calls |
+|---|---|---|---|
+| 50 MB a rank, before; three runs in turn | 8.5, 9.1, 8.9 | 8.8, 9.3, 9.0 | 3,777 to 4,085 |
+| The same, now | 0.17, 0.44, 0.16 | 8.6, 9.3, 8.9 | 0 |
+
+| One run each, unless two are given | Stall, s | Rows on three nodes again, s |
+|---|---|---|
+| 10 MB a rank | 0.35 | 1.8 |
+| 100 MB a rank | 0.15, 0.31 | 16.8 |
+| 40 MB, three holders of four killed | 0.18 | 26.7 |
+| 40 MB, a chassis and a node lose power | 0.29 | 7.0 |
+| 12 ranks, a million small keys in each range | 0.19 | 7.5 |
+
+Ten times the data fitted the machine only with 12 ranks and 3 copies, where one failure takes a range below the floor.
+
+| Stall, s | 10 MB a rank | 100 MB | 1 GB |
+|---|---|---|---|
+| A node loses power | 0.28 | 0.29 | 0.26 |
+| A node is killed | 0.05 | 0.09 | 0.28 |
+
+The range served 20 to 30 ms after the suspension in all six. The last figure is detection: a killed process of 3 GB closes its sockets late, and is suspended for silence.
+
+| Simulated | Before | Now |
+|---|---|---|
+| 4,000 ranks, 1 TB, 25 Gbit/s, 5% lose power: every key is usable after | 1.80 s | 0.45 s |
+| `holdfast sim repair`, three seeds, no load: keys are back; rows are on the floor | 6.8; 6.8 | 0.02; 6.8 |
+| A flood of 0.85 times the capacity | 7.5 to 8.2; the same | 0.13 to 0.27; 7.6 to 8.1 |
+| 4.7 times | 7.6 to 7.9; the same | 0.14 to 0.24; 7.9 to 8.1 |
+
+It costs 72 bytes for each range in each rank's view, which is 1.2 MB at 16,000 ranks (computed). Holders that were only paused must now be sent what they missed.
+
+## What is still missed: heavy calls on a full link
+
+Calls of 1 KiB or more still yield to a fill, so they can wait for seconds while it takes the whole link. Small calls had no error in these three runs, and stalled for 0.32 s at most.
+
+| 40 MB a rank, on 0.2 Gbit/s | Longest wait of a heavy call, s |
+|---|---|
+| 100 KB, ten a second on each rank | 6.8 |
+| 1 MB, one in 2 s; before it was 7.1, with 35 errors against 2 | 2.5 |
+| 4 MB, one in 20 s | 4.1 |
+
+Some of that is a real conflict: rows are to be on the floor within 1.25 times the links' limit, which leaves calls a fifth of the link. But the last two rows ask for less, by my estimate.
+None of these cured it, so none was kept. The runs are few and noisy.
+
+| Tried | 1 MB | 4 MB | Simulated floods: rows on the floor, s (limit 8.5) |
+|---|---|---|---|
+| Calls may save up 2 s of their share | 7.6 | 9.3 | 7.7 to 8.1 |
+| 8 s | 0.6 | 2.5 | The same |
+| 2 s, and the debt is kept in bytes, as the copy's rate is at first underestimated | 2.8, 2.6 | 10.1 | 7.9 to 8.3 |
+| The same with 4 s | 4.2, 2.0 | 4.3 | 8.0 to 9.0 |
+| A fill's pulls take turns with other blocks, instead of going first | 5.0, 2.6 | 0.9, 6.1 | Not run |
+| That, 4 s, and no call adds over 0.5 s to the debt | 1.1, 0.5 | 1.6, 10.3 | 7.9 to 8.1 |
+| Turns, and no rests at all | 0.6, 4.7 | 0.8, 1.9 | Not run. A real flood of 1 MB calls took 12.8 s, against 9.4 before |
+
+I had guessed that the rests were the whole cause. The last row shows that they are not; the rest of it has not been found.
 
 ## What went
 

@@ -1,6 +1,6 @@
 # After two crashes, keys were unusable for as long as their range took to copy
 
-Rank: 1. Status: fixed. Tests: `sim.Fill.*`, `cases/promises/members_pause_in_a_fill`.
+Rank: 2. Status: fixed. Tests: `sim.Fill.*`, `cases/promises/members_pause_in_a_fill`.
 
 **Found** by a model measuring 256 ranks on 16 machines, where it took 33 s and broke promise 5.
 

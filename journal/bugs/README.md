@@ -527,3 +527,7 @@ Numbers are not consecutive. All testers were models.
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
 | [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
+| [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
+| [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked (never released) |
+| [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused (never released) |
+| [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
