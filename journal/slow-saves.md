@@ -75,3 +75,6 @@ The finders' scripts, once each on three busy cores. Their slow disks are mocks.
 | One file that syncs in 70 s | Saved in 60 s, at the first try |
 | Rank 0 killed 21 times in 25 s | 7 saves |
 | `pids.max` filled | Saved |
+
+The cost on a sound local disk, for 1,020 MiB from six ranks, timed alternately on three busy cores: 1.85, 1.69 and 1.69 s at b9d89b05; 1.87, 1.82 and 1.82 s now.
+The new build had other changes too, so the steps of the sync were not timed alone.

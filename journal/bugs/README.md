@@ -39,6 +39,7 @@ Numbers are not consecutive. All testers were models.
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
+| [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 
 ## Fixed
 

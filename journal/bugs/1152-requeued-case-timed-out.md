@@ -1,0 +1,23 @@
+# A test's requeued job did not end in 90 s
+
+Rank: 3. Status: open. Tests: `cases.snapshots.batch_node_set_down_is_not_saved`.
+
+**Found by** a model reviewing the design, in one run of the whole suite at b9d89b05. No log was kept. [Bug 834](834-requeue-skips-step-between-stages.md) notes a like failure.
+
+**The cause is not known,** nor whether it is in Holdfast or in Slurm. These were tried at b9d89b05, on three cores, most beside a build:
+
+| Guess | Trial | Timeouts |
+|---|---|---|
+| Load | The case's commands, up to 14 at a time | 0 of 326 |
+| A race | Daemons, tasks and ranks paused at random for up to 2 s | 0 of 84 |
+| Slurm's periodic scheduling meets the requeue | The job submitted 6 to 48 s late | 0 of 9 |
+| The job is released in the second in which it ended | No wait before the release | 0 of 2 |
+| A slow node | One `slurmd` paused for 6 to 14 s, at the kill or at the new start | 0 of 5 |
+| A slow controller at the new start | Paused for 6 s | 0 of 1 |
+| A slow controller at the kill | Paused for 12 s | **1 of 1**, at 62 s |
+| The neighbour table, which all namespaces share | Its limit on that machine is 262,144 | |
+
+In the one that timed out, Holdfast had asked for the requeue, and Slurm still showed the job as `COMPLETING` long after the controller woke.
+So a stalled controller, as on a disk that other tests fill, can give such a failure. Nothing shows that it gave the one that was seen.
+
+A Slurm case that times out now prints the last lines of every log.
