@@ -52,7 +52,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [detector](detector.md) | Heartbeats and witnesses | [slow-or-silent](slow-or-silent.md): patience. [bad-paths](bad-paths.md): cut links and returns |
 | [slow-or-silent](slow-or-silent.md) | Telling a slow node from a silent one, and the brake on suspensions | [heard-by-nobody](heard-by-nobody.md): the brake |
 | [heard-by-nobody](heard-by-nobody.md) | Starved machines without a job-wide brake, and where a silent chassis's stall goes | |
-| [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | |
+| [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
+| [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
 | [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |

@@ -55,6 +55,13 @@ Address Process::address() const {
   return address;
 }
 
+Activity Process::activity(const Address& /*address*/) {
+  Activity activity = network().activity_of(node_);
+  activity.clock_us = stamp_of(now_);
+  activity.ran_us = traffic_.busy / 1us;
+  return activity;
+}
+
 uint32_t Process::index_at(const Address& address) {
   uint32_t index = 0;
   std::memcpy(&index, address.ip.data(), sizeof(index));

@@ -95,6 +95,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
+  Activity activity(const Address& address) override;
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   [[nodiscard]] Duration least_round_trip() const override;

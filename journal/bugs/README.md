@@ -17,7 +17,6 @@ Numbers are not consecutive. All testers were models.
 | [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
 | [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
-| [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing (partly fixed) |
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
@@ -25,19 +24,16 @@ Numbers are not consecutive. All testers were models.
 | [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
-| [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down (partly fixed) |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
-| [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few (partly fixed) |
 | [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
 | [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
-| [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 
@@ -398,6 +394,7 @@ Numbers are not consecutive. All testers were models.
 | [802](802-second-puts-starve-each-other.md) | 2 | A second put of a large part never ended while another writer kept putting its own part again |
 | [803](803-item-of-replaced-array.md) | 2 | Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read |
 | [805](805-killed-guests-first-array-stays.md) | 2 | A killed guest's first large array outlasted its cures, and could keep the store `Full` for good |
+| [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing |
 | [821](821-slow-uplinks-keep-node-out.md) | 2 | Where all domains' uplinks were equally slow, a mended node never returned from suspension |
 | [832](832-large-input-harms-members.md) | 2 | With `--members`, an input of some megabytes killed or hung healthy members |
 | [900](900-two-early-leavers-block-resume.md) | 2 | A job did not resume if ranks had ended early on two nodes, and one of those was lost |
@@ -408,6 +405,7 @@ Numbers are not consecutive. All testers were models.
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
+| [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
@@ -431,6 +429,7 @@ Numbers are not consecutive. All testers were models.
 | [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
 | [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
 | [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
+| [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
 | [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
 | [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
 | [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
@@ -473,6 +472,7 @@ Numbers are not consecutive. All testers were models.
 | [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
 | [479](479-warning-ends-starting-tasks.md) | 3 | A warning SIGTERM to the job's steps failed a `launch` whose tasks were just starting |
 | [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
+| [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few |
 | [522](522-large-cut-to-caller.md) | 3 | If large packets were dropped between a caller and a primary that share no range, half its blocks failed |
 | [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes woke seconds late |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
@@ -521,6 +521,7 @@ Numbers are not consecutive. All testers were models.
 | [901](901-old-exit-code-ends-resumed-job.md) | 3 | `launch` ended a resumed job under a rank that had ended once before its task was killed |
 | [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
+| [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
 | [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
 | [1144](1144-whole-snapshot-reported-failed.md) | 3 | A whole snapshot was reported as failed if its directory could not be listed |

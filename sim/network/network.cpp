@@ -105,6 +105,13 @@ bool Network::is_local(const Socket& from) const { return link_of(from) == link_
 
 Network::Ports& Network::ports_of(const Socket& socket) { return ports_[link_of(socket)]; }
 
+Activity Network::activity_of(NodeId node) const {
+  const Ports& ports = ports_[node.value / model_.nodes_per_link];
+  return {.in = ports.down.carried(),
+          .out = ports.up.carried(),
+          .mtu = static_cast<uint32_t>(model_.packet_bytes)};
+}
+
 void Network::set_slowdown(NodeId node, double factor) {
   Ports& ports = ports_[node.value / model_.nodes_per_link];
   ports.up.set_slowdown(factor);
@@ -148,7 +155,11 @@ void Network::flush() {
 std::optional<Instant> Network::enter(Port& port, const Segment& segment) {
   const Span work = work_for(segment.extent.size(), segment.packets);
   const std::optional<Instant> start = port.enter(now(), work, model_.queue);
-  if (!start) counts_.packets_dropped += segment.packets;
+  if (start) {
+    port.count({segment.extent.size() + segment.packets * kHeaderBytes, segment.packets});
+  } else {
+    counts_.packets_dropped += segment.packets;
+  }
   return start;
 }
 

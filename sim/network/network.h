@@ -71,6 +71,8 @@ class Network {
   void calm();
 
   [[nodiscard]] NetworkCounts& counts() { return counts_; }
+  // The counters of the node's link.
+  [[nodiscard]] Activity activity_of(NodeId node) const;
   [[nodiscard]] Instant last_bulk_arrival() const { return last_bulk_arrival_; }
   // When a late message last arrived whose sender had died.
   [[nodiscard]] Instant last_from_the_dead() const { return last_from_the_dead_; }

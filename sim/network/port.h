@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sim/dice.h"
+#include "wire/activity.h"
 
 namespace holdfast::sim {
 
@@ -14,6 +15,11 @@ class Port {
   [[nodiscard]] Span backlog(Instant now) const { return std::max(free_at_ - now, Span{}); }
   [[nodiscard]] Instant free_at() const { return free_at_; }
   void set_slowdown(double factor) { slowdown_ = factor; }
+  [[nodiscard]] core::Carried carried() const { return carried_; }
+  void count(core::Carried more) {
+    carried_.bytes += more.bytes;
+    carried_.packets += more.packets;
+  }
 
   // Queues `work`, and returns when its turn begins. Nothing if the queue has no room for it.
   std::optional<Instant> enter(Instant now, Span work, Span capacity) {
@@ -30,6 +36,7 @@ class Port {
 
   Instant free_at_{};
   double slowdown_ = 1;
+  core::Carried carried_;
 };
 
 }  // namespace holdfast::sim

@@ -4,6 +4,7 @@
 
 #include "base/memory_reserve.h"
 #include "flow/sent_packets.h"
+#include "wire/activity.h"
 #include "wire/message.h"
 #include "wire/start_messages.h"
 #include "wire/stats.h"
@@ -24,6 +25,8 @@ class Host {
   [[nodiscard]] virtual Time last_heard(Member /*peer*/) const { return Time::min(); }
   // What the small lanes that are in use have sent since this was last called.
   virtual SentByPeer take_sent_packets() { return {}; }
+  // Of this rank, whose own address this is. It takes some microseconds.
+  virtual Activity activity(const Address& /*address*/) { return {}; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // The wait has heard "not yet" so late that it will end kTimeout, unless its value comes first.
   virtual void foresee_timeout(CallId /*wait*/) {}

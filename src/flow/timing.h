@@ -52,6 +52,12 @@ inline constexpr Duration kWayBack = 6 * kMostQueueDelay;
 // What is known of the network and of this rank's processor counts half after so long.
 inline constexpr Duration kHalfLife = seconds(1);
 
+// Whether a node that takes `own` holds up work, where its peers take `usual`. A wait within the
+// queue that the windows aim for holds up nothing.
+constexpr bool is_far_later(Duration own, Duration usual) {
+  return own > 4 * usual + 2 * kLeastQueueDelay;
+}
+
 // What to add to a wait that covers `count` round trips, each of them `slack` slower than usual.
 constexpr Duration slack_for(int count, Duration slack) {
   return std::min(count * slack, kCallDeadline);

@@ -15,6 +15,9 @@
 
 namespace holdfast::core {
 
+// What lies between two ranks. Nodes are on one machine where it stands in for a cluster.
+enum class Remoteness : uint8_t { kSameMachine, kSameDomain, kOtherDomain };
+
 // What the parts of one rank's state machine share. Peer owns it and the parts hold it as const, so
 // they can send, count and draw numbers, but only read the rest.
 struct Context {
@@ -57,6 +60,14 @@ struct Context {
 
   [[nodiscard]] bool is_linked(Rank rank) const {
     return host.link_to(view->member(rank)) == LinkState::kOpen;
+  }
+
+  [[nodiscard]] Remoteness remoteness_of(Rank rank) const {
+    if (view->state(rank).address.ip == view->state(self.rank).address.ip) {
+      return Remoteness::kSameMachine;
+    }
+    return layout().domain_of(rank) == layout().domain_of(self.rank) ? Remoteness::kSameDomain
+                                                                     : Remoteness::kOtherDomain;
   }
 
   // Names the way to a rank, for BaseDelays. A message to its own node crosses no switch.

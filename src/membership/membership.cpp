@@ -7,10 +7,9 @@
 #include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/lasting_links.h"
-#include "membership/detector/lossy_nodes.h"
-#include "membership/detector/overloaded_nodes.h"
 #include "membership/detector/path_tests.h"
 #include "membership/detector/slow_hops.h"
+#include "membership/detector/slow_nodes.h"
 #include "membership/detector/suspicions.h"
 #include "membership/detector/witness.h"
 #include "membership/lifecycle/closer.h"
@@ -110,7 +109,6 @@ class Membership::Roles {
     if (!context_.view->is_current(from))
       return broadcast_.fetch_from_stranger(from, heartbeat.address);
     heartbeats_.on_heartbeat(from, heartbeat);
-    overloaded_nodes_.on_heartbeat(from, heartbeat);
     broadcast_.inform(from, epoch);
   }
 
@@ -166,17 +164,26 @@ class Membership::Roles {
   void handle(Member /*from*/, Epoch /*epoch*/, PathReport&& report) {
     path_tests_.on_report(report);
     Proof* proof = readmission_.proof();
-    if (proof != nullptr && report.suspect == context_.self) proof->on_path_tested(report.works);
+    if (proof != nullptr && report.suspect == context_.self && report.works)
+      proof->on_path_passed();
   }
 
   void handle(Member from, Epoch /*epoch*/, Congested&& notice) {
     slow_hops_.on_congested(from, notice);
   }
 
-  void handle(Member from, Epoch /*epoch*/, AskLoss&& /*ask*/) { lossy_nodes_.on_ask(from); }
+  void handle(Member from, Epoch /*epoch*/, SpeedProbe&& probe) {
+    slow_nodes_.on_probe(from, std::move(probe));
+  }
 
-  void handle(Member from, Epoch /*epoch*/, LossReport&& report) {
-    lossy_nodes_.on_report(from, report);
+  void handle(Member from, Epoch /*epoch*/, HoldUps&& told) { slow_nodes_.on_hold_ups(from, told); }
+
+  void handle(Member from, Epoch /*epoch*/, AskSpeedTest&& /*ask*/) {
+    if (active()) slow_nodes_.on_ask(from);
+  }
+
+  void handle(Member from, Epoch /*epoch*/, SpeedReport&& report) {
+    if (Proof* proof = readmission_.proof()) proof->on_speed_tested(from, report.has_passed);
   }
 
   void handle(Member from, Epoch epoch, Petition&& petition) {
@@ -300,6 +307,7 @@ class Membership::Roles {
     isolation_.on_own_pause();
     witness_.on_own_pause();
     path_tests_.on_own_pause();
+    slow_nodes_.on_own_pause();
     council_.on_own_pause();
     recoveries_.on_own_pause();
   }
@@ -325,8 +333,6 @@ class Membership::Roles {
 
   Time tick_detector() {
     slow_hops_.tick();
-    overloaded_nodes_.tick();
-    lossy_nodes_.tick();
     const Time next = std::min({heartbeats_.tick(), isolation_.tick(suspicions_.has_doubts()),
                                 suspicions_.tick(), witness_.tick()});
     return isolation_.is_cut_off() ? next : std::min(next, lasting_links_.tick());
@@ -342,7 +348,7 @@ class Membership::Roles {
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
     sightings_.tick();
-    const Time next = std::min({tick_detector(), path_tests_.tick(),
+    const Time next = std::min({tick_detector(), path_tests_.tick(), slow_nodes_.tick(),
                                 lasting_links_.delays_return() ? kNever : readmission_.tick(),
                                 joins_.tick(), drains_.tick(), exit_reports_.tick(),
                                 council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
@@ -368,8 +374,7 @@ class Membership::Roles {
   Heartbeats heartbeats_{context_, timeouts_, suspicions_};
   Isolation isolation_{context_, router_};
   SlowHops slow_hops_{context_, router_};
-  OverloadedNodes overloaded_nodes_{context_, council_client_};
-  LossyNodes lossy_nodes_{context_, council_client_};
+  SlowNodes slow_nodes_{context_, router_, council_client_};
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
@@ -440,6 +445,7 @@ void Membership::on_link_lost(Member peer, LinkLoss loss) {
     roles.suspicions_.on_broken(peer);
     roles.witness_.on_broken(peer);
     roles.path_tests_.on_broken(peer);
+    roles.slow_nodes_.on_broken(peer);
   }
 }
 
@@ -470,8 +476,16 @@ void Membership::complain(Member follower) {
 }
 
 void Membership::doubt_path(Member follower, bool is_block) {
+  constexpr uint64_t kUsualBlockBytes = uint64_t{4} << 20;
   roles_->changed_ = true;
-  roles_->path_tests_.doubt(follower, is_block);
+  roles_->path_tests_.doubt(follower);
+  on_held_up(follower, kHoldUp, is_block ? kUsualBlockBytes : 0);
+}
+
+void Membership::on_held_up(Member follower, Duration time, uint64_t block_bytes) {
+  const bool is_block = block_bytes > 0;
+  const auto us = static_cast<uint64_t>(time.count());
+  roles_->slow_nodes_.on_held_up({follower, is_block ? 0 : us, is_block ? us : 0, block_bytes});
 }
 
 void Membership::inform(Member peer, Epoch its_epoch) {

@@ -30,8 +30,9 @@ class Membership {
   // `follower` has blocked one of this primary's ranges for a while. Repeated while that lasts.
   void complain(Member follower);
   // `follower` has held up a write for kHoldUp, though it may answer small messages.
-  // Only a block is reason to test the path's rate.
   void doubt_path(Member follower, bool is_block);
+  // A round or a block has waited for `follower` far longer than it needed elsewhere.
+  void on_held_up(Member follower, Duration time, uint64_t block_bytes = 0);
   // `peer` has shown that it acts on an old view.
   void inform(Member peer, Epoch its_epoch);
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.

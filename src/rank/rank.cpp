@@ -18,6 +18,7 @@
 #include "rank/record_keeper.h"
 #include "rank/record_notes.h"
 #include "rank/rendezvous_caller.h"
+#include "runtime/activity_gauge.h"
 #include "runtime/address.h"
 #include "runtime/background_tasks.h"
 #include "runtime/links.h"
@@ -187,6 +188,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] LinkState link_to(Member peer) const override { return links_->state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
+  Activity activity(const Address& address) override { return activity_.read(address); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void foresee_timeout(CallId wait) override { calls.foresee_timeout(wait); }
   void log(std::string_view line) override {
@@ -286,6 +288,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Time next_tidy_;
   BlockPool::Drain drain_{BlockPool::shared(BlockPool::Use::kDense)};
   Time next_drain_;
+  ActivityGauge activity_;
   std::shared_ptr<LastRecord> record_ = std::make_shared<LastRecord>();
   bool stopping_ = false;
   std::atomic<Time> stop_by_ = kNever;

@@ -131,7 +131,7 @@ void Pipeline::on(Member from, const Appended& appended) {
     if (broke_chain) {
       ask_each();
     } else if (is_first) {
-      time_direct_answer();
+      time_direct_answer(from);
     }
     if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
   }
@@ -150,7 +150,7 @@ void Pipeline::on_answer(Link& link, const Appended& appended) {
   link.lacks_value = appended.lack == Lack::kValue;
 }
 
-void Pipeline::time_direct_answer() {
+void Pipeline::time_direct_answer(Member from) {
   const Context& context = services_.context;
   const Duration took = context.now - round_began_;
   services_.congestion.note(took, context.now);
@@ -158,6 +158,9 @@ void Pipeline::time_direct_answer() {
   if (!std::exchange(round_answered_, true)) {
     services_.congestion.note_quickest(took, context.now);
     context.precedence.on_quickest_answer(took, context.lateness, context.now);
+    first_answer_took_ = took;
+  } else if (is_far_later(took, first_answer_took_)) {
+    services_.membership.on_held_up(from, took);
   }
 }
 
@@ -168,6 +171,11 @@ void Pipeline::time_chain() {
   const Duration took = context.now - chain_began_;
   const Duration round_trip = chain_policy_.on_chain_returned(took);
   services_.congestion.note(round_trip, context.now);
+  if (is_far_later(took, context.least_round_trip)) {
+    for (const Link& link : links_) {
+      services_.membership.on_held_up(link.member, took / std::ssize(links_));
+    }
+  }
   if (took > ChainPolicy::kPrompt) return;
   const Duration mean = 2 * took / (std::ssize(links_) + 1);
   services_.congestion.note_quickest(mean, context.now);

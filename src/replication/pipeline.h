@@ -85,7 +85,7 @@ class Pipeline {
  private:
   [[nodiscard]] Link* link_to(Member member) { return const_cast<Link*>(find(member)); }
   void on_answer(Link& link, const Appended& appended);
-  void time_direct_answer();
+  void time_direct_answer(Member from);
   void time_chain();
   [[nodiscard]] bool suits_chain() const;
   [[nodiscard]] absl::InlinedVector<Rank, 4> route(bool is_reversed) const;
@@ -108,6 +108,7 @@ class Pipeline {
   bool round_wanted_ = false;
   bool direct_round_wanted_ = false;
   bool round_answered_ = false;  // By any follower.
+  Duration first_answer_took_{};
   bool keeps_learners_ = false;
   std::optional<Lease> lease_;  // Only in a job that chose leased reads.
   Sequence shipped_;

@@ -127,8 +127,7 @@ Members Repair::wanted_ranks(bool skips_slow) {
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return can_take_copy(rank, skips_slow);
-    return can_wait && view.state(rank).standing == Standing::kSilent &&
-           is_in_force(awaited_, rank);
+    return can_wait && view.state(rank).keeps_its_places() && is_in_force(awaited_, rank);
   });
   Members wanted;
   for (const Rank rank : placement) {

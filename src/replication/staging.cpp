@@ -8,7 +8,12 @@ void Staging::add(Request&& request, const BlockRoom::Ticket& room, bool is_whol
   const auto [entry, is_new] = pending_.try_emplace(request.write_id());
   Pending& pending = entry->second;
   if (!is_new && (pending.has_failed || (pending.is_whole && !is_whole))) return;
-  if (is_whole && !pending.is_whole) pending.doubt_at = services_.context.now + kHoldUp;
+  const Time now = services_.context.now;
+  if (is_new) pending.moved_at = now;
+  if (is_whole && !pending.is_whole) {
+    pending.doubt_at = now + kHoldUp;
+    if (!is_new) pending.arrived_in = now - std::exchange(pending.moved_at, now);
+  }
   if (is_whole && request.value.is_block() && !request.value.is_refused()) {
     pending.name = services_.blocks.hold_name(request.value);
   }
@@ -52,6 +57,13 @@ bool Staging::on(Member from, const Staged& staged) {
   Request& request = pending.request;
   if (staged.result == StageResult::kKept) {
     if (!contains(pending.kept_by, from)) pending.kept_by.push_back(from);
+    if (pending.is_whole && pending.ordered == 0) {
+      const Time now = services_.context.now;
+      const Duration took = now - std::exchange(pending.moved_at, now);
+      if (is_far_later(pending.arrived_in + took, pending.arrived_in)) {
+        services_.membership.on_held_up(from, took, request.value.size());
+      }
+    }
   } else if (pending.ordered == 0 && !std::exchange(pending.has_failed, true)) {
     request.value = Value::refused(request.value.size());
     if (staged.result == StageResult::kTooLate) request.cancel();

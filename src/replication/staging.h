@@ -46,6 +46,8 @@ class Staging {
     Members arriving_at;        // They have had the offer.
     std::vector<Member> chain;  // As it was first sent.
     Time send_again_at = kNever;
+    Time moved_at = kNever;  // When it began to arrive, was whole, or was last kept by a follower.
+    Duration arrived_in = kHoldUp / 4;  // The time that it took to get here, if it was pulled.
     Time doubt_at = kNever;  // When the followers that have yet to keep it are holding it up.
   };
 

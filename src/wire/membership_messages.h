@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/value.h"
+#include "wire/activity.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -78,8 +79,7 @@ struct FullProbe {
 // suspended rank about itself.
 struct AskPathTest {
   Member suspect;
-  bool of_rate = false;  // Or else only of whether large packets pass at all.
-  HOLDFAST_FIELDS(suspect, of_rate)
+  HOLDFAST_FIELDS(suspect)
 };
 
 struct PathReport {
@@ -88,15 +88,38 @@ struct PathReport {
   HOLDFAST_FIELDS(suspect, works)
 };
 
-// Asks for a LossReport, if next to none of the receiver's packets to the sender are lost.
-struct AskLoss {
+// A probe that waits where work does: with calls, or with blocks if it has padding. Its answer
+// repeats it, and adds the activity.
+struct SpeedProbe {
+  uint64_t stamp = 0;
+  Value padding;
+  std::optional<Activity> activity;
+  HOLDFAST_FIELDS(stamp, padding, activity)
+};
+
+// For how long a rank, or another of its node, has kept rounds and blocks waiting.
+struct HoldUp {
+  Member by;
+  uint64_t small_us = 0;
+  uint64_t blocks_us = 0;
+  uint64_t block_bytes = 0;
+  HOLDFAST_FIELDS(by, small_us, blocks_us, block_bytes)
+};
+
+// Asks a node's first rank to test the speed of these nodes.
+struct HoldUps {
+  std::vector<HoldUp> worst;
+  HOLDFAST_FIELDS(worst)
+};
+
+// A suspended rank asks for a test of its node's speed, and a SpeedReport.
+struct AskSpeedTest {
   HOLDFAST_FIELDS()
 };
 
-// What becomes of the sender's packets to the receiver's node.
-struct LossReport {
-  bool is_lossy = false;  // Many are lost, and on none of its other links are few. Else few are.
-  HOLDFAST_FIELDS(is_lossy)
+struct SpeedReport {
+  bool has_passed = false;
+  HOLDFAST_FIELDS(has_passed)
 };
 
 // The sender's node has a standing queue of this length, and would rather not pass calls on.
@@ -319,6 +342,7 @@ using MembershipMessage =
     std::variant<Heartbeat, Probe, ProbeAnswer, AskWitness, Testimony, AskCoWatcher, NodeHeard,
                  FullProbe, AskPathTest, PathReport, Petition, Referral, Receipt, Prepare, Promise,
                  Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage,
-                 ViewUpdate, Farewell, Roll, Congested, AskLoss, LossReport>;
+                 ViewUpdate, Farewell, Roll, Congested, SpeedProbe, HoldUps, AskSpeedTest,
+                 SpeedReport>;
 
 }  // namespace holdfast::core

@@ -56,7 +56,9 @@ inline Lane lane_of(const Message& message) {
     return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
   }
   if (const auto* control = std::get_if<MembershipMessage>(&message)) {
-    return std::holds_alternative<FullProbe>(*control) ? Lane::kBulk : Lane::kSmall;
+    const auto* probe = std::get_if<SpeedProbe>(control);
+    const bool is_padded = probe != nullptr && probe->padding.size() > 0;
+    return is_padded || std::holds_alternative<FullProbe>(*control) ? Lane::kBulk : Lane::kSmall;
   }
   if (const auto* page = std::get_if<CopyPage>(&message)) {
     return is_short(*page) ? Lane::kSmall : Lane::kBulk;

@@ -63,11 +63,10 @@ enum class Departure : uint8_t {
 enum class PathFault : uint8_t {
   kCut,       // Nothing passes.
   kSlow,      // Small messages pass. Large ones are lost, or take far longer than on other paths.
-  kQueue,     // All messages of one end wait in its own queue, for longer than calls can.
+  kLate,      // All messages of one end take far longer than those of its peers.
   kLoss,      // One end loses so many packets at random that calls run out of time.
-  kLargeCut,  // Only small messages pass, though each end exchanges large ones with a third node.
-  kSlowPair,  // As kSlow, though a third node reaches each end in time. Only in a complaint.
-  kLast = kSlowPair,
+  kLargeCut,  // As kSlow or kLate, though each end works with a third node.
+  kLast = kLargeCut,
 };
 
 // Whether the fault lies between the two ends, so that either may go.
@@ -77,15 +76,16 @@ constexpr bool is_between_two(PathFault fault) {
 
 // Whether the fault slows all of a node's messages, and may go when the node has no work.
 constexpr bool slows_whole_node(PathFault fault) {
-  return fault == PathFault::kQueue || fault == PathFault::kLoss;
+  return fault == PathFault::kLate || fault == PathFault::kLoss;
 }
 
 // Why a rank was suspended though it was not silent.
 struct BadPath {
   Rank peer;  // At the other end.
   PathFault fault = PathFault::kCut;
+  bool keeps_places = true;  // Until another slow node can go only if its copies are replaced.
   bool operator==(const BadPath&) const = default;
-  HOLDFAST_FIELDS(peer, fault)
+  HOLDFAST_FIELDS(peer, fault, keeps_places)
 };
 
 struct RankState {
@@ -107,6 +107,10 @@ struct RankState {
   // The last view that found it at work though suspended, or gave reason to expect its restart.
   Epoch awaited_in;
 
+  // Whether repair waits a while for its return.
+  [[nodiscard]] bool keeps_its_places() const {
+    return standing == Standing::kSilent && (!bad_path || bad_path->keeps_places);
+  }
   [[nodiscard]] bool is_drained_out() const { return drained && departure == Departure::kReleased; }
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {

@@ -13,7 +13,12 @@ TEST(Replaced, AWaitEndsAsClosedAndNotAsATimeoutThatNeverRanOut) {
       .call({.op = Op::kWait, .key = "never written", .timeout = 1h},
             [wait](std::optional<Outcome> outcome) { *wait = std::move(outcome); });
   job.pass(2s);
+  // It wakes only once it has been replaced, or it could return before the restart has joined.
+  Process& old = job.cluster.process(job.client());
+  old.pause(false);
   job.faults.replace_while_alive({job.client()});
+  job.until([&] { return !job.view().is_current(old.member()); });
+  old.resume();
   EXPECT_EQ(job.finish(wait).status, Status::kClosed);
 }
 

@@ -19,7 +19,7 @@ Member Chair::find(const Requests& agenda) const {
              (each.whole_node && layout.node_of(each.suspect.rank) == layout.node_of(seat.rank));
     });
     const bool overloaded = std::ranges::any_of(agenda.complaints, [&](const Complaint& each) {
-      return slows_whole_node(each.fault) &&
+      return !is_between_two(each.fault) &&
              layout.node_of(each.suspect.rank) == layout.node_of(seat.rank);
     });
     if (context_.view->is_up(seat) && !accused && !overloaded && context_.now < overdue_at(seat))

@@ -50,7 +50,6 @@ class Disputes {
 
   std::vector<Complaint> settle() {
     settle_cut_domains();
-    settle_lossy_nodes();
     settle_slow_nodes();
     while (settle_a_cut_node()) {
     }
@@ -206,65 +205,86 @@ class Disputes {
     drop_settled();
   }
 
-  // Loss between two domains has each side accuse the other. Ranges survive the loss of one side,
-  // so a node is spared if only one domain accuses it, and that has begun to go for the same loss.
-  [[nodiscard]] bool is_on_the_side_that_stays(NodeId node,
-                                               const std::map<NodeId, Rank>& accusers) const {
-    const DomainId other = domain_of(accusers.begin()->first);
-    const auto is_there = [&](const auto& each) { return domain_of(each.first) == other; };
-    const auto is_same_loss = [&](Rank rank, const std::optional<BadPath>& path) {
-      return layout_.domain_of(rank) == other && path && path->fault == PathFault::kLoss &&
-             path->peer.value < layout_.size() && layout_.domain_of(path->peer) == domain_of(node);
+  // By suspect, and then by accuser.
+  using Reports = std::map<NodeId, std::map<NodeId, Complaint>>;
+
+  void for_each_out_as_slow(absl::FunctionRef<void(Rank, BadPath)> visit) const {
+    const auto visit_if_slow = [&](Rank rank, const std::optional<BadPath>& path) {
+      if (path && path->fault != PathFault::kCut && path->peer.value < layout_.size()) {
+        visit(rank, *path);
+      }
     };
-    const auto has_gone = [&](Rank rank) { return is_same_loss(rank, view_.state(rank).bad_path); };
-    const auto goes = [&](const auto& each) { return is_same_loss(each.first.rank, each.second); };
-    return other != domain_of(node) && std::ranges::all_of(accusers, is_there) &&
-           (std::ranges::any_of(view_.suspended(), has_gone) ||
-            std::ranges::any_of(change_.bad_paths, goes));
+    for (const Rank rank : view_.suspended()) visit_if_slow(rank, view_.state(rank).bad_path);
+    for (const auto& [who, path] : change_.bad_paths) visit_if_slow(who.rank, path);
   }
 
-  // A lossy node's ranges do not serve as it is, so it is worth a stall if each can be copied from
-  // a sound node.
-  void settle_lossy_nodes() {
-    std::map<NodeId, std::map<NodeId, Rank>> reports;
-    for (const Complaint& each : open_) {
-      if (each.fault != PathFault::kLoss) continue;
-      reports[node_of(each.suspect)][node_of(each.accuser)] = each.accuser.rank;
-    }
+  // A slow path between two domains has each side accuse the other. Ranges survive the loss of one
+  // side, so a node is spared if only one domain accuses it, and that has begun to go for the same.
+  [[nodiscard]] bool is_on_the_side_that_stays(NodeId node,
+                                               const Reports::mapped_type& accusers) const {
+    const DomainId other = domain_of(accusers.begin()->first);
+    const auto is_there = [&](const auto& each) { return domain_of(each.first) == other; };
+    bool has_begun = false;
+    for_each_out_as_slow([&](Rank rank, BadPath path) {
+      has_begun = has_begun || (layout_.domain_of(rank) == other &&
+                                layout_.domain_of(path.peer) == domain_of(node));
+    });
+    return other != domain_of(node) && std::ranges::all_of(accusers, is_there) && has_begun;
+  }
+
+  // Where half of the nodes are slow, that is the job's speed.
+  [[nodiscard]] bool can_lose_another_slow_node() const {
+    Nodes out;
+    for_each_out_as_slow([&](Rank rank, BadPath) { out.insert(layout_.node_of(rank)); });
+    return 2 * (out.size() + 1) < layout_.node_count();
+  }
+
+  // A slow node still serves, so it is never worth a range's availability. A lossy node's ranges do
+  // not serve as it is, so it is worth a stall if each can be copied from a sound node.
+  [[nodiscard]] bool can_do_without(NodeId node, PathFault fault, const Reports& reports) const {
     const auto has_sound_holder = [&](RangeId range) {
       return std::ranges::any_of(view_.range(range).holders, [&](Member holder) {
         return view_.is_current(holder) && up_[holder.rank.value] &&
                !reports.contains(node_of(holder));
       });
     };
-    for (const auto& [node, accusers] : reports) {
-      if (accusers.size() >= kNodesToCallSlow && !is_on_the_side_that_stays(node, accusers) &&
-          harm_of({node}) != Harm::kOutage &&
-          std::ranges::all_of(ranges_on_[node], has_sound_holder)) {
-        suspend(node, {accusers.begin()->second, PathFault::kLoss});
-      }
-    }
-    std::erase_if(open_, [&](const Complaint& each) {
-      const NodeId node = node_of(each.suspect);
-      return each.fault == PathFault::kLoss && is_on_the_side_that_stays(node, reports.at(node));
-    });
-    drop_settled();
+    const Harm harm = harm_of({node});
+    return harm == Harm::kNone || (harm == Harm::kStall && fault == PathFault::kLoss &&
+                                   std::ranges::all_of(ranges_on_.at(node), has_sound_holder));
   }
 
-  // A slow node still serves small calls, so it is never worth a range's availability.
+  // Once the slow nodes that are out have been replaced, the ranges can do without another.
+  void give_places_away() {
+    for (const Rank rank : view_.suspended()) {
+      const RankState& state = view_.state(rank);
+      if (!state.bad_path || !state.keeps_its_places()) continue;
+      const std::pair given(view_.member(rank),
+                            BadPath{state.bad_path->peer, state.bad_path->fault, false});
+      if (std::ranges::count(change_.bad_paths, given) == 0) change_.bad_paths.push_back(given);
+    }
+  }
+
   void settle_slow_nodes() {
-    std::map<NodeId, std::map<NodeId, Complaint>> reports;
+    Reports reports;
     for (const Complaint& each : open_) {
       if (!is_cut(each)) reports[node_of(each.suspect)][node_of(each.accuser)] = each;
     }
     for (const auto& [node, accusers] : reports) {
-      const Complaint& first = accusers.begin()->second;
-      const bool is_pair = first.fault == PathFault::kSlowPair;  // A third node has judged.
+      const auto tells_of_loss = [](const auto& each) {
+        return each.second.fault == PathFault::kLoss;
+      };
+      const Complaint& first = std::ranges::max_element(accusers, {}, tells_of_loss)->second;
+      // Two nodes that accuse each other, and that nobody else does, have a slow path between them.
+      const auto back = reports.find(node_of(first.accuser));
+      const bool is_pair = accusers.size() == 1 && back != reports.end() &&
+                           back->second.size() == 1 && back->second.contains(node);
       if (is_pair ? !up_[first.accuser.rank.value] : accusers.size() < kNodesToCallSlow) continue;
-      if (harm_of({node}) == Harm::kNone) {
+      if (is_on_the_side_that_stays(node, accusers)) continue;
+      if (can_do_without(node, first.fault, reports) && can_lose_another_slow_node()) {
         suspend(node, {first.accuser.rank, is_pair ? PathFault::kLargeCut : first.fault});
       } else {
         borne_.push_back(first);
+        if (harm_of({node}) == Harm::kStall && can_lose_another_slow_node()) give_places_away();
       }
     }
     drop_settled();

@@ -1,57 +1,47 @@
 #include "membership/detector/path_tests.h"
 
-#include <cstring>
-
 #include "membership/council/council_client.h"
 #include "membership/detector/node_check.h"
+#include "membership/detector/rate_trial.h"
 #include "membership/detector/witness.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxTests = 4;
-constexpr size_t kMaxControls = 4;  // In one test.
 constexpr uint32_t kBreaksForgiven = 2;
 constexpr size_t kFullProbeBytes = size_t{12} << 10;  // More than any Ethernet's largest packet.
-constexpr size_t kGrowth = 10;
-constexpr size_t kLargestProbe = kFullProbeBytes * kGrowth * kGrowth;
-// The probe grows only while the control takes less than this, and small probes half of it.
 constexpr Duration kPrompt = kMostQueueDelay;
-constexpr uint32_t kPromptAnswers = 3;  // In a row, to show that the suspect has no queue.
 // The suspect may take so many times as long as the control, plus one timeout of TCP's. A new
 // connection and a probe's first packets take it several round trips besides.
 constexpr int kTimesSlower = 4;
 constexpr int kRoundTrips = 8;
 constexpr Duration kAllowance = milliseconds(250);
-constexpr Duration kRepeatAllowance = milliseconds(750);
 constexpr Duration kWithoutResend = milliseconds(150);  // TCP resends after 200 ms.
 // It resends sooner if the next probe shows the gap, so a loss may delay an answer by just that.
 constexpr Duration kDelayOfLoss = kPrompt * 4 / 5;
 constexpr uint32_t kAnswersPerDelay = 8;  // A busy machine delays a few too.
 // So many small probes in a row, with none lost, are no luck on a port that loses packets.
-constexpr uint32_t kAnswersToVouch = 5;
+constexpr uint32_t kAnswersToVouch = 16;
 constexpr uint32_t kAnswersToComplain = 10;
 constexpr Duration kLongestTest = seconds(4);
 constexpr Duration kControlWait = milliseconds(600);
 // A link that only this rank cannot use gets this long to heal before one end is suspended.
 constexpr Duration kCutWait = milliseconds(600);
 // How long a result holds: a complaint is repeated, and the node is not tested again.
-constexpr Duration kFailureHolds = seconds(2);
-constexpr Duration kPassHolds = seconds(5);
+constexpr Duration kResultHolds = seconds(2);
 
 // Sends nothing if there is no memory for it.
-void send_full_probe(const Context& context, Member to, size_t bytes) {
-  Value padding = Value::or_refused(bytes, [&] {
-    return Value::written_by(bytes, [&](char* out) { std::memset(out, 0, bytes); });
-  });
+void send_full_probe(const Context& context, Member to) {
+  Value padding = probe_padding(kFullProbeBytes);
   if (!padding.is_refused())
     context.send(to, FullProbe{stamp_of(context.now), false, std::move(padding)});
 }
 
 }  // namespace
 
-void PathTests::doubt(Member follower, bool of_rate) {
-  Test* test = start(follower, Purpose::kFirstOpinion, of_rate);
+void PathTests::doubt(Member follower) {
+  Test* test = start(follower, Purpose::kFirstOpinion);
   if (test != nullptr && test->purpose == Purpose::kSilence) test->purpose = Purpose::kFirstOpinion;
 }
 
@@ -61,13 +51,10 @@ void PathTests::on_ask(Member from, const AskPathTest& ask) {
     const auto result = results_.find(node_of(suspect));
     if (from != suspect && result != results_.end() && result->second.passed_in)
       results_.erase(result);
-    Test* test = start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion,
-                       ask.of_rate);
+    Test* test = start(suspect, from == suspect ? Purpose::kFirstOpinion : Purpose::kSecondOpinion);
     if (test == nullptr || from == suspect) return;
     if (test->purpose == Purpose::kSilence) test->purpose = Purpose::kSecondOpinion;
     if (test->askers.size() < kMaxTests) test->askers.emplace_back(from, suspect);
-    // The asker has found no queue there. The one that there is now is made of its probes.
-    test->was_idle = test->was_idle || ask.of_rate;
   } else if (from == suspect && context_.view->is_current(suspect)) {
     test_for_return(suspect);
   }
@@ -85,39 +72,33 @@ void PathTests::test_for_return(Member suspect) {
   }
   if (node_of(suspect) == node_of(context_.self) || !control_for(suspect))
     return context_.send(suspect, PathReport{suspect, true});
-  Test* test = start(suspect, Purpose::kReturn, true);
+  Test* test = start(suspect, Purpose::kReturn);
   if (test != nullptr && !contains(test->returning, suspect)) test->returning.push_back(suspect);
 }
 
-PathTests::Test* PathTests::start(Member suspect, Purpose purpose, bool of_rate) {
+PathTests::Test* PathTests::start(Member suspect, Purpose purpose) {
   const View& view = *context_.view;
   if (!view.is_current(suspect) || node_of(suspect) == node_of(context_.self)) return nullptr;
   const auto running = std::ranges::find(
       tests_, node_of(suspect), [&](const Test& test) { return node_of(test.suspect.who); });
-  if (running != tests_.end()) {
-    running->of_rate = running->of_rate || of_rate;
-    return &*running;
-  }
+  if (running != tests_.end()) return &*running;
   std::erase_if(results_,
                 [&](const auto& each) { return context_.now >= each.second.holds_until; });
   if (tests_.size() == kMaxTests || results_.contains(node_of(suspect))) return nullptr;
   if (purpose != Purpose::kReturn && !(view.is_up(suspect) && view.is_up(context_.self)))
     return nullptr;
   if (purpose != Purpose::kSilence) context_.send(suspect, Probe{stamp_of(context_.now)});
-  return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch(), of_rate});
+  return &tests_.emplace_back(Test{{suspect}, {}, purpose, context_.now, view.epoch()});
 }
 
-std::optional<Member> PathTests::control_for(Member suspect, const Members& slow) const {
+std::optional<Member> PathTests::control_for(Member suspect) const {
   std::vector<Rank> ranks = router_.neighbours();
   const auto is_near = [&](Rank rank) {
     return context_.layout().domain_of(rank) == context_.layout().domain_of(context_.self.rank);
   };
   std::erase_if(ranks, [&](Rank rank) {
     const NodeId node = context_.layout().node_of(rank);
-    // A slow control is not replaced by one that avoids an uplink which the suspect must cross.
-    if (!slow.empty() && is_near(rank) && !is_near(suspect.rank)) return true;
-    return node == node_of(suspect) || node == node_of(context_.self) ||
-           std::ranges::any_of(slow, [&](Member each) { return node == node_of(each); });
+    return node == node_of(suspect) || node == node_of(context_.self);
   });
   // With two domains the best witness is in this rank's own, and so avoids the uplink too.
   const auto is_far_and_up = [&](Rank rank) {
@@ -129,9 +110,7 @@ std::optional<Member> PathTests::control_for(Member suspect, const Members& slow
   }
   if (ranks.empty()) return std::nullopt;
   std::ranges::rotate(ranks, ranks.begin() + context_.random() % ranks.size());
-  // A slow control's whole domain may be slow.
-  const Member apart_from = slow.empty() ? context_.self : slow.back();
-  const Members best = best_witnesses(*context_.view, apart_from.rank, suspect.rank, ranks);
+  const Members best = best_witnesses(*context_.view, context_.self.rank, suspect.rank, ranks);
   return best.empty() ? std::nullopt : std::optional(best.front());
 }
 
@@ -142,9 +121,7 @@ void PathTests::on_probe_answer(Member from, Time sent) {
       ++end->answers;
       end->last_answer = context_.now;
       end->delayed_answers += context_.now - sent - kDelayOfLoss > end->round_trip ? 1 : 0;
-      if (context_.now - sent > kHoldUp / 2) end->last_queued = context_.now;
       end->slowest = std::max(end->slowest, context_.now - sent);
-      end->prompt_answers = context_.now - sent <= kPrompt / 2 ? end->prompt_answers + 1 : 0;
       end->round_trip = std::min(end->round_trip, context_.now - sent);
     }
   }
@@ -157,14 +134,10 @@ void PathTests::on_probe_answer(Member from, Time sent) {
 
 void PathTests::on_full_answer(Member from, Time sent) {
   for (Test& test : tests_) {
-    const auto note = [&](End& end, Time awaited) {
-      if (end.who != from || test.bytes == 0 || sent < awaited) return;
-      end.answered_full = std::min(end.answered_full, context_.now);
-    };
-    note(test.control, test.step_began);
-    // Any answer shows that large packets pass. Only that to the repeat shows a useful rate.
-    const bool awaits_repeat = test.repeated != kNever && test.bytes > kFullProbeBytes;
-    note(test.suspect, awaits_repeat ? test.repeated : test.step_began);
+    for (End* end : {&test.suspect, &test.control}) {
+      if (end->who != from || sent < test.probed) continue;
+      end->answered_full = std::min(end->answered_full, context_.now);
+    }
   }
 }
 
@@ -190,22 +163,22 @@ void PathTests::on_vouched(Member witness, Member suspect) {
 // A connection that the other end gave up long ago breaks at its first use, and loses the probe.
 void PathTests::on_broken(Member peer) {
   for (Test& test : tests_) {
-    if (test.bytes == 0 || (peer != test.suspect.who && peer != test.control.who)) continue;
+    if (test.probed == kNever || (peer != test.suspect.who && peer != test.control.who)) continue;
     if (test.breaks++ >= kBreaksForgiven) continue;
     // A dial that times out is no such break, and must not put the verdict off.
-    if (context_.now < test.step_began + kAllowance) {
-      begin_step(test, test.bytes);
-    } else if (test.bytes == kFullProbeBytes) {
-      send_full_probe(context_, peer, test.bytes);
+    if (context_.now < test.probed + kAllowance) {
+      send_full_probes(test);
+    } else {
+      send_full_probe(context_, peer);
     }
   }
 }
 
 Time PathTests::advance(Test& test) {
   const Time now = context_.now;
-  if (test.bytes == 0) {
+  if (test.probed == kNever) {
     if (!test.voucher && !test.suspect.answered_small()) {
-      const Time end = test.opened + kFailureHolds;
+      const Time end = test.opened + kResultHolds;
       return now < end ? end : kNever;
     }
     if (test.purpose == Purpose::kSilence) {
@@ -220,78 +193,40 @@ Time PathTests::advance(Test& test) {
     test.control = {*control};
     context_.count("path_tested");
     context_.send(test.control.who, Probe{stamp_of(now)});
-    return begin_step(test, kFullProbeBytes);
+    return send_full_probes(test);
   }
   if (test.control.answered_full == kNever) {
-    return now < test.step_began + kControlWait ? test.step_began + kControlWait : abstain(test);
+    return now < test.probed + kControlWait ? test.probed + kControlWait : abstain(test);
   }
-  return test.suspect.answered_full == kNever ? on_late(test) : grow(test);
+  return test.suspect.answered_full == kNever ? on_late(test) : on_both_answered(test);
 }
 
-Time PathTests::begin_step(Test& test, size_t bytes) {
-  test.bytes = bytes;
-  test.step_began = context_.now;
+Time PathTests::send_full_probes(Test& test) {
+  test.probed = context_.now;
   test.repeated = test.probe_at = kNever;
   for (End* end : {&test.suspect, &test.control}) {
     end->answered_full = kNever;
-    send_full_probe(context_, end->who, bytes);
+    send_full_probe(context_, end->who);
   }
   return context_.now + kControlWait;
 }
 
-Time PathTests::grow(Test& test) {
-  const Time now = context_.now;
-  if (!test.askers.empty() && !test.was_idle && lost_nothing_small(test.suspect) &&
+Time PathTests::on_both_answered(Test& test) {
+  if (!test.askers.empty() && lost_nothing_small(test.suspect) &&
       test.suspect.answered_full < test.control.answered_full + kWithoutResend) {
-    if (test.suspect.answers < kAnswersToVouch) return probe_again(test);
+    if (test.suspect.answers < kAnswersToVouch) {
+      if (test.suspect.last_answer > test.last_probe) test.probe_at = kNever;
+      return probe_again(test);
+    }
     report(test, true);
   }
-  const bool is_last = test.bytes == kLargestProbe;
-  if (is_last && lost_nothing_small(test.suspect)) report(test, true);
-  const Duration holds = is_last ? kPassHolds : kFailureHolds;
-  if (test.control.answered_full - test.step_began > kPrompt) return on_slow_control(test, holds);
-  if (is_last || !test.of_rate) return pass(test, holds);
-  test.was_idle = test.was_idle || test.suspect.prompt_answers >= kPromptAnswers;
-  if (test.was_idle) {
-    if (now <= test.control.answered_full + kPrompt) return begin_step(test, test.bytes * kGrowth);
-    // This rank's port may have filled since then, and larger probes would silence it.
-    test.step_began = now;
-    test.control.answered_full = kNever;
-    send_full_probe(context_, test.control.who, test.bytes);
-    return now + kControlWait;
-  }
-  // A queue of blocks drains now and then. One of too many calls does not.
-  if (test.purpose != Purpose::kReturn) {
-    return now >= test.opened + kPassHolds ? pass(test, kFailureHolds) : probe_again(test);
-  }
-  // A suspended node has little to do, so a long queue is a backlog that hides its rate.
-  if (now >= std::max(test.opened, test.suspect.last_queued) + kFailureHolds) {
-    return pass(test, kFailureHolds);
-  }
-  if (now >= test.opened + kPassHolds) return kNever;
-  return probe_again(test);
-}
-
-// Both ends are probed again: a control that had this rank's port to itself would seem faster.
-Time PathTests::on_slow_control(Test& test, Duration holds) {
-  const Member suspect = test.suspect.who;
-  const bool passes_any_control =
-      test.bytes == kLargestProbe && test.suspect.answered_full < test.step_began + kAllowance;
-  if (test.purpose != Purpose::kReturn || !context_.view->state(suspect.rank).bad_path ||
-      passes_any_control) {
-    return pass(test, holds);
-  }
-  test.slow_controls.push_back(test.control.who);
-  const std::optional<Member> next = control_for(suspect, test.slow_controls);
-  if (!next || test.slow_controls.size() == kMaxControls) return pass(test, holds);
-  test.control = {*next};
-  context_.send(*next, Probe{stamp_of(context_.now)});
-  return begin_step(test, test.bytes);
+  return pass(test);
 }
 
 Time PathTests::probe_again(Test& test) {
   if (test.probe_at == kNever || context_.now >= test.probe_at) {
     context_.send(test.suspect.who, Probe{stamp_of(context_.now)});
+    test.last_probe = context_.now;
     // The loss may be at this rank's own port.
     if (test.repeated != kNever) context_.send(test.control.who, Probe{stamp_of(context_.now)});
     const bool is_stuck = test.repeated != kNever && !lost_nothing_small(test.suspect);
@@ -303,9 +238,8 @@ Time PathTests::probe_again(Test& test) {
 // Where queues are full, TCP loses packets and backs off for longer than any round trip shows. So
 // the verdict that nothing passes waits many times the slowest round trip of the test.
 Time PathTests::verdict_at(const Test& test) const {
-  if (test.bytes > kFullProbeBytes) return test.repeated + kRepeatAllowance;
-  const Duration slowest = std::max(
-      {test.control.answered_full - test.step_began, test.suspect.slowest, context_.slack()});
+  const Duration slowest =
+      std::max({test.control.answered_full - test.probed, test.suspect.slowest, context_.slack()});
   return slack_for(2 * kRoundTrips, slowest) +
          (test.suspect.answered_small() ? test.repeated + 2 * kAllowance : test.opened + kCutWait);
 }
@@ -322,15 +256,15 @@ bool PathTests::loses_only_between(const Test& test) const {
 
 std::optional<PathFault> PathTests::verdict(const Test& test) const {
   const End& suspect = test.suspect;
-  const bool is_slow = test.bytes > kFullProbeBytes || lost_nothing_small(suspect);
+  const bool is_slow = lost_nothing_small(suspect);
   // No other node will complain of this. Lost packets can look the same once, but hardly twice.
   if ((is_slow || loses_only_between(test)) && test.works_for_control == true && last_slow_ &&
       last_slow_->node == node_of(suspect.who) && context_.now < last_slow_->at + kExpectedBack) {
-    return test.bytes > kFullProbeBytes ? PathFault::kSlowPair : PathFault::kLargeCut;
+    return PathFault::kLargeCut;
   }
   if (is_slow || test.works_for_control == false) return PathFault::kSlow;
   const bool delivers =
-      suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.step_began;
+      suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.probed;
   if (delivers || !test.works_for_control || !lost_nothing_small(test.control)) return std::nullopt;
   return PathFault::kCut;
 }
@@ -339,18 +273,17 @@ Time PathTests::on_late(Test& test) {
   const Time now = context_.now;
   const Member suspect = test.suspect.who;
   const bool is_heard = test.suspect.answered_small();
-  const Duration queued =
-      is_heard && !test.was_idle ? kRoundTrips * test.suspect.round_trip : Duration::zero();
+  const Duration queued = is_heard ? kRoundTrips * test.suspect.round_trip : Duration::zero();
   if (test.repeated == kNever) {
-    const Duration control_took = test.control.answered_full - test.step_began;
-    const Time limit = test.step_began + kTimesSlower * control_took + queued + kAllowance;
+    const Duration control_took = test.control.answered_full - test.probed;
+    const Time limit = test.probed + kTimesSlower * control_took + queued + kAllowance;
     if (now < limit) return limit;
-    if (test.purpose == Purpose::kReturn) return refuse_return(test);
+    if (test.purpose == Purpose::kReturn) return give_up(test);
     test.repeated = now;
-    send_full_probe(context_, suspect, test.bytes);
+    send_full_probe(context_, suspect);
     // Also for a cut, as large messages that are stuck hold up this rank's small ones too.
     if (test.purpose == Purpose::kFirstOpinion) {
-      context_.send(test.control.who, AskPathTest{suspect, test.bytes > kFullProbeBytes});
+      context_.send(test.control.who, AskPathTest{suspect});
     }
   }
   if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
@@ -363,13 +296,12 @@ Time PathTests::on_late(Test& test) {
     if (test.purpose == Purpose::kFirstOpinion && !test.works_for_control && now < end)
       return std::min(end, probe_again(test));
     context_.count("path_test_unclear");
-    // On such a path a probe of this size passes now and then.
-    if (loses_only_between(test)) last_slow_ = {node_of(suspect), now, test.bytes * kGrowth};
+    if (loses_only_between(test)) last_slow_ = {node_of(suspect), now, true};
     return give_up(test);
   }
   if (fault == PathFault::kSlow) {
     report(test, false);
-    last_slow_ = {node_of(suspect), now, test.bytes};
+    last_slow_ = {node_of(suspect), now};
   }
   context_.count(fault == PathFault::kCut ? "cut_path_reported" : "slow_path_reported");
   complain(suspect, *fault);
@@ -388,23 +320,15 @@ void PathTests::complain(Member suspect, PathFault fault) {
   complaints_[suspect] = {fault, context_.now};
 }
 
-Time PathTests::refuse_return(const Test& test) {
-  for (const Member who : test.returning) {
-    if (test.was_idle) context_.send(who, PathReport{who, false});
-  }
-  return give_up(test);
-}
-
 Time PathTests::give_up(const Test& test) {
-  results_[node_of(test.suspect.who)] = {context_.now + kFailureHolds};
+  results_[node_of(test.suspect.who)] = {context_.now + kResultHolds};
   return kNever;
 }
 
-Time PathTests::pass(const Test& test, Duration holds) {
+Time PathTests::pass(const Test& test) {
   for (const Member who : test.returning) context_.send(who, PathReport{who, true});
-  results_[node_of(test.suspect.who)] = {context_.now + holds, test.epoch};
-  if (last_slow_ && last_slow_->node == node_of(test.suspect.who) &&
-      test.bytes >= last_slow_->bytes) {
+  results_[node_of(test.suspect.who)] = {context_.now + kResultHolds, test.epoch};
+  if (last_slow_ && last_slow_->node == node_of(test.suspect.who) && !last_slow_->passes_at_times) {
     last_slow_.reset();
   }
   return kNever;
@@ -412,13 +336,11 @@ Time PathTests::pass(const Test& test, Duration holds) {
 
 // Without the control there is no measure.
 Time PathTests::abstain(Test& test) {
-  // A repeated step may only be waiting behind the probe of the control that it replaced.
-  if (test.suspect.answered_full != kNever || !test.slow_controls.empty())
-    return on_slow_control(test, kFailureHolds);
+  if (test.suspect.answered_full != kNever) return pass(test);
   if (!test.control.answered_small()) return kNever;
   if (test.purpose == Purpose::kFirstOpinion && test.control.round_trip <= kPrompt) {
     context_.count("own_port_doubted");
-    context_.send(test.control.who, AskPathTest{context_.self, test.of_rate});
+    context_.send(test.control.who, AskPathTest{context_.self});
   }
   return give_up(test);
 }
@@ -427,7 +349,7 @@ Time PathTests::tick() {
   Time next = kNever;
   std::erase_if(complaints_, [&](const auto& complaint) {
     const auto& [suspect, filed] = complaint;
-    if (context_.now < filed.since + kFailureHolds) return false;
+    if (context_.now < filed.since + kResultHolds) return false;
     council_client_.withdraw(suspect, filed.fault);
     return true;
   });
@@ -437,7 +359,7 @@ Time PathTests::tick() {
     test = due == kNever ? tests_.erase(test) : test + 1;
   }
   for (const auto& [suspect, filed] : complaints_)
-    next = std::min(next, filed.since + kFailureHolds);
+    next = std::min(next, filed.since + kResultHolds);
   return next;
 }
 

@@ -11,41 +11,33 @@ namespace holdfast::core {
 
 class CouncilClient;
 
-// Vets a rank that wants to return, and finds out why a follower that runs is holding up writes:
-// the path to it is cut, drops large packets, or has fallen to a fraction of its speed.
+// Vets a rank that wants to return, and finds out whether the path to a follower that runs is
+// broken: it is cut, or drops large packets. A path that is only slow is for SlowNodes.
 //
-// A test sends the same full-sized probe to the suspect and to a third node, the control. So it
-// needs no estimate of what is normal: if this rank's own port or the whole network is slow, the
-// control is slow too. While both are prompt the probe grows, until it would show a low rate.
+// A test sends the same full-sized probe to the suspect and to a third node, the control. If the
+// fault is at this rank's own port, the control does not answer either. A node whose small probes
+// are slow has a queue, and gets more time. A probe that is late is sent once more.
 //
-// A node whose small probes are slow too has a queue, which a large probe would only lengthen. It
-// gets more time, and no test of its rate. A probe that is late is sent once more, so that a lost
-// packet is no verdict.
-//
-// A node that loses packets at random looks like either fault now and then, and suspending it only
-// moves its load to others. So a complaint needs a path to it on which nothing was lost.
+// A node that loses packets at random looks like either fault now and then. So a complaint needs a
+// path to it on which nothing was lost.
 //
 //   The suspect answers             The control finds that it      Complaint
 //   all small probes, no large one  -                              Slow
-//   a grown probe late              -                              Slow
-//   either, for the second time     takes that size in time        LargeCut
+//   the same for the second time    takes large packets            LargeCut
 //   some small probes, twice        loses nothing                  LargeCut
 //   some small probes, or none      drops just large packets       Slow
 //   only a witness                  answers everything at once     Cut
 //
 // If the control answers only small probes, it is asked to test this rank.
-//
-// A slow control may have the suspect's fault. So a rank that was suspended for a bad path returns
-// on that measure only if other controls are slow too.
 class PathTests {
  public:
   PathTests(const Context& context, const Router& router, CouncilClient& council_client)
       : context_(context), router_(router), council_client_(council_client) {}
 
   // `follower` is holding up a write that the others have finished.
-  void doubt(Member follower, bool of_rate);
+  void doubt(Member follower);
   // `follower` does not answer, and Suspicions probes it. Only if it stays silent is it tested.
-  void on_silent(Member follower) { start(follower, Purpose::kSilence, false); }
+  void on_silent(Member follower) { start(follower, Purpose::kSilence); }
   void on_ask(Member from, const AskPathTest& ask);
   void on_probe_answer(Member from, Time sent);
   void on_full_answer(Member from, Time sent);
@@ -62,11 +54,9 @@ class PathTests {
     Duration round_trip = Duration::max();  // The least, of small probes.
     Duration slowest{};
     Time last_answer = Time::min();
-    Time last_queued = Time::min();  // The last answer that met a long queue.
     uint32_t answers = 0;
     uint32_t delayed_answers = 0;
-    uint32_t prompt_answers = 0;  // To small probes, in a row.
-    Time answered_full = kNever;  // In the current step.
+    Time answered_full = kNever;
 
     [[nodiscard]] bool answered_small() const { return round_trip != Duration::max(); }
   };
@@ -76,18 +66,15 @@ class PathTests {
     Purpose purpose;
     Time opened;
     Epoch epoch;
-    bool of_rate = false;
-    bool was_idle = false;
     std::optional<Member> voucher;  // A witness that has reached the suspect.
     uint32_t breaks = 0;
-    size_t bytes = 0;  // In the current step. None until the suspect is known to run.
-    Time step_began;
-    Time repeated = kNever;  // When the step was late, and its probe was sent once more.
-    Time probe_at = kNever;  // The next small probe.
+    Time probed = kNever;    // With full-sized probes, once the suspect is known to run.
+    Time repeated = kNever;  // When that probe was late, and was sent once more.
+    Time last_probe = Time::min();
+    Time probe_at = kNever;                         // The next small probe.
     std::optional<bool> works_for_control;          // The second opinion.
     std::vector<std::pair<Member, Member>> askers;  // For this second opinion, with their suspects.
-    Members returning;      // Suspended ranks of the suspect's node that wait for the result.
-    Members slow_controls;  // Those that this test has replaced.
+    Members returning;  // Suspended ranks of the suspect's node that wait for the result.
   };
   struct Result {
     Time holds_until;
@@ -96,21 +83,20 @@ class PathTests {
   struct Slow {
     NodeId node;
     Time at;
-    size_t bytes;
+    bool passes_at_times = false;  // So a test that it passes does not clear it.
   };
   struct Filed {
     PathFault fault;
     Time since;
   };
 
-  Test* start(Member suspect, Purpose purpose, bool of_rate);
-  [[nodiscard]] std::optional<Member> control_for(Member suspect, const Members& slow = {}) const;
+  Test* start(Member suspect, Purpose purpose);
+  [[nodiscard]] std::optional<Member> control_for(Member suspect) const;
   // Each returns when the test next needs attention, or kNever if it is over.
   Time advance(Test& test);
-  Time begin_step(Test& test, size_t bytes);
-  Time pass(const Test& test, Duration holds);
-  Time grow(Test& test);
-  Time on_slow_control(Test& test, Duration holds);
+  Time send_full_probes(Test& test);
+  Time pass(const Test& test);
+  Time on_both_answered(Test& test);
   Time on_late(Test& test);
   [[nodiscard]] Time verdict_at(const Test& test) const;
   [[nodiscard]] bool lost_nothing_small(const End& end) const;
@@ -120,7 +106,6 @@ class PathTests {
   void report(Test& test, bool works);
   Time probe_again(Test& test);
   Time abstain(Test& test);
-  Time refuse_return(const Test& test);
   Time give_up(const Test& test);
   void test_for_return(Member suspect);
   [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
@@ -131,7 +116,7 @@ class PathTests {
   std::vector<Test> tests_;
   std::map<NodeId, Result> results_;  // A node is not tested again while its result holds.
   std::map<Member, Filed> complaints_;
-  std::optional<Slow> last_slow_;  // Unless it has passed a test of that size since.
+  std::optional<Slow> last_slow_;  // Unless it has passed a test since.
 };
 
 }  // namespace holdfast::core

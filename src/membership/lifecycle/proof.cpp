@@ -2,6 +2,7 @@
 
 #include "kademlia/placement.h"
 #include "membership/detector/witness.h"
+#include "membership/view/spokesmen.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kAnswersHold = seconds(3);
 // accuse them. Only this rank's return can then end that.
 constexpr uint32_t kMostRoundsUnwitnessed = 8;
 constexpr uint32_t kAsksOfOneExaminer = 4;
+constexpr uint32_t kAsksOfOneSpeedExaminer = 16;
+constexpr size_t kSpeedExaminers = 2;
 constexpr uint32_t kRoundsWorthLogging = 6;
 
 // Among the ranks that are up on other nodes.
@@ -36,10 +39,11 @@ std::optional<Rank> rank_heard_last(const Context& context) {
 
 }  // namespace
 
-Proof::Proof(const Context& context)
+Proof::Proof(const Context& context, bool of_speed)
     : context_(context),
       bad_path_(context.view->state(context.self.rank).bad_path),
-      round_at_(context.now) {
+      round_at_(context.now),
+      of_speed_(of_speed) {
   find_partners();
 }
 
@@ -113,7 +117,47 @@ bool Proof::reaches_partners() const {
          std::ranges::none_of(partners_, [&](const Partner& each) { return is_open(each); });
 }
 
-bool Proof::is_complete() const { return reaches_partners() && (carries_large_ || !examiner()); }
+bool Proof::is_complete() const {
+  return reaches_partners() && (!examiner() || (carries_large_ && is_fast_enough()));
+}
+
+// All ranks of a node choose the same ones, and so share the tests.
+Members Proof::speed_examiners() const {
+  const View& view = *context_.view;
+  const Layout& layout = view.layout();
+  const NodeId own = layout.node_of(context_.self.rank);
+  Members examiners;
+  if (!of_speed_) return examiners;
+  const auto add = [&](NodeId node) {
+    const std::optional<Member> first = spokesman_of(view, node);
+    if (first && node != own && !contains(examiners, *first)) examiners.push_back(*first);
+  };
+  if (bad_path_ && bad_path_->peer.value < layout.size()) add(layout.node_of(bad_path_->peer));
+  // The others take turns, as one may be out of reach. They begin far from this node, which may
+  // share its fault with its neighbours.
+  const uint32_t nodes = layout.node_count();
+  const uint32_t first = own.value + nodes / 2 + speed_asks_ / kAsksOfOneSpeedExaminer;
+  for (uint32_t step = 0; step < nodes && examiners.size() < kSpeedExaminers; ++step) {
+    add({(first + step) % nodes});
+  }
+  return examiners;
+}
+
+bool Proof::is_fast_enough() const {
+  return std::ranges::all_of(speed_examiners(),
+                             [&](Member each) { return contains(speed_passed_by_, each); });
+}
+
+void Proof::on_speed_tested(Member examiner, bool has_passed) {
+  if (has_passed) {
+    if (!contains(speed_passed_by_, examiner)) speed_passed_by_.push_back(examiner);
+    return;
+  }
+  was_found_slow_ = true;
+  // While none passes it, the fault is this node's, and other examiners would find the same.
+  if (speed_passed_by_.empty()) speed_asks_ -= speed_asks_ % kAsksOfOneSpeedExaminer;
+  speed_passed_by_.clear();
+}
 
 std::optional<Member> Proof::examiner() const {
   const View& view = *context_.view;
@@ -129,8 +173,7 @@ std::optional<Member> Proof::examiner() const {
   std::ranges::sort(nodes);
   const size_t turn =
       view.layout().node_of(context_.self.rank).value + tests_asked_ / kAsksOfOneExaminer;
-  const std::vector<Rank>& ranks = view.layout().ranks_of(nodes[turn % nodes.size()]);
-  return view.member(*std::ranges::find_if(ranks, [&](Rank rank) { return view.is_up(rank); }));
+  return spokesman_of(view, nodes[turn % nodes.size()]);
 }
 
 std::optional<BadPath> Proof::obstacle() const {
@@ -139,6 +182,8 @@ std::optional<BadPath> Proof::obstacle() const {
     if (partner.reach == Reach::kOthersOnly) return BadPath{partner.who.rank, PathFault::kCut};
   }
   const std::optional<Member> peer = examiner();
+  if (peer && carries_large_ && was_found_slow_ && !bad_path_)
+    return BadPath{peer->rank, PathFault::kLate};
   if (tests_asked_ < kRoundsWorthLogging || carries_large_ || !peer) return std::nullopt;
   return BadPath{peer->rank, PathFault::kSlow};
 }
@@ -163,10 +208,14 @@ void Proof::ask_a_witness(Member partner) {
 
 void Proof::examine() {
   examining_ = true;
+  ++speed_asks_;
+  for (const Member each : speed_examiners()) {
+    if (!contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
+  }
   const std::optional<Member> peer = examiner();
   if (!peer || carries_large_) return;
   ++tests_asked_;
-  context_.send(*peer, AskPathTest{context_.self, /*of_rate=*/true});
+  context_.send(*peer, AskPathTest{context_.self});
 }
 
 Time Proof::tick() {

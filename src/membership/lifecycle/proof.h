@@ -12,14 +12,17 @@ namespace holdfast::core {
 //
 // 1. Each rank that it would replicate with answers a probe, and so does the rank that it had a
 //    bad path to. One that a witness cannot reach either is excused.
-// 2. Its node passes a path test, in which full-sized probes must be answered at a useful rate. The
-//    examiner is the other end of the bad path, or else on a partner's node.
+// 2. Its node passes a path test, in which a full-sized probe must be answered. The examiner is the
+//    other end of the bad path, or else on a partner's node.
+// 3. If its speed is in doubt, two nodes find that it is not slow. One is the node that found it
+// so.
 class Proof {
  public:
-  explicit Proof(const Context& context);
+  Proof(const Context& context, bool of_speed);
 
   void on_probe_answer(Member from, Time sent);
-  void on_path_tested(bool works) { (works ? carries_large_ : was_narrow_) = true; }
+  void on_path_passed() { carries_large_ = true; }
+  void on_speed_tested(Member examiner, bool has_passed);
   void on_testimony(const Testimony& testimony);
   void on_refused(Member peer);
   // Sends what is due, and returns when to call again.
@@ -27,8 +30,8 @@ class Proof {
 
   [[nodiscard]] bool reaches_partners() const;
   [[nodiscard]] bool is_complete() const;
-  // Whether a test has found its link slow even when idle.
-  [[nodiscard]] bool found_link_narrow() const { return was_narrow_; }
+  // Whether a test has found it slow even when idle.
+  [[nodiscard]] bool was_found_slow() const { return was_found_slow_; }
   // What has stood in the way for a while, if anything has.
   [[nodiscard]] std::optional<BadPath> obstacle() const;
 
@@ -44,6 +47,8 @@ class Proof {
   [[nodiscard]] bool is_open(const Partner& partner) const;
   void ask_a_witness(Member partner);
   [[nodiscard]] std::optional<Member> examiner() const;
+  [[nodiscard]] Members speed_examiners() const;
+  [[nodiscard]] bool is_fast_enough() const;
   void examine();
 
   const Context& context_;
@@ -56,7 +61,10 @@ class Proof {
   uint32_t tests_asked_ = 0;
   bool examining_ = false;  // Step 2 has begun in this round.
   bool carries_large_ = false;
-  bool was_narrow_ = false;
+  bool of_speed_;
+  uint32_t speed_asks_ = 0;
+  Members speed_passed_by_;  // Since it last failed.
+  bool was_found_slow_ = false;
 };
 
 }  // namespace holdfast::core

@@ -13,6 +13,7 @@ constexpr Duration kFirstProbation = milliseconds(500);
 // starts afresh.
 constexpr Duration kLongProbation = seconds(20);
 constexpr Duration kLongestProbation = 4 * kLongProbation;
+constexpr Duration kTimeForProof = milliseconds(2800);
 
 }  // namespace
 
@@ -54,7 +55,8 @@ Duration Readmission::next_probation() const {
 }
 
 void Readmission::on_wake(Duration late) {
-  if (waiting_ && !proof_ && late > kOverdue) probation_ends_ = context_.now + probation_;
+  if (waiting_ && context_.now - late < probation_ends_ && late > kOverdue)
+    probation_ends_ = context_.now + probation_;
 }
 
 Readmission::Need Readmission::need() const {
@@ -70,24 +72,34 @@ Readmission::Need Readmission::need() const {
                                                                                : Need::kNone;
 }
 
-// If the queue came from a narrow link, the proof will show when that is mended.
+// A slow node may fall silent before it is found slow. Its queue or its relapse then gives it away.
+bool Readmission::doubts_speed() const {
+  const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
+  return path ? path->fault != PathFault::kCut : probation_ > Duration::zero();
+}
+
+// If the node is slow even without work, the proof will show when that is mended.
 Time Readmission::seek_cause() {
-  if (!proof_) proof_.emplace(context_);
-  seeks_cause_ = !proof_->found_link_narrow() && !proof_->is_complete();
+  if (!proof_) proof_.emplace(context_, doubts_speed());
+  seeks_cause_ = !proof_->was_found_slow() && !proof_->is_complete();
   if (seeks_cause_) return std::min(proof_->tick(), probation_ends_);
-  if (proof_->found_link_narrow()) probation_ends_ = context_.now;
+  if (proof_->was_found_slow()) probation_ends_ = context_.now;
   proof_.reset();
   return probation_ends_;
 }
 
+// So that it is complete as the probation ends.
+Time Readmission::proof_begins() const { return probation_ends_ - kTimeForProof; }
+
 Time Readmission::tick() {
   if (!waiting_) return kNever;
-  if (need_ == Need::kNone && context_.now < probation_ends_) {
-    const Time next = seeks_cause_ ? seek_cause() : probation_ends_;
-    if (context_.now < probation_ends_) return next;
+  const bool is_on_probation = need_ == Need::kNone && context_.now < probation_ends_;
+  if (is_on_probation && context_.now < proof_begins()) {
+    const Time next = seeks_cause_ ? seek_cause() : kNever;
+    if (context_.now < proof_begins()) return std::min(next, proof_begins());
   }
   if (need_ != Need::kIrreplaceable) {
-    if (!proof_) proof_.emplace(context_);
+    if (!proof_) proof_.emplace(context_, doubts_speed());
     const bool hurries =
         need_ == Need::kListed && !context_.view->state(context_.self.rank).bad_path;
     if (!(hurries ? proof_->reaches_partners() : proof_->is_complete())) {
@@ -96,6 +108,7 @@ Time Readmission::tick() {
       return next;
     }
   }
+  if (is_on_probation && context_.now < probation_ends_) return probation_ends_;
   ask();
   return kNever;
 }

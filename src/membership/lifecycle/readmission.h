@@ -14,7 +14,7 @@ class CouncilClient;
 // No probe shows a fault that comes and goes. So a rank that is suspended again soon after its
 // return first has to run without a stall for twice as long as it lasted, and longer each time. One
 // that was suspended under a load that it could not carry waits 20 s the first time, unless a
-// test finds that its link is to blame.
+// test finds it slow without that load too.
 //
 // A silent rank that a range needs only has to reach its partners. One that nothing could replace
 // returns at once.
@@ -36,6 +36,8 @@ class Readmission {
 
   [[nodiscard]] Need need() const;
   [[nodiscard]] Duration next_probation() const;
+  [[nodiscard]] bool doubts_speed() const;
+  [[nodiscard]] Time proof_begins() const;
   Time seek_cause();
   void ask();
   void report_obstacle();

@@ -49,15 +49,16 @@ std::vector<Rank> with_earlier_part(std::span<const Member> members, const View&
 }
 
 std::string_view describe_fault(PathFault fault) {
-  if (fault == PathFault::kQueue) return "messages queue for too long on the way to or from";
+  if (fault == PathFault::kLate)
+    return "messages queue for too long, or are delayed or lost, on the way to or from";
   if (fault == PathFault::kLoss) return "many packets are lost on the way to or from";
   return fault == PathFault::kCut ? "messages do not get through to or from"
                                   : "large packets are lost or slow to or from";
 }
 
 std::string_view remedy_for(PathFault fault) {
-  return fault == PathFault::kQueue ? "check its processor time and its link"
-                                    : "check its link and MTU";
+  return fault == PathFault::kLate ? "check its processor time and its link"
+                                   : "check its link and MTU";
 }
 
 std::string describe_node(const Layout& layout, Rank rank) {
@@ -68,7 +69,7 @@ std::string describe_bad_paths(const Change& change, PathFault fault, const Layo
   std::vector<Rank> ranks;
   std::vector<Rank> peers;
   for (const auto& [who, path] : change.bad_paths) {
-    if (path.fault != fault) continue;
+    if (path.fault != fault || !path.keeps_places) continue;
     ranks.push_back(who.rank);
     std::ranges::copy(layout.ranks_of(layout.node_of(path.peer)), std::back_inserter(peers));
   }
@@ -196,7 +197,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     if (ranks.empty()) return;
     parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
   };
-  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kQueue,
+  for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kLate,
                                 PathFault::kLoss, PathFault::kLargeCut}) {
     if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
       parts.push_back(std::move(part));

@@ -6,10 +6,14 @@
 // up. From there it goes down a tree of the node's own ranks.
 namespace holdfast::core {
 
-inline bool is_spokesman(const View& view, Rank rank) {
-  const std::vector<Rank>& ranks = view.layout().ranks_of(view.layout().node_of(rank));
+inline std::optional<Member> spokesman_of(const View& view, NodeId node) {
+  const std::vector<Rank>& ranks = view.layout().ranks_of(node);
   const auto first = std::ranges::find_if(ranks, [&](Rank each) { return view.is_up(each); });
-  return first != ranks.end() && *first == rank;
+  return first == ranks.end() ? std::nullopt : std::optional(view.member(*first));
+}
+
+inline bool is_spokesman(const View& view, Rank rank) {
+  return spokesman_of(view, view.layout().node_of(rank)) == view.member(rank);
 }
 
 // The ranks of its node that `rank` hands a view on to.

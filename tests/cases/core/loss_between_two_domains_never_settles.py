@@ -4,7 +4,6 @@ Single nodes on both sides are suspended and return, and neither domain is taken
 --control cuts the two domains wholly: one is suspended, and no call fails.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 521.
 
 import random
 import time

@@ -4,7 +4,6 @@ the job never gets rid of them, and large puts keep failing.
 Two of 8 nodes get 10 Mbit/s. --control slows only one.
 """
 # Needs: root.
-# Expected to fail in some runs: bug 820.
 
 import re
 import time

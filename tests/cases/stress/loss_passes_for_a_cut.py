@@ -1,7 +1,6 @@
 """Heavy packet loss is taken for a cut link."""
 
 # Needs: root.
-# Expected to fail in some runs: bug 117.
 
 import time
 

@@ -1,0 +1,130 @@
+#include "membership/detector/delay_survey.h"
+
+#include <bit>
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kSurveyPeriod = kPromisedBound / DelaySurvey::kPeriodsJudged;
+constexpr uint32_t kLeastRoundsInPeriod = 3;
+constexpr Duration kShortestSurveyGap = milliseconds(10);
+constexpr uint32_t kLeastPacketsCounted = 10;  // So that one or two are not a heavy loss.
+constexpr int kRoundTripsPerProbe = 4;
+
+Duration lower_median(std::vector<Duration> all) {
+  std::ranges::sort(all);
+  return all[(all.size() - 1) / 2];
+}
+
+}  // namespace
+
+bool DelaySurvey::Subject::was_mostly_late() const {
+  return std::popcount(late_periods % (1U << kPeriodsJudged)) + 1U >= kPeriodsJudged;
+}
+
+DelaySurvey::DelaySurvey(const Context& context, PacketCounts& packets, const Members& panel,
+                         Duration longest_gap)
+    : context_(context),
+      packets_(packets),
+      longest_gap_(longest_gap),
+      epoch_(context.view->epoch()),
+      round_at_(context.now),
+      period_began_(context.now) {
+  for (const Member who : panel) subjects_.push_back({who, packets.to(who)});
+}
+
+void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
+  const auto subject = std::ranges::find(subjects_, from, &Subject::who);
+  if (subject == subjects_.end() || time_of(answer.stamp) != subject->asked) return;
+  subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
+  const Activity& latest = *answer.activity;
+  const std::optional<Activity> previous = std::exchange(subject->reading, latest);
+  if (!previous) subject->got_before = {latest.sent, latest.resent};
+  // A late probe waited either before its reading or after it, and so made that span the longer.
+  if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
+    if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
+      subject->while_late.add(*earlier, *previous);
+    } else {
+      subject->while_late.add(*previous, latest);
+    }
+  }
+  if (!is_far_later(subject->round_trip, usual_wait_)) return;
+  ++subject->late_answers;
+  subject->before_late_answer = previous;
+}
+
+void DelaySurvey::on_broken(Member peer) {
+  const auto subject = std::ranges::find(subjects_, peer, &Subject::who);
+  if (subject == subjects_.end() || subject->asked == kNever) return;
+  subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
+}
+
+double DelaySurvey::loss_of(const Subject& subject) const {
+  const auto share = [](SentPackets before, SentPackets now) {
+    return static_cast<double>(now.lost - before.lost) /
+           std::max(now.all - before.all, kLeastPacketsCounted);
+  };
+  const std::optional<Activity>& reading = subject.reading;
+  return std::max(share(subject.sent_before, packets_.to(subject.who)),
+                  reading ? share(subject.got_before, {reading->sent, reading->resent}) : 0);
+}
+
+const DelaySurvey::Subject* DelaySurvey::often_late() const {
+  uint32_t all = 0;
+  for (const Subject& each : subjects_) all += each.late_answers;
+  const auto found = std::ranges::find_if(subjects_, [&](const Subject& each) {
+    return each.late_answers > 4 * (all - each.late_answers + 1) && !each.while_late.is_empty();
+  });
+  return found == subjects_.end() ? nullptr : &*found;
+}
+
+std::vector<const DelaySurvey::Subject*> DelaySurvey::peers_of(Member who) const {
+  std::vector<const Subject*> peers;
+  Remoteness farthest = Remoteness::kSameMachine;
+  for (const Subject& each : subjects_) {
+    if (each.who == who) continue;
+    peers.push_back(&each);
+    farthest = std::max(farthest, context_.remoteness_of(each.who.rank));
+  }
+  const Remoteness least = std::min(farthest, context_.remoteness_of(who.rank));
+  std::erase_if(
+      peers, [&](const Subject* each) { return context_.remoteness_of(each->who.rank) < least; });
+  return peers;
+}
+
+void DelaySurvey::end_period() {
+  for (Subject& each : subjects_) each.mean_wait = std::exchange(each.waited, {}) / rounds_;
+  for (Subject& each : subjects_) {
+    std::vector<Duration> waits;
+    for (const Subject* peer : peers_of(each.who)) waits.push_back(peer->mean_wait);
+    const bool was_late = !waits.empty() && is_far_later(each.mean_wait, lower_median(waits));
+    each.late_periods = 2 * each.late_periods + (was_late ? 1 : 0);
+  }
+  ++periods_;
+  rounds_ = 0;
+  period_began_ = context_.now;
+}
+
+Time DelaySurvey::tick() {
+  const Time now = context_.now;
+  std::erase_if(subjects_, [&](const Subject& each) {
+    return context_.view->state(each.who.rank).since > epoch_;
+  });
+  if (subjects_.empty()) return kNever;
+  if (now < round_at_) return round_at_;
+  // A probe that is still under way counts in each round, as every call in that time would wait.
+  std::vector<Duration> waits;
+  for (Subject& each : subjects_) {
+    waits.push_back(each.asked == kNever ? each.round_trip : now - each.asked);
+    each.waited += waits.back();
+    if (each.asked != kNever) continue;
+    each.asked = now;
+    context_.send(each.who, SpeedProbe{stamp_of(now)});
+  }
+  usual_wait_ = lower_median(waits);
+  if (++rounds_ >= kLeastRoundsInPeriod && now >= period_began_ + kSurveyPeriod) end_period();
+  const Duration gap = kRoundTripsPerProbe * std::ssize(subjects_) * usual_wait_;
+  return round_at_ = now + std::clamp(gap, kShortestSurveyGap, longest_gap_);
+}
+
+}  // namespace holdfast::core

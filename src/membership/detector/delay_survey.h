@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "membership/context.h"
+#include "membership/detector/effort.h"
+#include "membership/detector/packet_counts.h"
+
+namespace holdfast::core {
+
+// Sends small probes to a few nodes side by side, to find those that answer far later than the
+// others. A queue, added delay, lost packets and a process that keeps stopping all show here.
+// Whatever slows this rank, or the whole job, slows all the answers alike.
+//
+// The slower the answers, the fewer the probes, so they take a small share of any link.
+class DelaySurvey {
+ public:
+  // A node is late if it was so in all but one of this many periods. A burst is over by then.
+  static constexpr uint32_t kPeriodsJudged = 4;
+
+  struct Subject {
+    Member who;
+    SentPackets sent_before;    // To it, when the survey began.
+    SentPackets got_before;     // From it, at its first answer.
+    uint32_t late_periods = 0;  // One bit for each, the latest lowest.
+    uint32_t late_answers = 0;
+    Duration mean_wait{};  // In the last period.
+    Effort while_late;     // What it did while probes waited for it.
+
+    Time asked = kNever;  // Each has one probe under way at most.
+    Duration round_trip{};
+    Duration waited{};  // Summed over this period's rounds.
+    std::optional<Activity> reading;
+    std::optional<Activity> before_late_answer;  // The reading before `reading`, if that was late.
+
+    [[nodiscard]] bool was_mostly_late() const;
+    // One that has stopped answering is left to the detectors of silence and of cuts.
+    [[nodiscard]] bool is_late() const { return was_mostly_late() && late_answers >= 2; }
+    [[nodiscard]] bool is_prompt() const { return !was_mostly_late() && late_periods % 2 == 0; }
+  };
+
+  DelaySurvey(const Context& context, PacketCounts& packets, const Members& panel,
+              Duration longest_gap);
+
+  void on_answer(Member from, const SpeedProbe& answer);
+  void on_broken(Member peer);
+  // Sends what is due, and returns when to call again. Drops the ranks that have changed standing.
+  Time tick();
+
+  [[nodiscard]] uint32_t periods() const { return periods_; }
+  [[nodiscard]] const std::vector<Subject>& subjects() const { return subjects_; }
+  // The share of the packets to it that were lost, or of those from it if that is more.
+  [[nodiscard]] double loss_of(const Subject& subject) const;
+  // The one that gave nearly all of the late answers, if there were more than a hiccup's.
+  [[nodiscard]] const Subject* often_late() const;
+  // Those that `who` is compared with: the others that are as far from this rank.
+  [[nodiscard]] std::vector<const Subject*> peers_of(Member who) const;
+
+ private:
+  void end_period();
+
+  const Context& context_;
+  PacketCounts& packets_;
+  Duration longest_gap_;
+  Epoch epoch_;
+  std::vector<Subject> subjects_;
+  Duration usual_wait_{};  // The median of the last round.
+  Time round_at_;
+  Time period_began_;
+  uint32_t rounds_ = 0;  // In this period.
+  uint32_t periods_ = 0;
+};
+
+}  // namespace holdfast::core

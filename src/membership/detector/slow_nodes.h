@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "kademlia/router.h"
+#include "membership/detector/speed_test.h"
+
+namespace holdfast::core {
+
+class CouncilClient;
+
+// Has slow nodes suspended, and tests them again when they ask to return. SpeedTest has the rule.
+//
+// Every rank notes for how long other nodes hold up its work, and tells its node's first rank, the
+// examiner. That tests the nodes that have cost most, and complains of those that fail. So a job in
+// which nothing waits sends no probe, and a node's probes do not grow with its ranks.
+class SlowNodes {
+ public:
+  SlowNodes(const Context& context, const Router& router, CouncilClient& council_client)
+      : context_(context), router_(router), council_client_(council_client) {}
+
+  void on_held_up(const HoldUp& hold_up);
+  void on_hold_ups(Member from, const HoldUps& told);
+  void on_ask(Member suspended);
+  void on_probe(Member from, SpeedProbe&& probe);
+  void on_broken(Member peer);
+  void on_own_pause();
+  // Heartbeats wake it often enough to see new hold-ups.
+  Time tick();
+
+ private:
+  struct Return {
+    std::optional<SpeedTest> test;
+    Epoch epoch;      // In which the test began.
+    Members waiting;  // For its result.
+    bool has_passed = false;
+    Time holds_until = kNever;
+  };
+  struct Filed {
+    PathFault fault;
+    Time until;
+  };
+
+  [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
+  [[nodiscard]] Member reachable_on_node_of(Member who) const;
+  [[nodiscard]] Members with_peers(Members panel) const;
+  [[nodiscard]] bool is_trying() const;
+  void pass_on_hold_ups();
+  void begin_inquiry(const std::vector<HoldUp>& worst);
+  void ask_for_opinions(const HoldUp& hold_up);
+  void end_inquiry();
+  Time tick_inquiry();
+  Time tick_returns();
+
+  const Context& context_;
+  const Router& router_;
+  CouncilClient& council_client_;
+  std::map<NodeId, HoldUp> hold_ups_;  // Since they were last passed on.
+  Time pass_on_at_;
+  PacketCounts packets_{context_};
+  PeerSpeed peer_speed_;
+  std::optional<SpeedTest> inquiry_;
+  std::vector<HoldUp> inquired_;  // What began it.
+  Members opinions_asked_;        // About these, in this inquiry.
+  std::map<Member, Filed> complaints_;
+  std::map<NodeId, Return> returns_;
+};
+
+}  // namespace holdfast::core

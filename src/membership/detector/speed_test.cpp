@@ -1,0 +1,224 @@
+#include "membership/detector/speed_test.h"
+
+namespace holdfast::core {
+namespace {
+
+// Half speed is healthy. The rest is room for the error of a short trial.
+constexpr double kSlowByFactor = 3;
+// To be suspended a node must be slower than both controls, as one may be faster than is usual. To
+// return it must keep up with all four, as some may be as slow as it is.
+constexpr size_t kControlsToSuspend = 2;
+constexpr size_t kControlsToReturn = 4;
+constexpr double kGainOfTrial = 1.1;
+constexpr double kHeavyLoss = 0.25;
+constexpr double kNoticeableLoss = 0.05;
+constexpr uint32_t kLeastSurveyPeriods = 2;
+constexpr uint32_t kMostSurveyPeriods = 3 * DelaySurvey::kPeriodsJudged;
+constexpr Duration kLongestGapToSuspend = seconds(1);
+constexpr Duration kLongestGapToReturn = milliseconds(150);
+
+// On Ethernet a small packet costs at most as much as a standard frame. A tunnel with larger
+// packets may spend as long on each, whatever its size. But that excuses no queue which is longer
+// than flow control ever keeps.
+uint64_t packet_cost(const SpeedTest::Suspect& suspect) {
+  constexpr uint32_t kFrame = 1500;
+  constexpr uint32_t kLargestJumboFrame = 9216;
+  const uint32_t mtu = suspect.effort.mtu();
+  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp ? mtu : kFrame;
+}
+
+bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer) {
+  const Effort& own = suspect.effort;
+  if (own.is_processor_bound() &&
+      kSlowByFactor * own.processor_used() >= peer.processor_offered()) {
+    return false;
+  }
+  const uint64_t packet = packet_cost(suspect);
+  return kSlowByFactor * own.busier_way(packet) < peer.quieter_way(packet);
+}
+
+}  // namespace
+
+SpeedTest::SpeedTest(const Context& context, PacketCounts& packets, PeerSpeed& peer_speed,
+                     Plan plan)
+    : context_(context),
+      peer_speed_(peer_speed),
+      plan_(std::move(plan)),
+      survey_(context, packets, plan_.panel,
+              is_for_return() ? kLongestGapToReturn : kLongestGapToSuspend) {}
+
+void SpeedTest::on_answer(Member from, const SpeedProbe& answer) {
+  if (answer.padding.size() == 0) {
+    survey_.on_answer(from, answer);
+  } else if (trial_) {
+    trial_->on_answer(from, answer);
+  }
+}
+
+void SpeedTest::on_broken(Member peer) {
+  survey_.on_broken(peer);
+  if (trial_) trial_->on_broken(peer);
+}
+
+Members SpeedTest::likely_slow() const {
+  Members found;
+  for (const DelaySurvey::Subject& each : survey_.subjects()) {
+    if (each.late_periods % 4 == 3) found.push_back(each.who);
+  }
+  return found;
+}
+
+bool SpeedTest::is_survey_over() const {
+  using Subject = DelaySurvey::Subject;
+  const std::vector<Subject>& subjects = survey_.subjects();
+  const uint32_t periods = survey_.periods();
+  if (subjects.size() < 2) return true;
+  if (is_for_return()) {
+    const auto tried = std::ranges::find(subjects, plan_.tried->by, &Subject::who);
+    return tried == subjects.end() || tried->late_periods != 0 || periods >= plan_.prompt_periods;
+  }
+  if (std::ranges::all_of(subjects, &Subject::is_prompt))
+    return periods >= (plan_.tried ? 1 : kLeastSurveyPeriods);
+  const bool found_one = std::ranges::any_of(subjects, &Subject::is_late);
+  return periods >= (found_one ? DelaySurvey::kPeriodsJudged : kMostSurveyPeriods);
+}
+
+// The trial is one of a link's rate. A rate that is known to be healthy needs none.
+bool SpeedTest::is_worth_trying(const HoldUp& cause) const {
+  if (context_.remoteness_of(cause.by.rank) == Remoteness::kSameMachine) return false;
+  const double rate =
+      1e6 * static_cast<double>(cause.block_bytes) / static_cast<double>(cause.blocks_us);
+  return context_.now >= peer_speed_.measured + kExpectedBack ||
+         kSlowByFactor * rate < peer_speed_.effort.quieter_way(0);
+}
+
+void SpeedTest::end_survey() {
+  if (!is_for_return()) {
+    if (const DelaySurvey::Subject* late = survey_.often_late()) {
+      plan_.tried = {late->who, 0, late->while_late.time_us(), late->while_late.bytes()};
+    }
+    if (plan_.tried && !is_worth_trying(*plan_.tried)) plan_.tried.reset();
+  }
+  bool wants_trial = false;
+  for (const DelaySurvey::Subject& each : survey_.subjects()) {
+    const bool is_tried = plan_.tried && each.who == plan_.tried->by;
+    if (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late()) {
+      suspects_.push_back({each.who, each.while_late, std::max(each.mean_wait, Duration(1)),
+                           survey_.loss_of(each) >= kHeavyLoss});
+      if (context_.remoteness_of(each.who.rank) == Remoteness::kSameMachine) {
+        suspects_.back().effort.forget_link();
+      }
+    }
+    wants_trial = wants_trial || is_tried;
+  }
+  step_ = Step::kOver;
+  if (suspects_.empty() && !wants_trial) return;
+  choose_controls(suspects_.empty() ? plan_.tried->by : suspects_.front().who);
+  if (controls_.empty()) {
+    suspects_.clear();
+  } else if (suspects_.empty()) {
+    step_ = Step::kSuspect;
+  } else {
+    begin_controls();
+  }
+}
+
+// Nodes that test at the same time prefer the same controls, on whose links their streams add up.
+void SpeedTest::choose_controls(Member suspect) {
+  const auto peers = survey_.peers_of(suspect);
+  // Where all links lose packets, chance decides which are late.
+  const auto loses = [&](const auto* peer) { return survey_.loss_of(*peer) >= kNoticeableLoss; };
+  if (2 * std::ranges::count_if(peers, loses) > std::ssize(peers)) return;
+  for (const DelaySurvey::Subject* peer : peers) {
+    if (!peer->is_prompt()) continue;
+    controls_.push_back(peer->who);
+    round_trip_ = round_trip_ + (peer->mean_wait - round_trip_) / std::ssize(controls_);
+  }
+  std::ranges::sort(controls_);
+  controls_.resize(
+      std::min(controls_.size(), is_for_return() ? kControlsToReturn : kControlsToSuspend));
+  std::ranges::reverse(controls_);
+}
+
+// An earlier trial is enough to leave a node where it is, but not to change its standing.
+bool SpeedTest::knows_peer_speed() const {
+  const Time now = context_.now;
+  const bool seems_slow = std::ranges::any_of(
+      suspects_, [&](const Suspect& each) { return is_slower(each, peer_speed_.effort); });
+  if (now >= peer_speed_.measured + kExpectedBack) return false;
+  const bool is_late = suspects_.front().wait > Duration::zero();
+  if (is_for_return()) return seems_slow && (is_late || peer_speed_.was_for_return);
+  if (!seems_slow && !is_late) return true;
+  // A busy node is found late again and again, and so is a slow one that the job cannot spare.
+  return peer_speed_.repeats > 0 &&
+         now < peer_speed_.measured + doubled(kPromisedBound, peer_speed_.repeats, kExpectedBack);
+}
+
+void SpeedTest::begin_controls() {
+  step_ = knows_peer_speed() ? Step::kOver : Step::kControls;
+  if (step_ == Step::kOver) return keep_those_slower_than(peer_speed_.effort);
+  const bool is_recent = context_.now < peer_speed_.measured + 2 * kExpectedBack;
+  peer_speed_.repeats = is_recent ? peer_speed_.repeats + 1 : 0;
+  peer_speed_.was_for_return = is_for_return();
+}
+
+void SpeedTest::keep_those_slower_than(const Effort& peer) {
+  std::erase_if(suspects_, [&](const Suspect& each) { return !is_slower(each, peer); });
+}
+
+void SpeedTest::on_control_tried(const Effort& effort) {
+  controls_.pop_back();
+  if (!effort.is_empty()) {
+    peer_speed_.effort = effort;
+    peer_speed_.measured = context_.now;
+  }
+  if (is_for_return()) {
+    const bool fails = is_slower(suspects_.front(), effort);
+    if (!fails && !controls_.empty()) return;
+    if (!fails) suspects_.clear();
+    step_ = Step::kOver;
+    return;
+  }
+  keep_those_slower_than(effort);
+  if (suspects_.empty() || controls_.empty()) step_ = Step::kOver;
+}
+
+void SpeedTest::on_trial_over(const Effort& effort) {
+  if (step_ == Step::kControls) return on_control_tried(effort);
+  if (effort.is_empty()) {
+    // It has cleared itself. Or large packets do not pass, which is for the path tests to report.
+    suspects_.resize(is_for_return() ? 1 : 0);
+    step_ = Step::kOver;
+    return;
+  }
+  // It is tried until it gets no better. One trial may meet a hiccup, and TCP's window grows only
+  // slowly on a link that has lost packets.
+  if (suspects_.empty() ||
+      effort.busier_way(0) > kGainOfTrial * suspects_.front().effort.busier_way(0)) {
+    suspects_ = {{plan_.tried->by, effort}};
+  } else {
+    begin_controls();
+  }
+}
+
+Time SpeedTest::tick(bool may_try) {
+  if (step_ == Step::kSurvey) {
+    const Time next = survey_.tick();
+    if (!is_survey_over()) return next;
+    end_survey();
+  }
+  if (trial_) {
+    if (context_.now < trial_->ends()) return trial_->ends();
+    const Effort effort = trial_->result();
+    trial_.reset();
+    on_trial_over(effort);
+    may_try = true;
+  }
+  if (step_ == Step::kOver) return kNever;
+  if (!may_try) return context_.now + kSetbackPause;
+  trial_.emplace(context_, step_ == Step::kControls ? HoldUp{controls_.back()} : *plan_.tried,
+                 round_trip_);
+  return trial_->ends();
+}
+
+}  // namespace holdfast::core
