@@ -186,32 +186,6 @@ Time SessionClient::now() {
   return Time(std::chrono::duration_cast<Duration>(Clock::now().time_since_epoch()));
 }
 
-std::optional<GuestSeat> SessionClient::seat() {
-  if (!is_guest()) return std::nullopt;
-  const Outcome got = run({.op = Op::kGuest, .argument = guest_name_, .target = kOwnGateway});
-  return GuestSeat{decode_value<Member>(got.value).value(), guest_name_};
-}
-
-// It is asked once, as a rank that is silent may stay so.
-Liveness SessionClient::liveness_of(std::span<const GuestSeat> seats) {
-  Liveness worst = Liveness::kAlive;
-  if (seats.empty()) return worst;
-  std::vector<Call> calls;
-  for (const auto& [gateway, name] : seats) {
-    calls.push_back({.op = Op::kGuest, .argument = name, .target = gateway.rank.value});
-  }
-  SessionFlight flight(session_, Caller::kLibrary, /*retry_for=*/{}, hurries_from_);
-  flight.start(0, std::move(calls));
-  for (size_t answered = 0; answered < seats.size();) {
-    for (const auto& [index, outcome] : flight.collect(kCallDeadline)) {
-      if (outcome.status == Status::kNotFound) return Liveness::kDead;
-      if (outcome.status != Status::kOk) worst = Liveness::kUnknown;
-      ++answered;
-    }
-  }
-  return worst;
-}
-
 uint64_t SessionClient::random() {
   uint64_t number = 0;
   randombytes_buf(&number, sizeof number);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <mutex>
 
@@ -37,9 +38,6 @@ class SessionClient final : public Client {
   bool has_guest_vanished(Member seat) override;
   Time now() override;
   uint64_t random() override;
-  [[nodiscard]] uint64_t guest_name() const override { return guest_name_; }
-  std::optional<GuestSeat> seat() override;
-  Liveness liveness_of(std::span<const GuestSeat> seats) override;
 
  private:
   CrewPtr held_crew(Epoch wanted) override;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "recipes/checkpoint_writer.h"
 
 namespace holdfast::core {

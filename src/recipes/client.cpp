@@ -183,19 +183,6 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
 
 Owner Client::self() { return {crew()->job(), member().has_value(), member().value_or(Member{})}; }
 
-Client::NextBarrier Client::next_barrier() {
-  const std::scoped_lock lock(barrier_mutex_);
-  if (!next_barrier_) next_barrier_ = std::make_shared<std::atomic<uint64_t>>();
-  return next_barrier_;
-}
-
-void Client::note_barrier(std::string_view name, bool was_in_time) {
-  const std::scoped_lock lock(barrier_mutex_);
-  last_barrier_ = hash_of(name) | 2;
-  const NextBarrier awaited = std::exchange(next_barrier_, nullptr);
-  if (awaited && was_in_time) *awaited = last_barrier_.load();
-}
-
 void check_name(std::string_view name, std::string_view what) {
   if (name.empty() || name.size() > kMaxNameBytes) {
     throw std::invalid_argument(fmt::format("the name of {} has 1 to {} bytes, and this one has {}",

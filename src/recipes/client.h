@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
-#include <atomic>
 #include <mutex>
 #include <optional>
 #include <stdexcept>
@@ -14,7 +13,6 @@
 #include "recipes/call_mutex.h"
 #include "recipes/crew.h"
 #include "recipes/finish_turns.h"
-#include "recipes/idle_looks.h"
 #include "recipes/unfinished_uploads.h"
 #include "recipes/unsettled_writes.h"
 #include "recipes/untold_claims.h"
@@ -70,11 +68,6 @@ class Client {
   [[nodiscard]] virtual bool is_guest() const = 0;
   virtual Time now() = 0;
   virtual uint64_t random() = 0;  // Not 0, and unlike that of any other process.
-  // Only a guest has a name and a seat.
-  [[nodiscard]] virtual uint64_t guest_name() const { return 0; }
-  virtual std::optional<GuestSeat> seat() { return std::nullopt; }
-  // Asks their gateways whether the guests are still connected.
-  virtual Liveness liveness_of(std::span<const GuestSeat> /*seats*/) { return Liveness::kAlive; }
 
   // From a view that is no older than any answer that this client has had, nor than the view in
   // which what it has read was written. So ask after the reads that it is to be combined with.
@@ -121,13 +114,6 @@ class Client {
   CallMutex& mutex_for(const std::string& key) {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
-  // Names the barrier that this process passed last. It is never 0.
-  [[nodiscard]] uint64_t last_barrier() const { return last_barrier_; }
-  // Holds 0 until this process passes a barrier, and then names that if it was among the arrived.
-  using NextBarrier = std::shared_ptr<std::atomic<uint64_t>>;
-  NextBarrier next_barrier();
-  void note_barrier(std::string_view name, bool was_in_time);
-  IdleLooks& idle_looks() { return idle_looks_; }
   UntoldClaims& untold_claims() { return untold_claims_; }
   FinishTurns& finish_turns() { return finish_turns_; }
   UnfinishedUploads& unfinished_uploads() { return unfinished_uploads_; }
@@ -152,13 +138,9 @@ class Client {
   Epoch newest_epoch_;  // That an answer has shown.
   UnfinishedUploads unfinished_uploads_;
   UnsettledWrites unsettled_;
-  IdleLooks idle_looks_;
   UntoldClaims untold_claims_;
   FinishTurns finish_turns_;
-  std::atomic<uint64_t> last_barrier_ = 1;
   std::array<CallMutex, 16> key_mutexes_;
-  std::mutex barrier_mutex_;
-  NextBarrier next_barrier_;
 };
 
 inline constexpr size_t kSmallCallWindow = 1024;

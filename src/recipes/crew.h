@@ -16,16 +16,6 @@ struct Owner {
   HOLDFAST_FIELDS(job, is_rank, member)
 };
 
-// Where a guest is connected, and under which name. No view says whether a guest lives.
-struct GuestSeat {
-  Member gateway;
-  uint64_t name = 0;
-  HOLDFAST_FIELDS(gateway, name)
-};
-
-// What is known of some processes, by the worst of them.
-enum class Liveness : uint8_t { kAlive, kUnknown, kDead };
-
 // What one view says about who still works.
 class Crew {
  public:

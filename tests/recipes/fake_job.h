@@ -75,14 +75,6 @@ class FakeProcess final : public Client {
   [[nodiscard]] bool is_guest() const override { return !member_; }
   Time now() override { return job_.time; }
   uint64_t random() override;
-  [[nodiscard]] uint64_t guest_name() const override { return name_; }
-  std::optional<GuestSeat> seat() override {
-    return member_ ? std::nullopt : std::optional(GuestSeat{{{FakeJob::kRanks - 1}}, name_});
-  }
-  Liveness liveness_of(std::span<const GuestSeat> seats) override {
-    const auto is_dead = [&](const GuestSeat& at) { return job_.dead_guests.contains(at.name); };
-    return std::ranges::any_of(seats, is_dead) ? Liveness::kDead : Liveness::kAlive;
-  }
   void die() {
     member_ ? job_.change_view({.dead = {*member_}}) : void(job_.dead_guests.insert(name_));
   }
