@@ -13,14 +13,9 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` (partly fixed) |
-| [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none (partly fixed) |
-| [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
-| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
-| [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways (partly fixed) |
 | [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
@@ -30,7 +25,6 @@ Numbers are not consecutive. All testers were models.
 | [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
-| [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
@@ -148,6 +142,7 @@ Numbers are not consecutive. All testers were models.
 | [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
 | [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
 | [231](231-guest-wait-ends-early.md) | 1 | A guest's wait ended up to 80 ms before its timeout |
+| [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` |
 | [233](233-faulthandler-signal-at-exit.md) | 1 | A signal that `faulthandler` handled killed Python ranks in the close at exit |
 | [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
 | [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
@@ -247,6 +242,7 @@ Numbers are not consecutive. All testers were models.
 | [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
 | [784](784-retire-ends-full-but-erases.md) | 1 | `retire` ended `Full`, though it had erased the results and ended all loops |
 | [800](800-put-array-undoes-later-array.md) | 1 | A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix` |
+| [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none |
 | [833](833-launch-ends-job-under-another.md) | 1 | Of two launches side by side, one requeued or cancelled the job under the other, which lost its data |
 | [834](834-requeue-skips-step-between-stages.md) | 1 | After a requeue, a stage that carried on from the series missed what an `srun` step had saved there |
 | [835](835-rerun-stage-buries-interrupted-one.md) | 1 | After a requeue, a stage lost its own snapshots if an earlier stage of the same series ran again |
@@ -260,7 +256,13 @@ Numbers are not consecutive. All testers were models.
 | [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
+| [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
+| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array (the compiler's own fault) |
+| [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked (never released) |
+| [1100](1100-view-of-some-fields.md) | 1 | `get_into` a view of some fields overwrote the others |
+| [1101](1101-ctypes-pointers-are-stored.md) | 1 | Python stored a ctypes array of pointers as addresses |
+| [1102](1102-head-as-result.md) | 1 | A task could be finished with the bare head of a large array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
 | [1121](1121-retired-ledger-looks-unfinished.md) | 1 | A retired ledger's results looked unfinished, and the manual's example failed after a pause |
 | [1124](1124-spreadsheet-cells-are-misread.md) | 1 | A line break, `#` or apostrophe in a table's cell changed its hosts or domains |
@@ -405,13 +407,17 @@ Numbers are not consecutive. All testers were models.
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
+| [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
+| [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused (never released) |
+| [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
+| [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
+| [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
 | [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
+| [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
-| [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
-| [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -425,6 +431,7 @@ Numbers are not consecutive. All testers were models.
 | [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
 | [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
 | [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
+| [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways |
 | [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
 | [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
 | [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
@@ -509,6 +516,7 @@ Numbers are not consecutive. All testers were models.
 | [782](782-blocked-finish-holds-up-others.md) | 3 | A `finish` that was storing its result held up those of other claims |
 | [783](783-mpi4py-imported-after-open.md) | 3 | If mpi4py was imported after `open`, a rank that called `sys.exit(1)` counted as closing |
 | [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s |
+| [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [787](787-guest-wait-gives-up-early.md) | 3 | A guest's wait for a large value ended `Unavailable` with most of its timeout left |
 | [788](788-busy-guests-never-move.md) | 3 | Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job |
 | [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
@@ -523,13 +531,11 @@ Numbers are not consecutive. All testers were models.
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
+| [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
+| [1103](1103-strided-array-outlasts-2s.md) | 3 | Python's `put` of an array that is not in C order took over 2 s |
+| [1105](1105-erase-array-has-no-version.md) | 3 | `erase_array` returned version 0 |
 | [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
 | [1144](1144-whole-snapshot-reported-failed.md) | 3 | A whole snapshot was reported as failed if its directory could not be listed |
 | [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
-| [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
-| [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
-| [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked (never released) |
-| [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused (never released) |
-| [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
