@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <set>
 
 namespace holdfast::sim {
 namespace {
@@ -81,7 +82,15 @@ void OverloadFaults::plan_slow_links() {
   const Span start = dice_.up_to(plan_.storm);
   const Span length = dice_.up_to(plan_.storm - start) + 1us;
   cluster_.agenda().after(start, [this, length] {
-    if (!stopped_) injector_.slow_links(draw_ranks(), dice_.one_of({2.0, 4.0}), length);
+    if (stopped_) return;
+    const double factor = dice_.one_of({2.0, 4.0});
+    const Ranks victims = draw_ranks();
+    injector_.slow_links(victims, factor, length);
+    std::set<NodeId> nodes;
+    for (const Rank rank : victims) nodes.insert(cluster_.layout().node_of(rank));
+    if (factor > 2 && nodes.size() < cluster_.layout().node_count()) {
+      slow_ = injector_.ranks_of(std::vector(nodes.begin(), nodes.end()));
+    }
   });
 }
 
@@ -98,10 +107,14 @@ void OverloadFaults::demand_no_harm() {
     return std::ranges::all_of(floods_, &Flood::is_drained) && clients_.retrying_in_flight() == 0;
   };
   cluster_.agenda().run_until(is_over, 1min);
+  for (const Rank rank : slow_) {
+    if (survey_.suspensions()[rank.value] > 0) light_.excuse(rank);
+  }
   const bool calm = light_.await_calm(cluster_.now(), kPromisedCalm).has_value();
   light_.set_rate(0);
 
-  const std::vector<uint32_t>& suspensions = survey_.suspensions();
+  std::vector<uint32_t> suspensions = survey_.suspensions();
+  for (const Rank rank : slow_) suspensions[rank.value] = 0;
   if (const uint32_t count = std::reduce(suspensions.begin(), suspensions.end()); count > 0) {
     throw Violation("overload", fmt::format("healthy ranks were suspended, {} in all", count));
   }

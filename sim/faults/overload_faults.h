@@ -36,6 +36,7 @@ class OverloadFaults {
   std::deque<harness::Workload> workloads_;
   std::deque<Flood> floods_;
   uint64_t writes_ = 0;
+  Ranks slow_;  // Their nodes were given under half the speed of another.
   bool stopped_ = false;
 };
 

@@ -17,6 +17,9 @@ constexpr Duration kHoldUpsGather = milliseconds(500);
 // Until the next inquiry has confirmed it.
 constexpr Duration kComplaintHolds = 2 * kPromisedBound;
 constexpr Duration kReturnResultHolds = seconds(1);
+// More than any hold-up that other nodes have gathered, so that they test this one first.
+constexpr auto kVerdictUs = static_cast<uint64_t>(kExpectedBack.count());
+constexpr int kRestPerSlack = 50;
 
 PathFault fault_of(const SpeedTest::Suspect& slow, bool held_blocks) {
   if (slow.is_lossy) return PathFault::kLoss;
@@ -34,7 +37,10 @@ void SlowNodes::on_held_up(const HoldUp& hold_up) {
 
 void SlowNodes::on_hold_ups(Member from, const HoldUps& told) {
   for (const HoldUp& each : told.worst) on_held_up(each);
-  if (node_of(from) != node_of(context_.self)) pass_on_at_ = context_.now;
+  if (node_of(from) == node_of(context_.self)) return;
+  const bool is_resting = pass_on_at_ > context_.now + kHoldUpsGather;
+  const auto is_verdict = [](const HoldUp& each) { return each.small_us >= kVerdictUs; };
+  if (!is_resting || std::ranges::any_of(told.worst, is_verdict)) pass_on_at_ = context_.now;
 }
 
 // One test serves all the ranks of a node.
@@ -190,8 +196,6 @@ void SlowNodes::ask_for_opinions(const HoldUp& hold_up) {
 }
 
 void SlowNodes::end_inquiry() {
-  // More than any hold-up that the others have gathered, so that they test this node first.
-  const auto decisive = static_cast<uint64_t>(kExpectedBack.count());
   for (const SpeedTest::Suspect& slow : inquiry_->slow()) {
     const auto cause = std::ranges::find(inquired_, slow.who, &HoldUp::by);
     const bool held_blocks =
@@ -203,9 +207,9 @@ void SlowNodes::end_inquiry() {
     }
     council_client_.complain(slow.who, fault);
     complaints_[slow.who] = {fault, context_.now + kComplaintHolds};
-    HoldUp verdict{slow.who, decisive};
+    HoldUp verdict{slow.who, kVerdictUs};
     if (held_blocks) {
-      verdict.blocks_us = decisive;
+      verdict.blocks_us = kVerdictUs;
       verdict.block_bytes =
           static_cast<uint64_t>(slow.effort.busier_way(0)) * (kExpectedBack / seconds(1));
     }
@@ -216,8 +220,12 @@ void SlowNodes::end_inquiry() {
       context_.send(*examiner, HoldUps{{verdict}});
     }
   }
-  inquiry_.reset();
   pass_on_at_ = context_.now + kHoldUpsGather;
+  // A late node that two trials have cleared is the bottleneck, where a probe takes a call's place.
+  if (inquiry_->slow().empty() && !opinions_asked_.empty() && peer_speed_.repeats > 0) {
+    pass_on_at_ += std::min(kRestPerSlack * context_.slack(), kExpectedBack / 2);
+  }
+  inquiry_.reset();
 }
 
 Time SlowNodes::tick_inquiry() {
