@@ -49,13 +49,27 @@ All but the second are simulated.
 | The proof began when the probation ended | It added 2.5 s | It begins that much sooner |
 | A slow node kept its places for 30 s | With four copies a second slow holder could not go until then | The council gives those places away when it needs to |
 
+## Results
+
+| Fault | Out after, s | The others |
+|---|---|---|
+| The checkpoint, three runs | 3.2 to 3.5 | 216 of 216 blocks in 5.8 to 7.0 s |
+| `bench/stragglers.py`, 0.4 Gbit/s, two nodes that are narrow, distant, lossy or stuttering; four runs side by side | 2.3 to 3.4 | 92 to 107% of the calm rate; p99 0.7 to 1.1 times the calm one |
+| 4 Gbit/s, one narrow or distant node, on an earlier version | 2.6 | 88 and 105%; 0.75 and 1.04 times |
+| Simulated: five kinds, 0.4 to 25 Gbit/s, one or two nodes | 1.6 to 3.6 | No error; p99 under twice |
+| Simulated: a narrow node of 64 ranks | 2.0 | The same |
+
 ## What it costs
 
 A job in which no round takes 5 ms sends nothing. Otherwise one rank of a node probes seven nodes, at most once in 28 round trips and 100 times a second.
+Beside two machines of half speed in overload, that was 300 to 470 of the 2,400 messages a second that they could pass. So a rank now rests for up to 15 s
+once a late node has twice proved healthy. What that gains is not measured.
 A conviction fills two peers' links for 0.1 s for each accuser. A first return from silence no longer tests a rate, so a slow node that fell silent is back once before it is found.
 
 ## Left open
 
+- The distant node is suspended, but 2 to 11 of 168 puts of 200 KB still failed, in six runs of six. They are probably those made before it goes. In the one run before
+  transfers were changed to keep a late block's bytes, none failed and the slowest took 0.5 s. The cause is not traced.
 - Some drivers update their counters only once a second. A trial counts its own bytes too, but the rate while probes waited would be far off. No such card was tried.
 - Between a third and a half of the peers' speed, a node stays and sets the pace. So does one that adds under 5 ms.
 - A starved node that passes when idle returns after 20, 40 and then every 80 s, and is found again.

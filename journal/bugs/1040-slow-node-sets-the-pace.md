@@ -1,6 +1,6 @@
 # A node with a narrow or distant link slowed the whole job, and was never suspended
 
-Rank: 2. Status: fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndUntilTheyAreMended`, `bench/stragglers.py`.
+Rank: 2. Status: partly fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndUntilTheyAreMended`, `bench/stragglers.py`.
 
 **Found by** a model testing the store under load.
 
@@ -9,3 +9,5 @@ Rank: 2. Status: fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndU
 **Cause.** The only test of a rate was a probe of 1.2 MB in 750 ms, and nothing tested delay.
 
 **Fix.** [slow-nodes.md](../slow-nodes.md).
+
+**What is left.** A few puts still fail beside the distant node: 2 to 11 of 168.
