@@ -77,3 +77,39 @@ block has been offered to it, and the chain turns only without that word.
 | End the upload if no chunk was stored yet | Tried. The next one's chunks have other holders, so the kept pieces were useless: 2.45 times the bytes at 80 Mbit/s |
 | Compare the kept chunks at the start of each try | Quadratic in the array's size. Only the try that commits compares them, by hash and by version, which also finds a chunk that a recovery lost |
 | Keep a failed read's chunks | Twice the array's memory, with nothing to free it. A read asks again within the call, but only for a chunk that was arriving |
+
+## Measured
+
+Real processes on four cores of a crowded machine, one run each, by `bench/bursts.py`. Seconds, and their ratio to plain TCP's. Unless stated, 6 nodes of 8 ranks put 24 MiB a rank, with 4 copies.
+All figures are from before slow nodes were judged by the work that they hold up. The probes of the path tests that this replaced were up to a tenth of all bytes.
+
+| Links | Load | Repeated by the caller | With `retry_for` |
+|---|---|---|---|
+| 0.8 Gbit/s | Single puts, at b9d89b05 | 28.6, 3.10\* | 11.0, 1.23 |
+| 0.8 Gbit/s | Single puts | **13.7, 1.50**\*; in an earlier build 10.8, 1.19 | 10.6, 1.18 |
+| 0.8 Gbit/s | One batch | 10.0, 1.11 | 10.2, 1.11 |
+| 0.8 Gbit/s | One array | 10.0, 1.11 | 10.8, 1.21 |
+| 0.8 Gbit/s | 4 nodes of 64 ranks, 4 MiB each | 14.5, 1.24 | 12.8, 0.93 |
+| 0.08 Gbit/s | One put of 8 MiB | 37.9, 1.13 | |
+| 0.08 Gbit/s | 4 ranks a node, an array of 12 MiB | 27.7, 1.14 | **36.4, 1.42**\* |
+| 2 Gbit/s | Single puts; an array | 4.3, 1.12; 4.3, 1.20 | |
+| 4 Gbit/s, which the cores do not fill | The same | 2.7, 1.17; 3.1, 1.22 | |
+
+\* Beside other jobs or a build on the same cores. Beside a build, 2 and 4 Gbit/s gave 1.08 to 1.27.
+
+Calls a second on loopback, 8 ranks, in three alternating runs of 1.5 s:
+
+| | b9d89b05 | Now |
+|---|---|---|
+| Puts of 1 MiB | 1,218, 1,242, 1,256 | 1,223, 1,341, 1,264 |
+| Puts of 8 MiB | 171, 147, 149 | 146, 147, 149 |
+| Gets of 1 MiB | 5,710, 5,157, 5,233 | 6,234, 4,901, 4,574 |
+
+`bench/calm.py` had none of 680 loads refused. When a node lost power amid puts of 4 MB, small calls stalled 382 ms at the median of 24 simulated seeds and 558 at most; at b9d89b05, 361 and 630.
+
+## What is left
+
+- With one rank a node a burst takes 1.4 to 1.5 times the links' limit (simulated), where real TCP takes 1.15. Batches of 1 MiB on 16 nodes take 1.44 (simulated).
+- The two runs of 64 ranks a node suspended 2 and 3 healthy ranks, and an early one at 0.08 Gbit/s one. That was not traced.
+- In a store with little room, blocks of 32 MiB lost kept pieces, and 8% of the bytes were sent twice (simulated).
+- A checkpoint's part that is put a second time in one step has a new key at each try, and so begins from nothing.
