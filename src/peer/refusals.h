@@ -11,14 +11,14 @@ namespace holdfast::core {
 
 // The keys of the calls that last ran out of time, and how long each has waited in all its tries.
 // A repeated call keeps that age. Otherwise each try under a lasting overload would have the same
-// odds, and a caller could lose for half a minute. The time between tries does not count, as any
-// later call on a key looks like a repeat.
+// odds, and a caller could lose for half a minute. Any later call on a key looks like a repeat,
+// so the age fades with the time between the two.
 class Refusals {
  public:
   void note(std::string_view key, Duration waited, Time now) {
     places_.resize(kPlaces);
     const uint64_t hash = position_of(key);
-    places_[hash % kPlaces] = {hash, waited};
+    places_[hash % kPlaces] = {hash, waited, now};
     forget_at_ = now + kExpectedBack;
   }
 
@@ -32,13 +32,15 @@ class Refusals {
     const uint64_t hash = position_of(key);
     Place& place = places_[hash % kPlaces];
     if (place.hash != hash) return {};
-    return std::exchange(place, {}).waited;
+    const Place taken = std::exchange(place, {});
+    return taken.waited * kHalfLife.count() / (kHalfLife + (now - taken.refused)).count();
   }
 
  private:
   struct Place {
     uint64_t hash = 0;
     Duration waited{};
+    Time refused;
   };
   static constexpr size_t kPlaces = 4096;
 

@@ -117,13 +117,14 @@ class Loop {
     bool is_away = false;  // Its caller runs the user's code, which may make calls of its own.
   };
   void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
-  [[nodiscard]] bool has_room(size_t charge, uint64_t room) const;
+  [[nodiscard]] bool has_room(size_t charge, uint64_t room, bool is_last_chance) const;
   [[nodiscard]] bool may_start(const CallSource& source) const;
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
   bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,
                  Place& place);
-  Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first);
+  Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first,
+                   bool is_last_chance);
 
   void enter();
   void leave();

@@ -103,12 +103,16 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
     if (next > 0 && reactor_.now() >= latest) break;
+    if (next > 0 && !needs_no_room(source.pace, charge) &&
+        !has_room(charge, machine_.room(), false))
+      break;
     if (would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
       group->done(next++, {.status = Status::kUnavailable});
       continue;
     }
 
-    const auto [end, bytes] = charge_turn(source, *group, next);
+    const auto [end, bytes] =
+        charge_turn(source, *group, next, next == 0 && reactor_.now() >= patient_until);
     // Meanwhile other threads drive the machine, and their calls end on time.
     if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
     Copies calls = copy(source, next, end);
@@ -136,13 +140,16 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
 }
 
 // An account takes one more call of any size for as long as it is not full, so the largest value
-// gets through with any budget.
-bool Loop::has_room(size_t charge, uint64_t room) const {
+// gets through with any budget. A long queue makes small calls wait here, but does not turn them
+// away: only the rank knows which of them are repeats, and go ahead.
+bool Loop::has_room(size_t charge, uint64_t room, bool is_last_chance) const {
   const PendingCalls::Account account = PendingCalls::account_of(charge);
   // Ending more small calls than this at once would hold up the rank.
   if (account == PendingCalls::kSmall) room = std::min(room, kMaxValueBytes);
   const Intake intake = machine_.intake();
-  if (!(account == PendingCalls::kSmall ? intake.takes_small : intake.takes_large)) return false;
+  const bool is_wanted =
+      account == PendingCalls::kSmall ? intake.takes_small || is_last_chance : intake.takes_large;
+  if (!is_wanted) return false;
   return machine_.calls.charged(account) < room;
 }
 
@@ -175,7 +182,7 @@ bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
   const auto is_served = [&] {
     const auto first = std::ranges::find(line, false, &Place::is_away);
     return first != line.end() && *first == &place && may_start(source) &&
-           has_room(charge, machine_.room());
+           has_room(charge, machine_.room(), reactor_.now() >= latest);
   };
   return await_for(visit, source, {is_served, latest}, place);
 }
@@ -195,14 +202,15 @@ bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source, cons
   return !stopped_;
 }
 
-Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first) {
+Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first,
+                             bool is_last_chance) {
   const uint64_t room = first + 1 < source.count ? machine_.room() : 0;
   const size_t last = std::min(source.count, first + kCallsPerTurn);
   Turn turn{first};
   for (; turn.end < last && turn.bytes < kBytesPerTurn; ++turn.end) {
     const size_t charge = source.charge(turn.end);
     const bool goes = turn.end == first || needs_no_room(source.pace, charge) ||
-                      (!has_enough(source.pace, group) && has_room(charge, room));
+                      (!has_enough(source.pace, group) && has_room(charge, room, is_last_chance));
     if (!goes) break;
     machine_.calls.charge(group, charge);
     turn.bytes += charge;

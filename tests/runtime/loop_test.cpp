@@ -294,6 +294,15 @@ TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankTakesNoneOrWouldTurnItAway) {
   end_all();
 }
 
+TEST_F(Room, ALongQueueMakesSmallCallsWaitAndThenLeavesThemToTheRank) {
+  patience = 10ms;
+  loop.locked([&] { machine.taken = {.takes_small = false}; });
+  const Time began = read_clock();
+  EXPECT_EQ(start(3, 100), 3);
+  EXPECT_GE(read_clock() - began, patience);
+  end_all();
+}
+
 TEST_F(Room, CallsThatFindNoneAreNotCopiedAndEndUnavailable) {
   EXPECT_EQ(start(100, 256 << 10), 4);
   EXPECT_EQ(ended[Status::kUnavailable], 96);
