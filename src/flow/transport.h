@@ -20,6 +20,14 @@ inline constexpr Duration kFirstKeepAlive = std::chrono::milliseconds(200);
 // A goodbye that moves no byte for this long is given up.
 inline constexpr Duration kGoodbyeSilence = std::chrono::seconds(2);
 
+// Whether the message may pass the calls that wait for its connection, as heartbeats and views do.
+// A rank's last words stay behind its answers.
+inline bool passes_calls(const Message& message) {
+  const auto* control = std::get_if<MembershipMessage>(&message);
+  return control != nullptr && lane_of(message) == Lane::kSmall &&
+         !std::holds_alternative<Farewell>(*control);
+}
+
 struct LinkId {
   Member peer;
   Lane lane = Lane::kSmall;
@@ -37,8 +45,9 @@ enum class Ending : uint8_t {
   kRefused,  // Nothing listens at the address, or not the process that was dialed.
 };
 
-// Our end of one connection. It keeps the order of its messages, and loses them only by breaking.
-// That it has opened or ended is reported later, never from within one of these methods.
+// Our end of one connection. It keeps the order of its messages, but for those that pass calls, and
+// loses them only by breaking. That it has opened or ended is reported later, never from within one
+// of these methods.
 class Stream {
  public:
   virtual ~Stream() = default;

@@ -34,6 +34,11 @@ bool Connection::send(const Packet& packet) {
   return true;
 }
 
+bool Connection::push(Envelope&& envelope) {
+  if (writable_ || !passes_calls(envelope.message)) return send(std::move(envelope));
+  return writer_.push_ahead(Packet(std::move(envelope)));
+}
+
 void Connection::send_last(const Packet& packet) {
   if (send(packet)) write_some();
 }

@@ -51,7 +51,7 @@ class Connection final : public Watcher, public Stream {
   // For one that is about to be dropped. The packet is lost unless the socket takes it at once.
   void send_last(const Packet& packet);
 
-  bool push(Envelope&& envelope) override { return send(std::move(envelope)); }
+  bool push(Envelope&& envelope) override;
   void say_goodbye() override;
   void give_up() override;
   [[nodiscard]] bool is_leaving() const override { return said_goodbye_; }

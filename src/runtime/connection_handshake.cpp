@@ -161,6 +161,7 @@ void Connection::open(Member peer) {
   purpose_ = introduction_->handshake.hello().purpose;
   last_moved_ = last_heard_ = reactor_.now();
   reactor_.note_round_trip(remote_round_trip(socket_));
+  if (!is_bulk()) keep_little_unsent(socket_);
   introduction_.reset();
   deadline_.cancel();
   if (const auto opened = std::exchange(on.opened, nullptr)) opened();

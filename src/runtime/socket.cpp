@@ -14,6 +14,8 @@ namespace {
 // The kernel drops a connection whose data goes unacknowledged, or unread, for this long. Left
 // alone, TCP would double its pauses, and resume minutes after a partition has healed.
 constexpr int kSilenceMilliseconds = 2000;
+// What one large segment holds, so that the kernel can still fill those.
+constexpr int kMostUnsentBytes = 64 << 10;
 // The kernel keeps a connection that sends nothing away from us for this long.
 constexpr int kDeferAcceptSeconds = 5;
 constexpr int kBacklog = 65535;  // The kernel lowers this to net.core.somaxconn.
@@ -135,6 +137,10 @@ void watch_idle_peer(const Descriptor& socket, bool watches) {
 void keep_sending_for(const Descriptor& socket, Duration time) {
   const auto milliseconds = std::chrono::duration_cast<std::chrono::milliseconds>(time);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds.count()));
+}
+
+void keep_little_unsent(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes);
 }
 
 void delay_acks(const Descriptor& socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }

@@ -40,6 +40,15 @@ class FrameWriter {
     return true;
   }
 
+  // The same, but it passes the frames that were queued by push, unless their piece is under way.
+  template <class T>
+  bool push_ahead(const T& item) {
+    FrameWriter alone;
+    if (!alone.push(item)) return false;
+    insert_ahead(std::move(alone));
+    return true;
+  }
+
   // Points `pieces` at the next bytes to send, and returns how many it used. They stay valid until
   // the next push or consume.
   size_t gather(std::span<iovec> pieces) const;
@@ -57,12 +66,14 @@ class FrameWriter {
   struct Piece {
     std::string frames;
     Value attachment;
+    bool is_ahead = false;
     [[nodiscard]] std::string_view bytes() const {
       return attachment.large() ? attachment.bytes() : frames;
     }
   };
 
   std::span<char> begin_frame(size_t body_bytes);
+  void insert_ahead(FrameWriter&& other);
   void end_frame(std::span<char> body, std::vector<Value>& attachments);
 
   std::vector<Piece> pieces_;

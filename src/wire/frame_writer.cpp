@@ -14,7 +14,7 @@ constexpr size_t kIdlePieces = 4;
 }  // namespace
 
 std::span<char> FrameWriter::begin_frame(size_t body_bytes) {
-  if (pieces_.empty() || pieces_.back().attachment.large() ||
+  if (pieces_.empty() || pieces_.back().attachment.large() || pieces_.back().is_ahead ||
       pieces_.back().frames.size() >= kPieceBytes) {
     pieces_.emplace_back();
   }
@@ -33,6 +33,18 @@ void FrameWriter::end_frame(std::span<char> body, std::vector<Value>& attachment
     queued_bytes_ += value.bytes().size();
     pieces_.push_back({{}, std::move(value)});
   }
+}
+
+// Nothing may come between a frame and its attachments.
+void FrameWriter::insert_ahead(FrameWriter&& other) {
+  const auto unbegun = pieces_.begin() + static_cast<ptrdiff_t>(first_ + (offset_ > 0 ? 1 : 0));
+  const auto place = std::find_if(unbegun, pieces_.end(), [](const Piece& piece) {
+    return !piece.is_ahead && !piece.attachment.large();
+  });
+  for (Piece& piece : other.pieces_) piece.is_ahead = true;
+  pieces_.insert(place, std::make_move_iterator(other.pieces_.begin()),
+                 std::make_move_iterator(other.pieces_.end()));
+  queued_bytes_ += other.queued_bytes_;
 }
 
 size_t FrameWriter::gather(std::span<iovec> pieces) const {
@@ -54,6 +66,7 @@ void FrameWriter::consume(size_t sent_bytes) {
     if (pieces_.size() == 1 && pieces_.capacity() <= kIdlePieces &&
         !pieces_[0].attachment.large() && pieces_[0].frames.capacity() <= kIdleBytes) {
       pieces_[0].frames.clear();
+      pieces_[0].is_ahead = false;
     } else {
       pieces_ = std::vector<Piece>();
     }

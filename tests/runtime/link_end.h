@@ -11,6 +11,8 @@ namespace holdfast::core {
 // A rank's links with no protocol behind them. It runs only when the test gives it a turn.
 class LinkEnd : public Links::Receiver {
  public:
+  static constexpr uint64_t kNoRequest = UINT64_MAX;  // In place of another message's number.
+
   LinkEnd(Member self, const Secret& secret, size_t budget = 384) {
     net.identity = {.secret = secret, .self = self, .serving = true};
     net.listener.emplace(net.reactor, net.identity, listen_socket(address, {}, 0));
@@ -40,7 +42,8 @@ class LinkEnd : public Links::Receiver {
   }
 
   void receive(Member from, Envelope&& envelope) override {
-    received[from].push_back(std::get<Request>(envelope.message).argument);
+    const auto* request = std::get_if<Request>(&envelope.message);
+    received[from].push_back(request != nullptr ? request->argument : kNoRequest);
   }
   [[nodiscard]] Value room_for(Member /*from*/, const Piece& /*piece*/) const override {
     return {};

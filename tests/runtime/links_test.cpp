@@ -72,6 +72,17 @@ class LinkPair : public testing::Test {
   std::vector<uint64_t>& at_b = b.received[a.self()];
 };
 
+TEST_F(LinkPair, AViewPassesTheCallsThatWaitForItsConnection) {
+  ASSERT_TRUE(arrives(0));
+  constexpr uint64_t kCalls = 20'000;
+  const Value value = Value::copy_of(std::string(1000, 'x'));
+  for (uint64_t number = 1; number <= kCalls; ++number) a.send(b, number, value);
+  run_for({&a}, 20ms);
+  a.links->send(b.self(), b.address, {{}, MembershipMessage(Decided{})});
+  ASSERT_TRUE(run([&] { return at_b.size() == kCalls + 2; }));
+  EXPECT_LT(std::ranges::find(at_b, LinkEnd::kNoRequest) - at_b.begin(), kCalls / 10);
+}
+
 TEST_F(LinkPair, BothDirectionsShareOneConnection) {
   ASSERT_TRUE(arrives(7));
   b.send(a, 8);

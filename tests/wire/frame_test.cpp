@@ -32,6 +32,27 @@ TEST(Frame, DeliversEverythingInOrderHoweverTheStreamIsCut) {
   EXPECT_TRUE(encode(received) == encode(sent));
 }
 
+TEST(Frame, FramesThatGoAheadPassOthersWholeAndKeepTheirOwnOrder) {
+  RandomItems random(3);
+  FrameWriter writer;
+  FrameReader<Call> reader;
+  std::vector<Call> received;
+  for (uint64_t number = 0; number < 3'000; ++number) {
+    const Call call{.value = Value::copy_of(random.bytes(size_t{1} << random.below(17))),
+                    .argument = number};
+    ASSERT_TRUE(number % 3 == 0 ? writer.push_ahead(call) : writer.push(call));
+    ASSERT_TRUE(feed(reader, drain(writer, size_t{1} << random.below(17)), 4096, received));
+  }
+  ASSERT_TRUE(feed(reader, drain(writer), 4096, received));
+
+  ASSERT_EQ(received.size(), 3'000);
+  EXPECT_FALSE(std::ranges::is_sorted(received, {}, &Call::argument));
+  const auto others = std::ranges::stable_partition(
+      received, [](const Call& call) { return call.argument % 3 == 0; });
+  EXPECT_TRUE(std::ranges::is_sorted(received.begin(), others.begin(), {}, &Call::argument));
+  EXPECT_TRUE(std::ranges::is_sorted(others, {}, &Call::argument));
+}
+
 TEST(Frame, NeitherSideCopiesALargeValue) {
   const Call call{.value = Value::copy_of(RandomItems(2).bytes(3 * kCacheStepBytes + 5))};
   FrameWriter writer;
