@@ -55,6 +55,11 @@ class Membership::Roles {
 
   void adopt(const ViewNews& news, bool standings_changed) {
     changed_ = true;
+    // The delays that got this rank suspended are over, and must not slow the next verdict.
+    if (std::ranges::count(news.up, context_.self.rank) > 0) {
+      congestion_ = {};
+      lateness_ = {};
+    }
     acceptor_.on_view();
     proposer_.on_view();
     canvasser_.on_view();
@@ -118,7 +123,10 @@ class Membership::Roles {
 
   void handle(Member from, Epoch /*epoch*/, ProbeAnswer&& answer) {
     const Time sent = time_of(answer.stamp);
-    if (!lasting_links_.on_probe_answer(from)) congestion_.note(context_.now - sent, context_.now);
+    // A suspended rank's answer has waited for its pause or cut to end, and not in a queue.
+    if (!lasting_links_.on_probe_answer(from) && context_.view->is_up(from)) {
+      congestion_.note(context_.now - sent, context_.now);
+    }
     suspicions_.on_probe_answer(from, sent);
     witness_.on_probe_answer(from, sent);
     path_tests_.on_probe_answer(from, sent);

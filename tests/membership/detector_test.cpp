@@ -67,6 +67,19 @@ TEST_F(Detector, FindsRanksWhoseWatchersDiedWithThem) {
   EXPECT_LT(settle(victims), 600ms);
 }
 
+TEST(DetectorTargets, HoldJustAfterAPausedNodeHasReturned) {
+  for (uint32_t node = 0; node < 10; ++node) {
+    WarmTroupe job(10, 3, 2);
+    job.set(job.node_of({3}), State::kPaused);
+    job.run(1s);
+    job.set(job.node_of({3}), State::kRunning);
+    job.run(500ms);
+    ASSERT_TRUE(job.all_agree_on({}));
+    job.set(job.node_of({3 * node}), State::kSilent);
+    EXPECT_LT(job.settle(job.node_of({3 * node}), 5s), 400ms) << "node " << node;
+  }
+}
+
 TEST_F(Detector, ForgivesAShortStall) {
   for (int phase = 0; phase < 20; ++phase) {
     job.set(job.node_of({6}), State::kPaused);
