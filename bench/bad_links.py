@@ -39,9 +39,10 @@ class Run:
         self.holdfast, self.seed = holdfast, seed
         self.log = ""
 
-    def start(self, options: str, seconds: int) -> None:
+    def start(self, options: str, seconds: int, ranks_per_node: int = 1) -> None:
         self._errors = Path(tempfile.mkstemp()[1])
-        job = f"--nodes {NODES} --ranks-per-node 1 --ledger 100 --json --seconds {seconds}"
+        shape = f"--nodes {NODES} --ranks-per-node {ranks_per_node}"
+        job = f"{shape} --ledger 100 --json --seconds {seconds}"
         with self._errors.open("w") as errors:
             self._chaos = subprocess.Popen(
                 [self.holdfast, "chaos", f"--seed={self.seed}", *job.split(), *options.split()],

@@ -75,9 +75,10 @@ bool CallGate::is_ready(Time ready_at) {
 }
 
 // Once silence has closed the window, a light call passes now and then, to find the silence's end.
+// If answers are slow the silence is a queue, which so many calls from every rank would keep full.
 bool CallGate::is_scout(const Demand& demand) {
   return window_.is_silent() && cost_of(demand).small > window_.size() &&
-         is_ready(last_admitted_ + kScoutInterval);
+         is_ready(last_admitted_ + kScoutInterval + slack_for(4, context_.slack()));
 }
 
 // A light call that goes ahead, and has waited as long as a whole call in all its tries, no longer
@@ -242,15 +243,14 @@ void CallGate::abandon(Permit& permit) {
 }
 
 // A burst may queue whole. But under a lasting overload a queue only costs cache misses, and copies
-// of values that are then turned away. So callers then wait while the window is full.
+// of values that are then turned away. So callers then wait once it is long enough.
 Intake CallGate::intake() const {
   const bool stands =
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
   if (!stands && !is_overloaded()) return {};
-  return {
-      .takes_small = !was_full_[kSmallTrack] && deadlines_.size() < held_calls_ + kShortQueueCalls,
-      .takes_large = !was_full_[kPulledWrites],
-      .longest_wait = is_overloaded() ? ample_time() : kCallDeadline};
+  return {.takes_small = deadlines_.size() < held_calls_ + kShortQueueCalls,
+          .takes_large = !was_full_[kPulledWrites],
+          .longest_wait = is_overloaded() ? ample_time() : kCallDeadline};
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {

@@ -157,8 +157,10 @@ void Origin::on_view(const ViewNews& news) {
     }
   }
   if (context_.closed()) return;
-  // A failure explains the silence that has shrunk the window.
-  if (!woken.empty() && !news.down.empty() && gate_.is_cut_off()) gate_.start_afresh();
+  // A failure explains the silence that has shrunk the window, unless other answers were slow too.
+  if (!woken.empty() && !news.down.empty() && context_.slack() < kHoldUp && gate_.is_cut_off()) {
+    gate_.start_afresh();
+  }
   std::ranges::sort(woken);
   for (const uint64_t number : woken) {
     Pending& pending = sent_.at(number);
