@@ -52,7 +52,7 @@ def settled_ticks(report: Report) -> list[Report]:
 
 
 def served(report: Report) -> float:
-    return sum(t["calls"] - t["errors"] for t in settled_ticks(report)) / (SECONDS - SETTLED)
+    return sum(int(t["calls"]) for t in settled_ticks(report)) / (SECONDS - SETTLED)
 
 
 def figures_of(report: Report, capacity: float, failure: bool) -> list[tuple[str, bool]]:

@@ -82,7 +82,10 @@ See [bug 1061](bugs/1061-repeated-call-starves-in-queue.md).
 
 ## Why most rules are not in yet
 
-With all of them the job above served 907 and 943 calls a second from its fifth second on, and no rank was taken for silent. But it served under 320 in each of the five seconds after its first, and some repeated calls took 5 to 7 s even later.
+With only the two, one run served 516 calls a second from its fifth second on, and had 14 views that suspended healthy ranks. All figures here are from before slow nodes were judged against their peers.
+Those surveys take a fifth of a weak machine's packets. With them and the two rules it served 298. With an early version of them and all rules, the job served 329 and 358, and suspended nobody.
+
+With all rules and no surveys, the job served 907 and 943 calls a second from its fifth second on, and no rank was taken for silent. But it served under 320 in each of the five seconds after its first, and some repeated calls took 5 to 7 s even later.
 The verdicts on long queues and on loss still suspended six weak nodes. With those switched off, a chassis that lost power amid the overload was suspended in 0.3 and 0.9 s.
 
 Five simulated cases of `BadLinks` then fail, in three tests:
