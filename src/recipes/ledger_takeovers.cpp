@@ -127,9 +127,9 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   if (!self_.is_rank || (!has_crashed && !is_put_back && silences == 0)) return kTake;
 
   // A silence never fails a task. But a task may freeze its owners, so each waits four times
-  // longer.
+  // longer. After a crash, a silence is most likely the next one.
   const bool has_waited = waited >= doubled(kWaitForSpareRank / 4, 2 * silences, Duration::max());
-  if (silences > 1 && !has_waited) return kLeave;
+  if (silences + (has_crashed ? 1 : 0) > 1 && !has_waited) return kLeave;
   // A silent rank's copies are replaced only after 30 s, which is too long to wait for every pause.
   const bool is_one_silence = silences == 1 && !has_crashed && !is_put_back;
   if (is_one_silence && has_waited) return kTake;

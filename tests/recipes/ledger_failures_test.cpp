@@ -183,6 +183,17 @@ TEST_F(CrashingTask, PausesNeverFailItButSlowItsHandingOut) {
   EXPECT_THAT(job_.events, IsEmpty());
 }
 
+TEST_F(CrashingTask, ASecondOwnerThatIsSilentGetsTimeToTurnOutDead) {
+  crash_in_first({0});
+  on(4).claim();
+  job_.change_view({.silent = {{{4}}}});
+  repair();
+  Ledger& third = on(8);
+  processes_.back().at([&, due = job_.time + seconds(1)](auto&) { return job_.time >= due; },
+                       [&] { return crash(4), FakeProcess::Fault::kNone; });
+  EXPECT_THROW(third.claim(), TaskFailed);
+}
+
 TEST_F(CrashingTask, OwnersThatDieTogetherInADomainCountOnceEvenAfterTheirRestarts) {
   for (const uint32_t rank : {0, 1, 2}) on(rank, seconds(1)).claim();
   for (const uint32_t rank : {0, 1, 2, 3}) job_.restart({rank});
