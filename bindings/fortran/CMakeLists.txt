@@ -12,8 +12,10 @@ target_link_libraries(holdfast_fortran PUBLIC holdfast)
 # Without -frecursive, gfortran makes large local variables static, which threads would share.
 # A program under -fcoarray adds hidden components to holdfast_result unless the .mod file has them.
 # With them in it, all programs agree with the library on that type's size.
+# The module reads a caller's array descriptor as another type, which is safe only if the optimizer
+# cannot see both sides. Hence -fno-lto.
 target_compile_options(holdfast_fortran PRIVATE
-  $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive -fcoarray=single -std=f2018>)
+  $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive -fcoarray=single -fno-lto -std=f2018>)
 
 # Each Fortran compiler lays array descriptors out in its own way, so the header must be its own and
 # not the C compiler's. It is copied, as its neighbours would hide the C compiler's headers.
