@@ -13,8 +13,8 @@ BYTES = 9 << 20
 STATE = "store.get(key).version, chunk_of(key, 0), all(chunk_of(key, n) in store for n in range(3))"
 
 
-def is_caught(writer, watcher):
-    """Stops the writer again and again during one put, and leaves it so at that stage."""
+def is_caught(writer, watcher, more_stops):
+    """Stops the writer again and again during one put, and leaves it so, some way into that stage."""
     version, old, _ = watcher(STATE)
     writer.start("store.put_array(key, field); None")
     for _ in range(200):
@@ -22,7 +22,9 @@ def is_caught(writer, watcher):
         time.sleep(0.005)
         state = watcher(STATE)
         if state[0] == version and state[1] != old and state[2] != CONTROL:
-            return True
+            more_stops -= 1
+            if more_stops < 0:
+                return True
         writer.resume()
         if state[0] != version:
             break
@@ -35,11 +37,12 @@ def scenario(job):
     writer, watcher, *_ = job.ranks(8, copies=3)
     writer.must(f"field = numpy.ones({BYTES}, 'u1')")
     watcher.must(CHUNKS)
-    for attempt in range(20):
+    for attempt in range(30):
         for rank in writer, watcher:
             rank.must(f"key = 'field{attempt}'")
         writer.must("store.put_array(key, field); None")
-        if is_caught(writer, watcher):
+        # As close to the commit as it can be caught.
+        if is_caught(writer, watcher, more_stops=max(0, 2 - attempt // 5)):
             break
         writer.must("del store[key]")
     else:

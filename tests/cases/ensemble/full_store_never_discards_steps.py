@@ -1,4 +1,4 @@
-"""After one writer's death has filled the store with steps that are not whole, no restart can
+"""After one writer's death has left steps that are not whole in a full store, no restart can
 ever save again.
 """
 
@@ -8,6 +8,13 @@ from procs import CONTROL, run, together
 
 PARTS = 4
 PUT = "saved.put({}, part, numpy.full(125_000, 1.))"  # 1 MB a part.
+# Writers that are ahead leave some room, so plain keys take the rest.
+FILL = """
+for size in 1_000_000, 30_000, 1000, 0:
+    for number in range(500):
+        try: store.put(f"other/{size}/{number}", bytes(size))
+        except holdfast.Full: pass
+"""
 
 
 def start_model(job, life):
@@ -37,6 +44,9 @@ def scenario(job):
         if got == ["Full"] * len(model):
             break
     print(f"the survivors stop at step {step}: {got}", used())
+    if not CONTROL:
+        ranks[0].must(FILL)
+        assert ranks[0]("store.put('part', bytes(1_000_000))") == "Full"
     for restart in range(3):
         for process in model:
             process.kill()
