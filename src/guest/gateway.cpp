@@ -68,7 +68,9 @@ void Gateway::adopt(ConnectionPtr connection) {
   const std::weak_ptr weak = guest;
   guest->connection->on.ended = [this, weak](Ending) {
     const ClientPtr ended = weak.lock();
-    if (ended && ended->name != 0) vanished_.push_back(ended->name);
+    if (ended && ended->name != 0 && !ended->connection->was_cut()) {
+      vanished_.push_back(ended->name);
+    }
     if (vanished_.size() > kMostVanishedGuests) vanished_.pop_front();
     dismiss(ended);
   };

@@ -134,6 +134,7 @@ size_t Connection::read_once() {
     return 0;
   }
   if (result <= 0) {
+    if (result < 0) note_error(errno);
     end(result == 0 && has_parted() ? Ending::kOrderly : Ending::kBroken);
     return 0;
   }
@@ -194,6 +195,8 @@ void Connection::on_deadline() {
     end(at_deadline_);
   }
 }
+
+void Connection::note_error(int error) { was_cut_ |= error != ECONNRESET && error != EPIPE; }
 
 void Connection::end(Ending ending) {
   if (stage_ == Stage::kClosed) return;

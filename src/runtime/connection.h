@@ -65,6 +65,8 @@ class Connection final : public Watcher, public Stream {
 
   [[nodiscard]] bool is_stranger() const { return stage_ == Stage::kAwaitingHello; }
   [[nodiscard]] bool is_open() const { return stage_ == Stage::kOpen; }
+  // Whether it broke by a timeout or the like, so that the other end may still have it open.
+  [[nodiscard]] bool was_cut() const { return was_cut_; }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
   // These two hold once the connection has opened.
   [[nodiscard]] Purpose purpose() const { return purpose_; }
@@ -120,6 +122,7 @@ class Connection final : public Watcher, public Stream {
   void deliver(Packet&& packet);
   void plan_send();
   void plan_work();
+  void note_error(int error);
   void end(Ending ending);
   void close();
 
@@ -137,6 +140,7 @@ class Connection final : public Watcher, public Stream {
   bool send_planned_ = false;
   bool work_planned_ = false;
   bool given_up_ = false;
+  bool was_cut_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
   Time last_moved_ = reactor_.now();

@@ -79,6 +79,7 @@ size_t Connection::write_some() {
   }
   writable_ = writable_ && out.flush(0);
   if (out.has_failed) {
+    note_error(errno);
     // What the peer sent before it went is still to be read. The reading side ends it.
     readable_ = hung_up_ = true;
     plan_work();
