@@ -138,6 +138,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
 | [promises](promises.md) | The promises, checked from outside | |
+| [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |
 | [guests-under-load](guests-under-load.md) | A checked run of guests through leaves, drains, restarts and rejecting cuts | |
 | [review](review.md) | Outside readings of the code, and of changed tests; two seats; what a reset forgets | |
 | [first-use](first-use.md) | A newcomer's first use | |

@@ -539,3 +539,5 @@ Numbers are not consecutive. All testers were models.
 | [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
+| [1170](1170-cut-off-guests-fail-a-task.md) | 3 | Guests that were only cut off counted as crashed, and failed an innocent task |
+| [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
