@@ -54,6 +54,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [heard-by-nobody](heard-by-nobody.md) | Starved machines without a job-wide brake, and where a silent chassis's stall goes | |
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
 | [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | |
+| [flat-overload](flat-overload.md) | Overload on links of few packets | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
 | [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |
@@ -99,6 +100,7 @@ The last column names the entries that supersede a part of one. Read those first
 | Entry | Subject | Superseded in part by |
 |---|---|---|
 | [bindings](bindings.md) | One API for four languages | [installing](installing.md) and [fortran-arguments](fortran-arguments.md): Fortran's arguments |
+| [strided-values](strided-values.md) | NumPy packs strided values | |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |

@@ -15,6 +15,7 @@ Numbers are not consecutive. All testers were models.
 |---|---|---|
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended (partly fixed) |
+| [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks (partly fixed) |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
@@ -30,6 +31,7 @@ Numbers are not consecutive. All testers were models.
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
+| [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves (partly fixed) |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 
 ## Fixed
@@ -532,6 +534,7 @@ Numbers are not consecutive. All testers were models.
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
 | [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
+| [1062](1062-pause-slows-next-verdicts.md) | 3 | After a pause, the next failures are noticed seconds late |
 | [1103](1103-strided-array-outlasts-2s.md) | 3 | Python's `put` of an array that is not in C order took over 2 s |
 | [1105](1105-erase-array-has-no-version.md) | 3 | `erase_array` returned version 0 |
 | [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
