@@ -325,7 +325,7 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
             .prepare();
     if (progress.stage == Progress::Stage::kReady) {
       const std::string shortfall = describe_capacity(tree_->view()->layout(), budgets);
-      if (!shortfall.empty() && config_.log) config_.log(shortfall);
+      if (!shortfall.empty() && config_.log_later) config_.log_later(shortfall);
       if (network != &all.front() && config_.log) {
         config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),
                                 describe_faults({all.data(), network})));

@@ -42,6 +42,8 @@ struct RankConfig {
   PortRange ports;
   uint32_t copies = 0;  // 0: chosen from the job's size.
   Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
+  // Set by the rank: `log` on another thread, so that a log that blocks cannot stop the launch.
+  std::function<void(std::string_view)> log_later;
   std::vector<MemoryLimit> memory_limits;
   bool has_default_budget = false;  // Its share of those limits replaces settings.memory_budget.
   // All ranks must agree on these two, as on size and copies.

@@ -67,6 +67,7 @@ struct LastRecord {
 class RankMachine final : public Machine, private Host, private Links::Receiver {
  public:
   explicit RankMachine(RankConfig config) : config_(std::move(config)) {
+    config_.log_later = [this](std::string_view line) { log(line); };
     ViewPtr view = start_up(config_, net_);
     layout_ = view->shared_layout();
     // By this, a Python process knows which of its children are ranks of its own job.
