@@ -69,11 +69,10 @@ On 16 real processes in four domains, with 4,000 tasks and each rank checking it
 - Every silent owner was first given 2 s to turn out dead. That cost each power loss as much. A node or domain that is silent as a whole is now taken over at once.
 - A restarted rank was kept from its own old task as a neighbour. An existing test caught that. A restart shows that the domain is not going down.
 - A silent rank's second try blocked the others for its whole lease, which may be endless.
+- Waiting for repair seemed cheap, but repair itself waited 30 s for silent ranks ([bug 1200](bugs/1200-second-try-waits-for-silent-ranks.md)).
 
 ## Left
 
-- **A crash within 30 s of a silence stalls its task until the silent ranks' copies are replaced**, if that leaves no spare rank. `holdfast demo` has just that sequence.
-  Its ensemble stands for about 24 s, and it took 86 s against 61 s. The stall of plain calls is unchanged (250 and 263 ms). The likely cure, not tried, is for repair to stop keeping a silent rank's place once another rank has died.
 - First tries are not limited, so many bad tasks at once can still take the store.
 - A task that outlasts its lease runs in several processes, which may all crash before two are counted.
 - A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, and later ones wait 8 s, 32 s and so on.

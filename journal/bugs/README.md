@@ -544,3 +544,4 @@ Numbers are not consecutive. All testers were models.
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
 | [1170](1170-cut-off-guests-fail-a-task.md) | 3 | Guests that were only cut off counted as crashed, and failed an innocent task |
 | [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
+| [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |

@@ -27,6 +27,7 @@ Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                 [this] { return memory_bytes(); },
                 [this] { return freeing_bytes(); },
                 [this] { return largest_value(); }} {
+  repair_.last_exit.on_view(*context.view, context.now);
   add_listed();
 }
 
@@ -48,6 +49,7 @@ Range* Ranges::find(RangeId id) const {
 }
 
 void Ranges::on_view(const ViewNews& news) {
+  repair_.last_exit.on_view(*services_.context.view, services_.context.now);
   for (const auto& range : ranges_) range->on_view();
   if (news.reset) add_listed();
 }

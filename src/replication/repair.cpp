@@ -62,6 +62,12 @@ Members with_unreplaced(const View& view, Members wanted, const Members& present
   return wanted;
 }
 
+bool can_lose_any_one(const View& view, const Members& list) {
+  return std::ranges::all_of(list, [&](Member lost) {
+    return view.meets_floor(those_that(list, [&](Member who) { return who != lost; }));
+  });
+}
+
 // Whether more ranks are silent than one domain and 5%. Congestion is likelier than such a failure.
 bool too_many_are_silent(const View& view) {
   const Layout& layout = view.layout();
@@ -117,8 +123,18 @@ bool Repair::can_take_copy(Rank rank, bool skips_slow) {
   return !is_in_force(full_, rank) && !(skips_slow && is_in_force(slow_, rank));
 }
 
-// The ranks that are up among those that the placement rule wants.
-Members Repair::wanted_ranks(bool skips_slow) {
+// Whether a process has exited since `rank`, which is awaited, fell silent, or within one repair
+// delay before that.
+bool Repair::fell_silent_near_an_exit(Rank rank) const {
+  const Duration delay = services_.context.settings.repair_delay;
+  const Time silent_at = awaited_.at(rank) - delay;
+  return services_.repair.last_exit.seen_at() > silent_at - delay;
+}
+
+// The ranks that are up among those that the placement rule wants. A ledger tries an exited rank's
+// task again only on a rank that its ranges can spare. So a range that lacks a spare member does
+// not wait for the silent then, or the task would wait as long.
+Members Repair::wanted_ranks(bool skips_slow, bool lacks_spare) {
   const View& view = *services_.context.view;
   // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
   const bool can_wait =
@@ -127,7 +143,8 @@ Members Repair::wanted_ranks(bool skips_slow) {
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
     if (view.is_up(rank)) return can_take_copy(rank, skips_slow);
-    return can_wait && view.state(rank).keeps_its_places() && is_in_force(awaited_, rank);
+    return can_wait && view.state(rank).keeps_its_places() && is_in_force(awaited_, rank) &&
+           !(lacks_spare && fell_silent_near_an_exit(rank));
   });
   Members wanted;
   for (const Rank rank : placement) {
@@ -138,11 +155,14 @@ Members Repair::wanted_ranks(bool skips_slow) {
 
 Members Repair::choose_list(bool skips_slow) {
   const View& view = *services_.context.view;
-  const Members wanted = wanted_ranks(skips_slow);
+  const Members wanted = wanted_ranks(skips_slow, /*lacks_spare=*/false);
   const Members up = those_that(state().list(), [&](Member who) { return view.is_up(who); });
-  return view.serves(term_.range) && !view.is_filling(term_.range)
-             ? with_unreplaced(view, wanted, up)
-             : quickest_list(up, wanted, skips_slow);
+  if (!view.serves(term_.range) || view.is_filling(term_.range)) {
+    return quickest_list(up, wanted, skips_slow);
+  }
+  Members list = with_unreplaced(view, wanted, up);
+  if (can_lose_any_one(view, list)) return list;
+  return with_unreplaced(view, wanted_ranks(skips_slow, /*lacks_spare=*/true), up);
 }
 
 // The list that brings the range's rows back to the floor with the least copying.

@@ -41,7 +41,8 @@ class Repair {
   // These two have the range planned again when their answer changes.
   bool is_in_force(const RanksUntil& ranks, Rank rank);
   bool can_take_copy(Rank rank, bool skips_slow);
-  [[nodiscard]] Members wanted_ranks(bool skips_slow);
+  [[nodiscard]] bool fell_silent_near_an_exit(Rank rank) const;
+  [[nodiscard]] Members wanted_ranks(bool skips_slow, bool lacks_spare);
   [[nodiscard]] Members choose_list(bool skips_slow);
   [[nodiscard]] Members quickest_list(const Members& up, const Members& wanted, bool skips_slow);
   [[nodiscard]] Members those_lacking(Sequence first, bool skips_slow);

@@ -8,6 +8,7 @@
 #include "kademlia/capacity.h"
 #include "membership/membership.h"
 #include "replication/last_chain.h"
+#include "replication/last_exit.h"
 #include "replication/replier.h"
 #include "storage/table.h"
 
@@ -54,6 +55,7 @@ struct RepairShare {
   Pacer rate;
   std::vector<const Learner*> learners;
   std::vector<Table> discarded;  // Each flush frees a part.
+  LastExit last_exit;
 };
 
 // What all the ranges of one rank share. Ranges owns it, and the roles hold it as const.

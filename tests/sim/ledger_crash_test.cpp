@@ -4,6 +4,7 @@
 
 #include "recipes/ledger.h"
 #include "sim/ensemble/program.h"
+#include "sim/faults/injector.h"
 
 namespace holdfast::sim {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 // Every rank works on one ledger. `run_task` may kill processes.
 class LedgerFarm : Observer {
  public:
-  LedgerFarm(std::vector<Site> sites, uint64_t seed) : cluster({.sites = std::move(sites)}, seed) {
+  LedgerFarm(std::vector<Site> sites, uint64_t seed, uint32_t copies = Job{}.copies)
+      : cluster({.sites = std::move(sites), .copies = copies}, seed) {
     cluster.watch(*this);
     cluster.agenda().run_for(1s);
   }
@@ -95,6 +97,28 @@ TEST(LedgerCrashes, AChassisThatDiesNodeByNodeFailsNoTask) {
     for (uint32_t rank = 0; rank < 4; ++rank) farm.kill({rank}, 1s + rank * seed * 200ms);
     ASSERT_TRUE(farm.run(4, [](Program& self, int64_t) { self.sleep(6s); })) << seed;
     EXPECT_EQ(std::tuple(farm.finished, farm.ended_well), std::tuple(4, 12)) << seed;
+  }
+}
+
+// With four copies, a silent chassis leaves no range a holder to spare.
+TEST(LedgerCrashes, ASecondTryDoesNotWaitForASilentChassis) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    LedgerFarm farm(uniform_sites(16, 1, 4), seed, 4);
+    harness::History history;
+    Injector faults(farm.cluster, history, seed);
+    faults.apply(FaultKind::kPause, {{0}, {1}, {2}, {3}}, 50s);
+    farm.cluster.agenda().run_for(2s);
+    std::vector<Instant> tries;
+    ASSERT_TRUE(farm.run(48, [&](Program& self, int64_t task) {
+      if (std::cmp_not_equal(task, seed * 8)) return;
+      tries.push_back(farm.cluster.now());
+      farm.has_always_served = true;  // Only the first try may stop a range.
+      farm.kill(self.process().rank());
+    })) << seed;
+    ASSERT_EQ(tries.size(), 2) << seed;
+    EXPECT_LT((tries[1] - tries[0]) / 1ms, 5000) << seed;
+    EXPECT_TRUE(farm.has_always_served) << seed;
+    EXPECT_EQ(farm.failed, std::vector{seed * 8});
   }
 }
 

@@ -62,6 +62,30 @@ TEST_F(Learning, ASlowLearnerIsDroppedAndNotAccused) {
   EXPECT_EQ(what_the_learner_alone_has(), "without it");
 }
 
+// Whether a paused holder is replaced within 2 s of the later of its pause and another rank's
+// crash.
+bool replaces_paused_holder(uint32_t copies, Span crash_after_pause) {
+  Job plan = Script::job(12, copies);
+  plan.settings.repair_delay = 30s;
+  Script job(plan);
+  job.put("value");
+  const auto crash = [&] { job.faults.apply(FaultKind::kKill, {job.outsider(2)}, kForGood); };
+  const auto pause = [&] { job.faults.apply(FaultKind::kPause, {job.holder(1)}, 1min); };
+  crash_after_pause < 0s ? crash() : pause();
+  job.pass(std::chrono::abs(crash_after_pause));
+  EXPECT_FALSE(job.is_listed(job.outsider()));
+  crash_after_pause < 0s ? pause() : crash();
+  job.pass(2s);
+  return job.is_listed(job.outsider());
+}
+
+TEST(SilentHolder, IsReplacedAtOnceOnlyNearACrashAndWithNoHolderToSpare) {
+  EXPECT_TRUE(replaces_paused_holder(4, 5s));
+  EXPECT_TRUE(replaces_paused_holder(4, -5s));
+  EXPECT_FALSE(replaces_paused_holder(4, -35s));
+  EXPECT_FALSE(replaces_paused_holder(5, 5s));
+}
+
 TEST(Learner, AValueThatIsWrittenBeforeItsPageIsSentOnce) {
   Script job(Script::job(9, 4));
   const std::string block(300'000, 'x');
