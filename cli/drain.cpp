@@ -14,7 +14,6 @@
 namespace holdfast::cli::drain_command {
 namespace {
 
-using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 struct Arguments {
@@ -148,7 +147,7 @@ int drain(const Arguments& arguments) {
   const tools::JobNotes notes(arguments.guest.dir);
   for (const core::Rank rank : ranks) notes.note_draining(view->member(rank));
 
-  for (;; std::this_thread::sleep_for(100ms + view->layout().size() * 100us)) {
+  for (;; std::this_thread::sleep_for(poll_pause(*view))) {
     // The view shows how the request went, even if its answer is lost.
     if (!core::is_granted(drain, *view)) {
       job->run({.op = core::Op::kDrain, .value = core::encode_value(drain)});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
@@ -43,6 +44,10 @@ Answer ask_for(core::Endpoint& job, core::Call call) {
 
 // Pass the last view, if any, to save working out the layout again.
 core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last = nullptr);
+// How long to wait before fetching the view again. A large job's view costs more to send.
+inline std::chrono::microseconds poll_pause(const core::View& view) {
+  return std::chrono::milliseconds(100) + view.layout().size() * std::chrono::microseconds(100);
+}
 
 // Sets `name` if `bytes` are UTF-8, else `name`_base64.
 void set_bytes(Json& object, const std::string& name, std::string_view bytes);

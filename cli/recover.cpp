@@ -6,6 +6,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/guest.h"
@@ -29,6 +30,7 @@ struct Arguments {
   std::vector<std::string> dead_ranks;
   bool reset_lost = false;
   bool accept_old_values = false;
+  double timeout = 30;
 };
 
 std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& layout) {
@@ -176,6 +178,47 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
   }
 }
 
+// Ranges that do not serve, though they have a holder that may be alive.
+size_t ranges_awaited(const core::View& view) {
+  const core::Outage outage = core::outage_of(view);
+  return outage.unavailable - outage.lost - outage.in_doubt;
+}
+
+core::ViewPtr await_ranges(core::Endpoint& job, core::ViewPtr view, double timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout);
+  for (;; std::this_thread::sleep_for(poll_pause(*view))) {
+    view = fetch_view(job, view);
+    if (ranges_awaited(*view) == 0 || view->closing() ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return view;
+    }
+  }
+}
+
+void check_all_serve(const Arguments& arguments, const core::View& view) {
+  const core::Outage outage = core::outage_of(view);
+  if (const auto doubtful = core::doubtful_holders(view); !doubtful.empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} ranges {}, as these holders refuse connections but may only be behind a firewall: {}; "
+        "if they are gone for good, add them to --dead, and run this again",
+        outage.in_doubt, arguments.reset_lost ? "were not reset" : "do not serve",
+        core::describe_ranks(view.layout(), doubtful)));
+  }
+  if (outage.lost > 0) {
+    throw std::runtime_error(fmt::format(
+        "the recovery took effect, but {} ranges have lost keys; restart from a snapshot, or add "
+        "--reset-lost to carry on without those",
+        outage.lost));
+  }
+  // Ranks that were waiting in `close` end the job as soon as it has a council again.
+  if (outage.unavailable > 0 && !view.closing()) {
+    throw std::runtime_error(fmt::format(
+        "the recovery took effect, but {} ranges still do not serve after {} s; `holdfast status` "
+        "says what they wait for",
+        outage.unavailable, arguments.timeout));
+  }
+}
+
 int recover(const Arguments& arguments) {
   if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
     throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
@@ -202,15 +245,9 @@ int recover(const Arguments& arguments) {
     }
     throw std::runtime_error(text);
   }
-  const core::ViewPtr after = fetch_view(*job, before);
+  const core::ViewPtr after = await_ranges(*job, before, arguments.timeout);
   report(arguments, recovery, *before, *after);
-  if (const auto doubtful = core::doubtful_holders(*after);
-      recovery.reset_lost && !doubtful.empty()) {
-    throw std::runtime_error(fmt::format(
-        "{} ranges were not reset, as these holders refuse connections but may only be behind a "
-        "firewall: {}; if they are gone for good, add them to --dead, and run this again",
-        core::outage_of(*after).in_doubt, core::describe_ranks(after->layout(), doubtful)));
-  }
+  check_all_serve(arguments, *after);
   return 0;
 }
 
@@ -225,6 +262,9 @@ void declare(CLI::App& app, Arguments& arguments) {
                "Start ranges whose every holder is known to be dead, or named here, again empty");
   app.add_flag("--accept-old-values", arguments.accept_old_values,
                "Carry on even if the dead nodes could have taken writes without the others");
+  app.add_option("--timeout", arguments.timeout, "Seconds to wait for the ranges to serve again")
+      ->check(seconds_between(0.001, 1e9))
+      ->capture_default_str();
   arguments.guest.declare(app);
 }
 

@@ -275,6 +275,7 @@ Numbers are not consecutive. All testers were models.
 | [1146](1146-savers-undo-each-other.md) | 1 | The saver and its deputy could end each other's save |
 | [1147](1147-cyclic-job-has-two-rank-numbers.md) | 1 | With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's |
 | [1150](1150-ranks-reread-scripts-input.md) | 1 | Ranks got the input that the batch script had already read |
+| [1201](1201-recover-succeeds-before-ranges-serve.md) | 1 | `recover` exited with 0 though ranges did not serve |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |

@@ -117,8 +117,8 @@ TEST_F(Recover, ResetsLostRangesOnlyWhenTold) {
   Store& survivor = ranks[std::ranges::find(lives, true) - lives.begin()];
   const auto guest = core::attach({dir, core::Rank{static_cast<uint32_t>(survivor.rank())}});
   ASSERT_NE(core::put(*guest, "0", "takes a grant").status, core::Status::kOk);
-  const Ran declared = recover("--json" + dead);
-  ASSERT_EQ(declared.code, 0) << declared.output;
+  const Ran declared = shell("holdfast recover --json --dir '" + dir + "'" + dead);
+  ASSERT_EQ(declared.code, 1) << declared.output;
   const int lost = declared.json()["lost_ranges"];
   EXPECT_GT(lost, 0);
   EXPECT_EQ(survivor.get("0").status(), Status::kLost);

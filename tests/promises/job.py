@@ -226,9 +226,10 @@ class Job:
             self.alive[rank].facts.ordered_exit_code = code
         self.tell(ranks, "exit", code=code)
 
-    def declare_dead(self, nodes: Iterable[int]) -> None:
+    def declare_dead(self, nodes: Iterable[int], loses_keys: bool = False) -> None:
         """What an operator does for a job that is too small to decide by itself."""
-        self.command("recover", "--dead", *(f"node{node}" for node in nodes))
+        names = (f"node{node}" for node in nodes)
+        self.command("recover", "--dead", *names, exit_codes=(1 if loses_keys else 0,))
 
     def set_aside(self, rank: int) -> int:
         """Frees the rank for another process, and returns the number that this one goes by now."""

@@ -98,7 +98,7 @@ def reset_under_writes(trial: Trial) -> None:
         job.pause(holders)
         job.kill(holders)
         trial.nap(0.5)
-        job.declare_dead(holders)  # The cut hides their deaths from some ranks.
+        job.declare_dead(holders, loses_keys=True)  # The cut hides their deaths from some ranks.
         job.ask([reader], "read", keys=counters, seconds=2)
         told = {call.key for call in job.calls() if call.status == "lost"}
         trial.demand(told == lost, f"the death of {holders} does not explain {sorted(told ^ lost)}")
