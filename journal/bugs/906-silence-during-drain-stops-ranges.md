@@ -10,4 +10,5 @@ Naming the silent chassis to `recover` does not help, as the floor still counts 
 **Cause.** The council judges a drain once. No list may name a leaver anew, so from then on the job is as small as it will be after the drain, where the same failure has the same effect.
 
 **Not tried.** A fix has to take a granted drain back. A leaver goes as soon as any view lists it for nothing, and the floor and `recover` both rely on a departure never being undone.
-A smaller one would have `recover` lower the floor without the leavers. That changes what the dead could have written, and was not checked.
+
+**Partly fixed.** `recover` now lowers the floor without the leavers, and puts that on record as a `Lowering`.

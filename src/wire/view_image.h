@@ -111,6 +111,7 @@ struct RankState {
   [[nodiscard]] bool keeps_its_places() const {
     return standing == Standing::kSilent && (!bad_path || bad_path->keeps_places);
   }
+  [[nodiscard]] bool counts_for_floor() const { return departure < Departure::kConfirmed; }
   [[nodiscard]] bool is_drained_out() const { return drained && departure == Departure::kReleased; }
   // Whether the application should take its work over.
   [[nodiscard]] bool is_down() const {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "membership/view/announcements.h"
 #include "tests/sim/script.h"
 #include "wire/codec.h"
 
@@ -28,6 +29,33 @@ TEST(Drain, ThoseThatRaceLeaveEveryRangeItsCopies) {
     EXPECT_EQ(job.is_listed(rank), stays);
     EXPECT_EQ(job.finish(job.start(rank, Op::kGet)).status, stays ? Status::kOk : Status::kClosed);
   }
+}
+
+TEST(Drain, RecoverMendsTheLossOfAChassisWhileAnotherIsDrained) {
+  Job plan = Script::job(18, 4);
+  plan.sites = uniform_sites(6, 3, 2);
+  Script job(plan);
+  job.put("before");
+  Drain drained;
+  Ranks lost;
+  for (uint32_t rank = 0; rank < 6; ++rank) {
+    drained.members.push_back({{rank}});
+    lost.push_back({rank + 6});
+  }
+  const Rank stays{17};
+  job.faults.apply(FaultKind::kPowerLoss, lost, kForGood);
+  ASSERT_EQ(job.finish(job.start(stays, Op::kDrain, encode(drained))).status, Status::kOk);
+  job.pass(10s);
+  ASSERT_GT(outage_of(job.view()).unavailable, 0);
+
+  const std::string recovery = encode(Recovery{.dead = lost});
+  ASSERT_EQ(job.finish(job.start(stays, Op::kRecover, recovery)).status, Status::kOk);
+  job.pass(5s);
+  ASSERT_EQ(outage_of(job.view()).unavailable, 0);
+  EXPECT_THAT(job.cluster.lowerings(), testing::Not(testing::IsEmpty()));
+  for (const Member who : drained.members) EXPECT_TRUE(job.view().has_handed_over(who));
+  EXPECT_EQ(job.get(stays), "before");
+  EXPECT_EQ(job.finish(job.start(stays, Op::kPut, "after")).status, Status::kOk);
 }
 
 TEST(Drain, APausedRankStaysOutWhenItWakes) {

@@ -49,18 +49,19 @@ std::optional<Lowering> lowering_by(const Change& change, const View& view,
   const Layout& layout = view.layout();
   std::set<NodeId> nodes;
   std::set<DomainId> domains;
-  std::vector<Member> refusing;
+  std::vector<Member> left_out;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     const Member who = view.member(rank);
     if (is_declared(rank, change.recoveries.front())) continue;
-    if (!view.is_dead(who) || std::ranges::count(change.resumed, who) > 0) {
+    const bool survives = !view.is_dead(who) || std::ranges::count(change.resumed, who) > 0;
+    if (survives && view.state(rank).counts_for_floor()) {
       nodes.insert(layout.node_of(rank));
       domains.insert(layout.domain_of(rank));
     } else if (!view.is_gone(who)) {
-      refusing.push_back(who);
+      left_out.push_back(who);
     }
   }
-  const bool is_needed = std::ranges::any_of(refusing, [&](Member who) {
+  const bool is_needed = std::ranges::any_of(left_out, [&](Member who) {
     const bool would_keep_floor_higher =
         (nodes.size() < view.floor().nodes && !nodes.contains(layout.node_of(who.rank))) ||
         (domains.size() < view.floor().domains && !domains.contains(layout.domain_of(who.rank)));

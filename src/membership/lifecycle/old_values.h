@@ -17,8 +17,8 @@ bool is_unseen(const Restart& restart, const View& view);
 bool dead_could_have_decided(const Recovery& recovery, const View& view);
 
 // The note that `change`, a recovery that follows `view`, needs on record first, if any. It lowers
-// the floor for all the dead, but one that has only refused connections may be behind a firewall,
-// outlive the others, and trust the floor that it last saw.
+// the floor for all the dead and the leavers. But a leaver, or a rank that has only refused
+// connections, may outlive the others, and trust the floor that it last saw.
 std::optional<Lowering> lowering_by(const Change& change, const View& view,
                                     absl::FunctionRef<bool(Member)> has_exited);
 

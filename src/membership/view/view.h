@@ -195,6 +195,8 @@ class View {
   void index_depleted();
   void remember(const Change& change);
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
+  // The same without the ranks whose departure is confirmed, unless no others count.
+  [[nodiscard]] Floor span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) const;
   [[nodiscard]] Members those_up(std::span<const Member> members) const;
   [[nodiscard]] Floor span_of(std::span<const Member> members) const;
 

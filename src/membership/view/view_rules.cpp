@@ -199,8 +199,15 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
   moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
 }
 
+Floor View::span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) const {
+  const Floor span =
+      span_of_ranks([&](const RankState& each) { return counts(each) && each.counts_for_floor(); });
+  return span.nodes > 0 ? span : span_of_ranks(counts);
+}
+
+// No list may take on a rank that is leaving, so a floor that counted one could not be met.
 void View::lower_floor() {
-  floor_ = lower_of(floor_, span_of_ranks([](const RankState& state) {
+  floor_ = lower_of(floor_, span_of_stayers([](const RankState& state) {
                       return state.standing != Standing::kDead;
                     }));
 }
@@ -217,7 +224,7 @@ void View::waive_floor() {
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
   if (floor_ == weakest) return;
-  weakest = lower_of(weakest, span_of_ranks([](const RankState& state) {
+  weakest = lower_of(weakest, span_of_stayers([](const RankState& state) {
                        return state.standing == Standing::kUp;
                      }));
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
@@ -244,7 +251,7 @@ void View::index_suspended() {
 // The dead still count: a rank can be taken for dead while it runs, and `recover` relies on no list
 // ever being made without it.
 void View::index_departures() {
-  const auto stays = [](const RankState& each) { return each.departure < Departure::kConfirmed; };
+  const auto stays = [](const RankState& each) { return each.counts_for_floor(); };
   staying_.reset();
   if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
 }
