@@ -20,6 +20,7 @@ struct Arguments {
   GuestOptions guest;
   std::vector<std::string> nodes;
   double timeout = 3600;
+  bool force = false;
 };
 
 std::set<std::string> nodes_named(const std::vector<std::string>& lists,
@@ -65,6 +66,12 @@ std::vector<core::Rank> add_processes(core::Drain& drain, const std::set<std::st
 
 [[noreturn]] void refuse(const core::Drain& drain, const core::View& view) {
   const core::Floor left = view.left_without(drain.members);
+  if (view.can_spare(drain.members)) {
+    throw std::invalid_argument(fmt::format(
+        "that would leave {} nodes in {} domains, and with fewer than 5 nodes or 3 domains a "
+        "failure can stop the job until `holdfast recover` is run; drain fewer, or add --force",
+        left.nodes, left.domains));
+  }
   throw std::invalid_argument(fmt::format(
       "that would leave {} nodes in {} domains, and the job needs {} in {} for its copies, not "
       "counting nodes that have lost most of their ranks; drain fewer, or save a snapshot and "
@@ -140,9 +147,9 @@ int drain(const Arguments& arguments) {
   const auto job = core::attach(arguments.guest.dir);
   core::ViewPtr view = fetch_view(*job);
   const std::set<std::string> nodes = nodes_named(arguments.nodes, view->layout());
-  core::Drain drain;
+  core::Drain drain{.keeps_margin = !arguments.force};
   const std::vector<core::Rank> ranks = add_processes(drain, nodes, *view);
-  if (!view->can_spare(drain.members)) refuse(drain, *view);
+  if (!view->can_grant(drain)) refuse(drain, *view);
   // A launcher must find these by the time that a rank exits.
   const tools::JobNotes notes(arguments.guest.dir);
   for (const core::Rank rank : ranks) notes.note_draining(view->member(rank));
@@ -155,7 +162,7 @@ int drain(const Arguments& arguments) {
     view = next_view(*job, view);
     for (const core::Rank rank : add_processes(drain, nodes, *view))
       notes.note_draining(view->member(rank));
-    if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_spare(drain.members)) {
+    if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_grant(drain)) {
       break;
     }
     if (seconds() >= arguments.timeout) {
@@ -182,6 +189,7 @@ void declare(CLI::App& app, Arguments& given) {
   app.add_option("--timeout", given.timeout, "Seconds to wait")
       ->check(seconds_between(0.001, 1e9))
       ->capture_default_str();
+  app.add_flag("--force", given.force, "Even if that leaves fewer than 5 nodes or 3 domains");
   given.guest.declare(app);
 }
 

@@ -1,6 +1,7 @@
 # A failure during a drain can stop ranges that the drained nodes could have kept serving
 
-Rank: 2. Status: open. Tests: `cases.operator.silence_during_drain_stops_ranges`.
+Rank: 2. Status: fixed. Tests: `cases.operator.silence_during_drain_stops_ranges`, `cases.operator.recover_cannot_mend_forced_drain`,
+`sim.Drain.RecoverMendsTheLossOfAChassisWhileAnotherIsDrained`, `sim.Drain.ThoseThatRaceUnforcedLeaveFiveNodesInThreeDomains`.
 
 **Found by** a model testing the operator's tools, with [bug 905](905-drain-succeeds-into-outage.md).
 
@@ -9,6 +10,12 @@ Naming the silent chassis to `recover` does not help, as the floor still counts 
 
 **Cause.** The council judges a drain once. No list may name a leaver anew, so from then on the job is as small as it will be after the drain, where the same failure has the same effect.
 
-**Not tried.** A fix has to take a granted drain back. A leaver goes as soon as any view lists it for nothing, and the floor and `recover` both rely on a departure never being undone.
+Serving before copying did not cure it: 5 of 18 simulated ranges still did not serve after `recover`.
 
-**Partly fixed.** `recover` now lowers the floor without the leavers, and puts that on record as a `Lowering`.
+**Fix.** There are two rules.
+
+- `recover` lowers the floor to what the ranks that stay span, without those whose departure is confirmed. The floor rises again by the same count, or the leavers would raise it and could never go.
+  A leaver may outlive the others and trust the old floor, so the change is first put on record as a `Lowering`.
+- Unless it is forced, a drain may not shrink a job to under five nodes or three domains. The council applies that, so it holds for drains that race.
+
+**Rejected.** Taking a granted drain back. The floor and `recover` rely on a departure never being undone, and the same failure would stop the same ranges just after the drain.

@@ -13,7 +13,6 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended (partly fixed) |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks (partly fixed) |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
@@ -407,6 +406,7 @@ Numbers are not consecutive. All testers were models.
 | [902](902-ensembles-kill-each-others-members.md) | 2 | Of two ensembles side by side, a member that restarted killed the other's of that number |
 | [904](904-slow-link-between-two-domains-keeps-node-out.md) | 2 | With two domains and a slow link between them, a mended node did not return from suspension |
 | [905](905-drain-succeeds-into-outage.md) | 2 | `drain` succeeded though a node had fallen silent meanwhile, and no range served |
+| [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain stopped ranges that the drained nodes could have kept serving |
 | [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |

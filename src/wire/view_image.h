@@ -238,9 +238,10 @@ struct Leave {
 // The operator's request that these processes leave. It is granted for all of them or for none.
 struct Drain {
   std::vector<Member> members;
-  Epoch epoch;  // Of the rank that passed the request on.
+  Epoch epoch;                // Of the rank that passed the request on.
+  bool keeps_margin = false;  // Refuse it if the job could then not get through a failure unaided.
   bool operator==(const Drain&) const = default;
-  HOLDFAST_FIELDS(members, epoch)
+  HOLDFAST_FIELDS(members, epoch, keeps_margin)
 };
 
 // A primary's request for a new list, made of ranks that it already treats as holders. If the

@@ -31,6 +31,18 @@ TEST(Drain, ThoseThatRaceLeaveEveryRangeItsCopies) {
   }
 }
 
+TEST(Drain, ThoseThatRaceUnforcedLeaveFiveNodesInThreeDomains) {
+  Job plan = Script::job(9, 3);
+  plan.sites = uniform_sites(9, 1, 3);
+  Script job(plan);
+  for (const Rank rank : job.faults.all_but({})) {
+    const Drain own{.members = {job.view().member(rank)}, .keeps_margin = true};
+    job.start(rank, Op::kDrain, encode(own));
+  }
+  job.pass(5s);
+  EXPECT_EQ(job.view().left_without({}), (Floor{5, 3}));
+}
+
 TEST(Drain, RecoverMendsTheLossOfAChassisWhileAnotherIsDrained) {
   Job plan = Script::job(18, 4);
   plan.sites = uniform_sites(6, 3, 2);

@@ -91,7 +91,8 @@ class Commands(JobTest):
         self.assertIn("names no node", self.refusal(""))
         self.assertIn("not a number of seconds", self.refusal("--timeout=nan"))
         self.assertIn("would leave 3 nodes", self.refusal("node[1-3]"))
-        command = [HOLDFAST, "drain", "node1", "node4", "--dir", self.scratch, "--json"]
+        self.assertIn("add --force", self.refusal("node[1,4]"))
+        command = [HOLDFAST, "drain", "node1", "node4", "--force", "--dir", self.scratch, "--json"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as drain:
             while drain.poll() is None:
                 store.put_many([(key, b"new") for key in keys[:20]])

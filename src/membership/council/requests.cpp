@@ -56,7 +56,7 @@ bool is_moot(const Drain& drain, const View& view) {
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     if (view.state(rank).since > drain.epoch) return true;
   }
-  return is_granted(drain, view) || !view.can_spare(drain.members);
+  return is_granted(drain, view) || !view.can_grant(drain);
 }
 
 // One about a queue or loss is repeated for as long as the job cannot spare the node, which may be

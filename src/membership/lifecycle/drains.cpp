@@ -30,8 +30,10 @@ void Drains::on_view() {
   const View& view = *context_.view;
   std::erase_if(pending_, [&](const Pending& pending) {
     const bool granted = is_granted(pending.drain, view);
-    if (!granted && view.can_spare(pending.drain.members)) {
-      council_client_.request({.drains = {{pending.drain.members, view.epoch()}}});
+    if (!granted && view.can_grant(pending.drain)) {
+      Drain request = pending.drain;
+      request.epoch = view.epoch();
+      council_client_.request({.drains = {request}});
       return false;
     }
     context_.count(granted ? "drain_granted" : "drain_refused");

@@ -124,6 +124,8 @@ class View {
   [[nodiscard]] Floor left_without(std::span<const Member> members) const;
   // Whether every range could still have all its copies, in enough domains.
   [[nodiscard]] bool can_spare(std::span<const Member> members) const;
+  // That, and for a drain that keeps a margin, five nodes in three domains or all there are now.
+  [[nodiscard]] bool can_grant(const Drain& drain) const;
 
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
   // The closest holder that is up, or else the filler that has the most of the log.

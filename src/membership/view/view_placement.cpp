@@ -60,6 +60,13 @@ bool View::can_spare(std::span<const Member> members) const {
   return left.nodes >= layout_->copies() && left.domains >= floor_.domains;
 }
 
+bool View::can_grant(const Drain& drain) const {
+  constexpr Floor kCarriesOnUnaided{.nodes = 5, .domains = 3};
+  if (!can_spare(drain.members)) return false;
+  const Floor needed = drain.keeps_margin ? lower_of(left_without({}), kCarriesOnUnaided) : Floor{};
+  return lower_of(left_without(drain.members), needed) == needed;
+}
+
 // A domain is depleted below two thirds of its usual size, so its ranks carry at most 1.5 times
 // their share. Sparing a node can cost a range a copy, so that begins only below half.
 void View::index_depleted() {

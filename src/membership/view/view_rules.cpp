@@ -147,7 +147,7 @@ void View::apply_departures(const Change& change) {
 }
 
 void View::apply_drain(const Drain& drain) {
-  if (!can_spare(drain.members)) return;
+  if (!can_grant(drain)) return;
   for (const Member who : drain.members) {
     if (is_gone(who) || is_leaving(who.rank)) continue;
     RankState& leaver = ranks_[who.rank.value];

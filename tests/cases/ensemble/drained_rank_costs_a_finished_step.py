@@ -18,7 +18,7 @@ def scenario(job):
     for rank in ranks[1:]:
         rank.must("saved.put(2, store.rank, [2])")
     if not CONTROL:
-        assert job.tool("drain", "n4")[0] == 0
+        assert job.tool("drain", "n4", "--force")[0] == 0
     time.sleep(1)
     assert ranks[0]("saved.latest()") == 1
     answer = ranks[0]("saved.put(2, 0, [2])")

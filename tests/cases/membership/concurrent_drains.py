@@ -52,6 +52,7 @@ def scenario(job):
                         tool,
                         "drain",
                         f"n{r}",
+                        "--force",
                         "--timeout",
                         "10",
                     ],

@@ -37,7 +37,7 @@ def scenario(job):
         guest = holdfast.attach()
         for i in range(200):
             guest.put(f"k{i}", os.urandom(1 << 20))
-        drain = start("drain", "n1", "n2", "--timeout", "30")
+        drain = start("drain", "n1", "n2", "--force", "--timeout", "30")
         if CONTROL:
             drain.wait()
         exits, began = [], time.time()

@@ -57,7 +57,7 @@ def scenario(job):
     for n in range(4, 8):
         ranks[n](count_up)
         time.sleep(0.5)
-        ranks[n](leave) if CONTROL else job.tool("drain", f"n{n}")
+        ranks[n](leave) if CONTROL else job.tool("drain", f"n{n}", "--force")
         results, took = ranks[n](ends)
         acknowledged += results["ok"]
         say(

@@ -16,7 +16,7 @@ def scenario(job):
     for r in range(gone):
         assert ranks[r]("leave") is None
     job.until_safe(20 - gone)
-    code, text = job.tool("drain", "n1", "--timeout", "20")
+    code, text = job.tool("drain", "n1", "--force", "--timeout", "20")
     s = job.status()
     print(text, "\n", s["verdict"], s["ranges"], s["repair"], "down:", ranks[8]("down_ranks"))
     return (

@@ -18,7 +18,7 @@ def scenario(job):
     guest = job.guest()
     assert guest("store.put('key', b'value')") is None
     for r in range(SIZE):
-        assert (got := job.tool("drain", f"n{r}"))[0] == 0, got
+        assert (got := job.tool("drain", f"n{r}", "--force"))[0] == 0, got
         if r > 0 or CONTROL:
             ranks[r].kill()
         ranks[r] = job.spawn(r, SIZE, node=f"spare{r}")

@@ -17,7 +17,7 @@ with holdfast.open(retry_for=30) as store:
     while first and not told and not os.path.exists("go"): time.sleep(0.01)
     if store.rank == 1 and not told: print("FINDS", store.add("ready", 0) >= store.size, flush=True)
 """
-DRAIN = "holdfast drain --dir holdfast-1 n0; await grep -q 'restarted empty' slurm-1.out"
+DRAIN = "holdfast drain --dir holdfast-1 n0 --force; await grep -q 'restarted empty' slurm-1.out"
 output = play(
     f"""sbatch --nodes=6 job.sbatch --spares 1 "$PYTHON" rank.py; await test -e ready
     {"true" if CONTROL else DRAIN}; sleep 2; scontrol update nodename=n0 state=down reason=dimm

@@ -31,7 +31,7 @@ def scenario(place):
         if rank // 3 in SILENT:
             ranks[rank].send_signal(signal.SIGSTOP)
     time.sleep(2 if CONTROL else 0)
-    code, text = place.tool("drain", "n0", "n2", "--timeout", "4")
+    code, text = place.tool("drain", "n0", "n2", "--force", "--timeout", "4")
     events = place.tool("events")[1]
     print(code, text, events, sep="\n")
     # A drain that ends before the silence is noticed cannot know of it.

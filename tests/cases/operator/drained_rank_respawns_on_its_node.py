@@ -23,7 +23,7 @@ with holdfast.open(retry_for=30) as store:
 output = play(
     """sbatch --nodes=6 job.sbatch --spares 1 --respawn $PYTHON model.py
     await test -e ready-3; export HOLDFAST_DIR=holdfast-1
-    touch long-step; holdfast drain n3; sleep 20
+    touch long-step; holdfast drain n3 --force; sleep 20
     holdfast locate k; holdfast locate steps/3; power_off n3; sleep 3; touch end""",
     {"model.py": MODEL},
     ["KillWait=1"],

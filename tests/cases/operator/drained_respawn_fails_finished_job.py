@@ -19,7 +19,7 @@ print(f"rank {rank} WROTE its results", flush=True)
 """
 output = play(
     f"""sbatch --nodes=6 job.sbatch --spares 1 {"" if CONTROL else "--respawn"} $PYTHON model.py
-    await test -e ready-3; holdfast drain --dir holdfast-1 n3; sleep 12; touch end""",
+    await test -e ready-3; holdfast drain --dir holdfast-1 n3 --force; sleep 12; touch end""",
     {"model.py": MODEL},
     ["KillWait=1"],
     timeout=90,

@@ -18,7 +18,7 @@ with holdfast.open(retry_for=20) as store:
 pause = "true" if CONTROL else "touch pause"
 output = play(
     f"""sbatch --nodes=8 job.sbatch --spares 2 "$PYTHON" rank.py; await test -e ready; sleep 2
-    {pause}; sleep 1; holdfast drain --dir holdfast-1 n3 --timeout 2 || true; sleep 10; touch go""",
+    {pause}; sleep 1; holdfast drain --dir holdfast-1 n3 --force --timeout 2 || true; sleep 10; touch go""",
     {"rank.py": RANK},
     timeout=90,
 )

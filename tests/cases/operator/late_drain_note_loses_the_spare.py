@@ -21,7 +21,7 @@ print("FINISHED", rank, flush=True)
 """
 output = play(
     f"""sbatch --nodes=7 job.sbatch --spares 1 "$PYTHON" rank.py; await test -e ready; sleep 4
-    {"true" if CONTROL else "touch pause"}; sleep 1; holdfast drain --dir holdfast-1 n3 &
+    {"true" if CONTROL else "touch pause"}; sleep 1; holdfast drain --dir holdfast-1 n3 --force &
     await grep -q 'restarting rank 3 on n6' holdfast-1/launch.out; touch go; wait $!""",
     {"rank.py": RANK},
     timeout=90,

@@ -1,4 +1,4 @@
-"""If a chassis dies while another is drained, `recover` cannot bring the ranges back."""
+"""If a chassis dies while another is drained by force, `recover` cannot bring the ranges back."""
 
 # Six nodes in three chassis, and a guest that writes throughout. The control drains nothing.
 
@@ -38,7 +38,7 @@ def scenario(place):
         for rank in LOST:
             ranks[rank].send_signal(signal.SIGSTOP)
         if not CONTROL:
-            print(*place.tool("drain", "n0", "n1", "--timeout", "2"))
+            print(*place.tool("drain", "n0", "n1", "--force", "--timeout", "2"))
         for rank in LOST:
             ranks[rank].kill(), ranks[rank].wait()
         code, text = place.tool("recover", "--dead", "d1")

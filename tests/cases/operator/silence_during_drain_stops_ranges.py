@@ -1,6 +1,5 @@
 """If a chassis falls silent while another is drained, ranges stop though four nodes in two domains answer."""
 
-# Expected to fail in some runs: bug 906.
 # Six nodes in three chassis. In the control it falls silent 2 s earlier, so the drain is refused.
 
 import signal

@@ -19,7 +19,7 @@ with holdfast.open(retry_for=20) as store:
 pause = "true" if CONTROL else "touch pause"
 output = play(
     f"""sbatch --nodes=8 job.sbatch --spares 2 "$PYTHON" rank.py; await test -e ready; sleep 3
-    {pause}; sleep 1; holdfast drain --dir holdfast-1 n3 || true; sleep 6
+    {pause}; sleep 1; holdfast drain --dir holdfast-1 n3 --force || true; sleep 6
     touch go""",
     {"rank.py": RANK},
     timeout=90,

@@ -17,7 +17,7 @@ with holdfast.open(retry_for=30) as store:
 """
 output = play(
     f"""sbatch --nodes=6 job.sbatch --spares 1 --lost-after 3 $PYTHON model.py; await test -e ready-3
-    {"power_off n3" if CONTROL else "holdfast drain --dir holdfast-1 n3"}
+    {"power_off n3" if CONTROL else "holdfast drain --dir holdfast-1 n3 --force"}
     await grep -q 'restarting rank 3' slurm-1.out; touch end""",
     {"model.py": MODEL},
     ["KillWait=1"],
