@@ -21,7 +21,7 @@ constexpr Duration kLongestChunkRead = std::chrono::seconds(60);
 void overwrite(Client& client, std::span<const std::string> keys, Client::Make make,
                Client::Take take, bool gives_up_writers = false) {
   std::vector<size_t> with_chunks;
-  bool has_written = false;
+  size_t written = 0;
   try {
     client.run_all(
         2 * keys.size(), kSmallCallWindow,
@@ -32,9 +32,15 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
         [&](size_t index, Outcome&& outcome) {
           if (index % 2 == 0 && outcome.status == Status::kOk) with_chunks.push_back(index / 2);
           if (index % 2 == 0) return;
-          has_written = true;
+          ++written;
           take(index / 2, std::move(outcome));
         });
+  } catch (const CallFailed& failed) {
+    if (written == 0) throw;
+    // No repeat could read a list that is lost. Its chunks, if any, are swept after the reset.
+    if (written < keys.size() || !failed.outcome.is_lost) throw_after_write(failed);
+  }
+  try {
     for (const size_t index : with_chunks) {
       end_unfinished_puts(client, keys[index]);
       Uploads uploads(client, keys[index]);
@@ -42,8 +48,7 @@ void overwrite(Client& client, std::span<const std::string> keys, Client::Make m
           [&](const Upload& open) { return gives_up_writers || uploads.seems_stopped(open); });
     }
   } catch (const CallFailed& failed) {
-    if (has_written) throw_after_write(failed);
-    throw;
+    throw_after_write(failed);
   }
 }
 
