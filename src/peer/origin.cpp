@@ -120,10 +120,12 @@ void Origin::note_number(uint64_t number, const Pending& pending) {
 
 // Calls to ranges that are down must not take up the memory for calls, or the places of a batch.
 bool Origin::may_await_range(Pending& pending) {
+  return context_.view->serves(pending.range) || start_awaiting(pending);
+}
+
+bool Origin::start_awaiting(Pending& pending) {
   const Call& call = pending.call;
-  if (!is_user_call(call.op) || can_be_cancelled(call) || context_.view->serves(pending.range)) {
-    return true;
-  }
+  if (!is_user_call(call.op) || can_be_cancelled(call) || pending.awaits_range) return true;
   const uint64_t bytes = call.key.size() + call.value.size();
   if (awaiting_calls_ >= kMostAwaitingCalls ||
       awaiting_bytes_ + bytes > context_.settings.memory_budget / kBudgetPerAwaitingByte) {
@@ -339,6 +341,14 @@ void Origin::on_held(Pending& pending) {
   retry_by(pending, context_.now + context_.settings.call_deadline);
 }
 
+// A range with no holder is down for the keys that it lacks. Its primary ends their writes itself.
+void Origin::on_refused(uint64_t number, Pending& pending) {
+  const bool awaits_holder =
+      !is_write(pending.call.op) && context_.view->range(pending.range).holders.empty();
+  if (awaits_holder && !start_awaiting(pending)) return finish(number, {Status::kUnavailable});
+  note_setback(pending);
+}
+
 void Origin::on(Reply&& reply) {
   if (rest_checks_.on(reply)) return;
   const uint64_t number = reply.path.number;
@@ -353,7 +363,7 @@ void Origin::on(Reply&& reply) {
   context_.precedence.on_reply({pending.range, is_write(op), bytes},
                                milliseconds(reply.path.rest_ms), context_.now);
   // The reply's epoch fetches any view that this rank lacks.
-  if (reply.verdict == Verdict::kRefused) return note_setback(pending);
+  if (reply.verdict == Verdict::kRefused) return on_refused(number, pending);
   if (reply.verdict == Verdict::kHeld) return on_held(pending);
   if (reply.verdict == Verdict::kStreaming) return;
   if (reply.verdict == Verdict::kDropped) {

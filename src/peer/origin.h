@@ -131,6 +131,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] static CallGate::Demand demand_of(uint64_t number, const Pending& pending);
   [[nodiscard]] Pending& find(uint64_t number);
   bool may_await_range(Pending& pending);
+  [[nodiscard]] bool start_awaiting(Pending& pending);  // False if too many calls do.
   void stop_awaiting(Pending& pending);
   void note_number(uint64_t number, const Pending& pending);
   void on_admitted(uint64_t number, CallGate::Permit permit) override;
@@ -138,6 +139,7 @@ class Origin : private CallGate::Caller {
   void send(uint64_t number, Pending& pending);
   void hand_on(Request&& request, Pending& pending);
   void note_attempt(Pending& pending);
+  void on_refused(uint64_t number, Pending& pending);
   void on_held(Pending& pending);
   [[nodiscard]] bool goes_round(const Pending& pending) const;
   [[nodiscard]] bool doubts_link_to_target(const Pending& pending) const;
