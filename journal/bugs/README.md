@@ -32,6 +32,7 @@ Numbers are not consecutive. All testers were models.
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves (partly fixed) |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
+| [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
 
 ## Fixed
 
