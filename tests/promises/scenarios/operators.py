@@ -43,7 +43,7 @@ def _held_only_by(job: Job, ranks: list[int], keys: list[str]) -> set[str]:
     return {key for key in keys if set(_holders(job, key)) <= set(ranks)}
 
 
-def _reset(job: Job, lost: set[str]) -> None:
+def reset(job: Job, lost: set[str]) -> None:
     began = time.monotonic()
     job.command("recover", "--reset-lost")
     job.record.lost |= lost
@@ -70,7 +70,7 @@ def reset_lost(trial: Trial) -> None:
     trial.demand(unread == lost, f"the death of {holders} does not explain {sorted(unread ^ lost)}")
     told = {call.key for call in job.calls() if call.status == "lost"}
     trial.demand(told == lost, f"{sorted(told ^ lost)} are either unreadable or Lost, but not both")
-    _reset(job, lost)
+    reset(job, lost)
     job.ask([reader], "read", keys=keys, seconds=10)
     # The versions of the new values must still be above those of the lost ones.
     job.ask([reader], "claim", keys=keys)
@@ -102,7 +102,7 @@ def reset_under_writes(trial: Trial) -> None:
         job.ask([reader], "read", keys=counters, seconds=2)
         told = {call.key for call in job.calls() if call.status == "lost"}
         trial.demand(told == lost, f"the death of {holders} does not explain {sorted(told ^ lost)}")
-        _reset(job, lost)
+        reset(job, lost)
         cables.mend()
         trial.demand_recovery(hurt=guests)
         trial.nap(2)
