@@ -33,6 +33,9 @@ Numbers are not consecutive. All testers were models.
 | [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves (partly fixed) |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 | [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
+| [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
+| [1223](1223-reset-forgets-write-of-surviving-key.md) | 3 | A reset that keeps a key still forgets its writes that are under way |
+| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
 
 ## Fixed
 
@@ -422,6 +425,7 @@ Numbers are not consecutive. All testers were models.
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
+| [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -547,3 +551,4 @@ Numbers are not consecutive. All testers were models.
 | [1170](1170-cut-off-guests-fail-a-task.md) | 3 | Guests that were only cut off counted as crashed, and failed an innocent task |
 | [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
 | [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |
+| [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
