@@ -88,7 +88,7 @@ void OverloadFaults::plan_slow_links() {
     injector_.slow_links(victims, factor, length);
     std::set<NodeId> nodes;
     for (const Rank rank : victims) nodes.insert(cluster_.layout().node_of(rank));
-    if (factor > 2 && nodes.size() < cluster_.layout().node_count()) {
+    if (factor > 2 && 2 * nodes.size() < cluster_.layout().node_count()) {
       slow_ = injector_.ranks_of(std::vector(nodes.begin(), nodes.end()));
     }
   });
