@@ -102,10 +102,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   for (bool all_went = true; all_went && next < source.count;) {
     const size_t charge = source.charge(next);
     if (!await_room(visit, source, *group, charge, std::min(latest, patient_until))) break;
-    if (next > 0 && reactor_.now() >= latest) break;
-    if (next > 0 && !needs_no_room(source.pace, charge) &&
-        !has_room(charge, machine_.room(), false))
-      break;
+    if (ends_batch(source, next, latest)) break;
     if (would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
       group->done(next++, {.status = Status::kUnavailable});
       continue;
@@ -137,6 +134,14 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   }
   const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
   for (; next < source.count; ++next) group->done(next, {.status = refusal});
+}
+
+// Only a batch's first call goes to the rank late or with no room.
+bool Loop::ends_batch(const CallSource& source, size_t next, Time latest) const {
+  if (next == 0) return false;
+  const size_t charge = source.charge(next);
+  return reactor_.now() >= latest ||
+         (!needs_no_room(source.pace, charge) && !has_room(charge, machine_.room(), false));
 }
 
 // An account takes one more call of any size for as long as it is not full, so the largest value
