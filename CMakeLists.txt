@@ -79,7 +79,7 @@ holdfast_units(holdfast_core
   c_functions "^src/api/c_"
   membership "^src/(membership|kademlia)/"
   data "^src/(peer|replication|transfer|storage|flow)/"
-  calls "^src/(api|config|recipes|snapshot)/")
+  calls "^src/(api|config|policy|recipes|snapshot)/")
 holdfast_units(holdfast_tools sim "^sim/" harness "^harness/")
 holdfast_units(holdfast_cli testers "^cli/(bench|chaos|check|demo|sim)")
 

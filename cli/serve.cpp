@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "api/boundary.h"
-#include "api/sigterm_hold.h"
 #include "cli/command.h"
 #include "config/carried_settings.h"
 #include "config/launch_variables.h"
@@ -13,6 +12,7 @@
 #include "guest/attach.h"
 #include "holdfast/store.h"
 #include "peer/peer.h"
+#include "policy/sigterm_hold.h"
 #include "runtime/address.h"
 #include "snapshot/series.h"
 #include "tools/launcher/job_notes.h"

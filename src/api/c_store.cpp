@@ -4,11 +4,11 @@
 #include <cstring>
 
 #include "api/boundary.h"
-#include "api/health.h"
 #include "api/opening.h"
 #include "api/translate.h"
 #include "config/options.h"
 #include "holdfast/binding.h"
+#include "policy/health.h"
 #include "snapshot/saved_store.h"
 
 using namespace holdfast::core;

@@ -8,8 +8,6 @@
 
 #include "api/failure.h"
 #include "api/open_stores.h"
-#include "api/outset.h"
-#include "api/sigterm_hold.h"
 #include "config/carried_settings.h"
 #include "config/launch_variables.h"
 #include "config/options.h"
@@ -18,6 +16,8 @@
 #include "directory/launcher_marks.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
+#include "policy/outset.h"
+#include "policy/sigterm_hold.h"
 #include "snapshot/save_news.h"
 
 namespace holdfast::core {

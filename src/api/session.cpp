@@ -230,4 +230,10 @@ bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
   return true;
 }
 
+void Session::start_tidying() {
+  auto client = std::make_unique<SessionClient>(*this, SessionClient::Caller::kTask);
+  Caretaker::Hurry hurry = std::bind_front(&SessionClient::hurry_from, client.get());
+  caretaker_ = std::make_unique<Caretaker>(*local(), std::move(client), std::move(hurry));
+}
+
 }  // namespace holdfast::core

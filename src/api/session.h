@@ -11,13 +11,13 @@
 #include <mutex>
 #include <vector>
 
-#include "api/autosaver.h"
-#include "api/caretaker.h"
 #include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
 #include "config/options.h"
 #include "holdfast/holdfast.h"
+#include "policy/autosaver.h"
+#include "policy/caretaker.h"
 #include "rank/rank.h"
 #include "runtime/background_tasks.h"
 #include "runtime/thread.h"
@@ -63,7 +63,7 @@ class Session {
   void start_saving(const SavePlan& plan, Autosaver::Log log) {
     autosaver_ = std::make_unique<Autosaver>(*local_, plan, std::move(log));
   }
-  void start_tidying() { caretaker_ = std::make_unique<Caretaker>(*this); }
+  void start_tidying();
 
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] LocalRank* local() const { return local_; }

@@ -16,7 +16,7 @@ inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 inline constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
-// The process ID of the rank's task; see api/sigterm_hold.h.
+// The process ID of the rank's task; see policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
 
 // From `run` too, beside the series if there is one: the launch that was on record before the ranks

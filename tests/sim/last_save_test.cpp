@@ -69,7 +69,7 @@ class Ending {
     return status->value_or(Status::kTimeout);
   }
 
-  // As api/autosaver does.
+  // As policy/autosaver does.
   void recover_through(Process& process) {
     if (!process.live() || process.peer().dead_to_declare().empty()) return;
     Recovery recovery{.dead = process.peer().dead_to_declare(), .thinnings = cluster_.thinnings()};

@@ -6,13 +6,13 @@
 
 #include <thread>
 
-#include "api/tenancy.h"
 #include "base/checksum.h"
 #include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/spelling.h"
 #include "directory/directory.h"
 #include "directory/launcher_marks.h"
+#include "policy/tenancy.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/batch/earlier_runs.h"

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "api/sigterm_hold.h"
+#include "policy/sigterm_hold.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {

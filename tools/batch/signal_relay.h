@@ -22,7 +22,8 @@ sigset_t relayed_signals();
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
 // SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
-// it only afterwards. Ranks that get it sooner wait for the hold themselves (api/sigterm_hold.h).
+// it only afterwards. Ranks that get it sooner wait for the hold themselves
+// (policy/sigterm_hold.h).
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "api/health.h"
+#include "policy/health.h"
 
 namespace holdfast::tools {
 

@@ -1,4 +1,4 @@
-#include "api/sigterm_hold.h"
+#include "policy/sigterm_hold.h"
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-#include "api/outset.h"
+#include "policy/outset.h"
 
 #include <fmt/format.h>
 

@@ -1,8 +1,7 @@
-#include "api/caretaker.h"
+#include "policy/caretaker.h"
 
 #include <system_error>
 
-#include "api/session.h"
 #include "base/guard.h"
 #include "peer/peer.h"
 #include "recipes/upload_sweep.h"
@@ -33,8 +32,8 @@ std::vector<UploadKey> upload_keys_led_by(const Peer& peer, Member self) {
 
 }  // namespace
 
-Caretaker::Caretaker(Session& session)
-    : client_(session, SessionClient::Caller::kTask), rank_(*session.local()) {
+Caretaker::Caretaker(LocalRank& rank, std::unique_ptr<Client> client, Hurry hurry_from)
+    : rank_(rank), client_(std::move(client)), hurry_from_(std::move(hurry_from)) {
   try {
     thread_ = Thread("holdfast-tidy", [this] { work(); });
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
@@ -49,7 +48,7 @@ Caretaker::~Caretaker() {
 }
 
 void Caretaker::work() {
-  UploadSweep sweep(client_);
+  UploadSweep sweep(*client_);
   CrewPtr crew;
   while (rest(UploadSweep::kPeriod)) {
     try {
@@ -61,7 +60,7 @@ void Caretaker::work() {
           crew = std::make_shared<Crew>(peer.view());
       });
       // Like a task's, its calls go on during close and wait out failovers, but only for one run.
-      client_.hurry_from(Clock::now() + UploadSweep::kPeriod);
+      hurry_from_(std::chrono::steady_clock::now() + UploadSweep::kPeriod);
       if (crew) sweep.run(found, *crew);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next run repeats it.
     }

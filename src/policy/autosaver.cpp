@@ -1,4 +1,4 @@
-#include "api/autosaver.h"
+#include "policy/autosaver.h"
 
 #include <fmt/format.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "api/tenancy.h"
 #include "config/options.h"
+#include "policy/tenancy.h"
 #include "snapshot/restore.h"
 
 namespace holdfast::core {

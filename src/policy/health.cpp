@@ -1,4 +1,4 @@
-#include "api/health.h"
+#include "policy/health.h"
 
 #include <algorithm>
 #include <map>

@@ -1,4 +1,4 @@
-#include "api/tenancy.h"
+#include "policy/tenancy.h"
 
 #include <fmt/format.h>
 

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 
-#include "api/session_client.h"
 #include "rank/rank.h"
+#include "recipes/client.h"
 #include "runtime/thread.h"
 
 namespace holdfast::core {
@@ -12,15 +13,19 @@ namespace holdfast::core {
 // The thread that runs a rank's UploadSweep, until the rank stops.
 class Caretaker {
  public:
-  explicit Caretaker(Session& session);
+  // Sets the time from which the client no longer repeats its calls.
+  using Hurry = std::function<void(std::chrono::steady_clock::time_point)>;
+
+  Caretaker(LocalRank& rank, std::unique_ptr<Client> client, Hurry hurry_from);
   ~Caretaker();
 
  private:
   void work();
   bool rest(Duration span);  // False once stopped.
 
-  SessionClient client_;
   LocalRank& rank_;
+  std::unique_ptr<Client> client_;
+  Hurry hurry_from_;
   std::mutex mutex_;
   std::condition_variable stopping_;
   bool is_stopped_ = false;
