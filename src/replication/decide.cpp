@@ -4,7 +4,8 @@
 
 #include <array>
 #include <bit>
-#include <cstring>
+
+#include "base/log_keys.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,11 +17,7 @@ Value write_counter(int64_t count) {
 
 }  // namespace
 
-int64_t read_counter(const Value& value) {
-  uint64_t count = 0;
-  std::memcpy(&count, value.bytes().data(), sizeof count);
-  return static_cast<int64_t>(le64toh(count));
-}
+Value length_after(const Entry& entry) { return write_counter(entry.result.number + 1); }
 
 void decide(const Request& request, const KeyState& current, Version version, Entry& entry) {
   const auto store = [&](Value value, WriteResult result) {
@@ -34,6 +31,7 @@ void decide(const Request& request, const KeyState& current, Version version, En
     entry.result = {Status::kConflict, current.version};
     return;
   }
+  const bool is_counter = current.version == 0 || current.size == kCounterBytes;
   switch (request.op) {
     case Op::kPut:
     case Op::kPutIf:
@@ -59,9 +57,18 @@ void decide(const Request& request, const KeyState& current, Version version, En
         entry.result = {Status::kOk, version};
       }
       break;
+    case Op::kAppend:
+      if (!is_counter || current.count < 0 || current.count == INT64_MAX ||
+          request.value.size() >= kLargeValueBytes || !request.key.ends_with(kLengthSuffix)) {
+        entry.result = {Status::kInvalid, current.version};
+      } else {
+        store(request.value, {Status::kOk, version, current.count});
+        entry.effect = Effect::kStoreRecord;
+      }
+      break;
     case Op::kAdd:
       if (int64_t sum = 0;
-          (current.version != 0 && current.size != kCounterBytes) ||
+          !is_counter ||
           __builtin_add_overflow(current.count, static_cast<int64_t>(request.argument), &sum)) {
         entry.result = {Status::kInvalid, current.version};
       } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/counter.h"
 #include "wire/replication_messages.h"
 #include "wire/request_messages.h"
 
@@ -13,8 +14,8 @@ struct KeyState {
   Version guard = 0;  // The version of its guard. Only kPutGuarded needs it.
 };
 
-inline constexpr size_t kCounterBytes = sizeof(int64_t);
-int64_t read_counter(const Value& value);
+// The length of a user's log after an entry with Effect::kStoreRecord.
+Value length_after(const Entry& entry);
 
 // What a write does to a key in state `current`, if ordered with version `version`.
 // Fills the entry's result, effect and value.

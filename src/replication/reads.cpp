@@ -124,12 +124,16 @@ void Reads::on_commit(const Entry& entry) {
     note_replaced(entry);
   }
   if (waiters_.empty() || !stores(entry.effect)) return;
-  const auto found = waiters_.find(entry.key);
+  // A log's followers wait for its length.
+  const bool is_record = entry.effect == Effect::kStoreRecord;
+  const auto found =
+      is_record ? waiters_.find(std::string(length_key_of(entry.key))) : waiters_.find(entry.key);
   if (found == waiters_.end()) return;
+  const Value value = is_record ? length_after(entry) : entry.value;
   waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
     const Waiter& waiter = each.second;
     if (entry.result.version <= waiter.newer_than) return false;
-    services_.replier.answer(waiter.path, {.version = entry.result.version, .value = entry.value});
+    services_.replier.answer(waiter.path, {.version = entry.result.version, .value = value});
     return true;
   });
   if (found->second.empty()) waiters_.erase(found);

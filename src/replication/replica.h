@@ -2,7 +2,9 @@
 
 #include <deque>
 
+#include "base/log_keys.h"
 #include "replication/cuts.h"
+#include "replication/decide.h"
 #include "replication/recent_keys.h"
 #include "replication/records.h"
 #include "storage/table.h"
@@ -12,7 +14,8 @@
 namespace holdfast::core {
 
 constexpr bool stores(Effect effect) {
-  return effect == Effect::kStore || effect == Effect::kStoreStaged || effect == Effect::kStoreAll;
+  return effect == Effect::kStore || effect == Effect::kStoreStaged ||
+         effect == Effect::kStoreAll || effect == Effect::kStoreRecord;
 }
 inline size_t bytes_of(const Entry& entry) {
   return sizeof(Entry) + entry.key.size() + entry.value.size();
@@ -45,6 +48,7 @@ inline std::vector<std::string_view> erased_by(const Entry& entry) {
 template <class Visit>
 void for_each_key(const Entry& entry, Visit visit) {
   if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll) visit(entry.key);
+  if (entry.effect == Effect::kStoreRecord) visit(std::string(length_key_of(entry.key)));
   for (const Item& item : parcel_of(entry)) visit(item.key);
   for (const std::string_view key : erased_by(entry)) visit(std::string(key));
 }
@@ -100,6 +104,9 @@ class Replica {
       for (const Item& item : parcel_of(entry)) table.store(item.key, item.version, item.value);
     } else if (stores(entry.effect)) {
       table.store(entry.key, entry.result.version, entry.value);
+    }
+    if (entry.effect == Effect::kStoreRecord) {
+      table.store(length_key_of(entry.key), entry.result.version, length_after(entry));
     }
     if (entry.effect == Effect::kErase) table.erase(entry.key);
     if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));

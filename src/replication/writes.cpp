@@ -49,6 +49,7 @@ void Writes::index(Sequence sequence) {
   // A parcel of a restore is no key's state. By the time that users may write, its items are in
   // the table or inherited, and one that this primary still has to commit is a repeat.
   if (entry.effect == Effect::kNone || entry.effect == Effect::kStoreAll) return;
+  if (entry.effect == Effect::kStoreRecord) index_key(length_key_of(entry.key), sequence);
   if (entry.effect != Effect::kEraseAll) return index_key(entry.key, sequence);
   for (const std::string_view key : erased_by(entry)) index_key(key, sequence);
 }
@@ -103,11 +104,15 @@ bool Writes::predates_reset(const Request& request) const {
 
 KeyState Writes::state_of(std::string_view key, Op op) const {
   const auto count = [&](size_t size, const auto& value) {
-    return op == Op::kAdd && size == kCounterBytes ? read_counter(value()) : 0;
+    return (op == Op::kAdd || op == Op::kAppend) && size == kCounterBytes ? read_counter(value())
+                                                                          : 0;
   };
   if (const auto newest = newest_by_key_.find(key); newest != newest_by_key_.end()) {
     const Entry& entry = replica_.at(newest->second);
     if (erases(entry.effect)) return {};
+    if (entry.effect == Effect::kStoreRecord && key != entry.key) {
+      return {entry.result.version, kCounterBytes, entry.result.number + 1};
+    }
     const size_t size = entry.value.size();
     return {entry.result.version, size, count(size, [&] { return entry.value; })};
   }
@@ -132,7 +137,10 @@ void Writes::decide_erase_all(const Request& request, Version version, Entry& en
   keys.reserve(listed->size());
   for (const FingerprintView& each : *listed) {
     const KeyState current = state_of(each.key, request.op);
-    if (each.version != 0 && current.version == each.version) {
+    const bool matches = each.version == Fingerprint::kAnyVersion
+                             ? current.version <= request.argument
+                             : current.version == each.version;
+    if (current.version != 0 && matches) {
       keys.push_back(each.key);
       entry.replaced_bytes += each.key.size() + current.size;
     }
@@ -145,6 +153,19 @@ void Writes::decide_erase_all(const Request& request, Version version, Entry& en
   entry.effect = Effect::kEraseAll;
   entry.value = encode_value(keys);
   entry.result = {Status::kOk, version, static_cast<int64_t>(keys.size())};
+}
+
+// An append stores another key than it names. `current` then becomes that key's state.
+void Writes::decide_one(const Request& request, Version version, KeyState& current,
+                        Entry& entry) const {
+  decide(request, current, version, entry);
+  if (entry.effect == Effect::kStoreRecord) {
+    entry.key = record_key(request.key, entry.result.number);
+    current = state_of(entry.key, request.op);
+  }
+  if (current.version != 0 && entry.effect != Effect::kNone && entry.effect != Effect::kStoreAll) {
+    entry.replaced_bytes = request.key.size() + current.size;
+  }
 }
 
 bool Writes::would_conflict(const Request& request) const {
@@ -194,11 +215,7 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   } else if (erases_many(request)) {
     decide_erase_all(request, services_.context.view->version_at(generation_, sequence), entry);
   } else {
-    decide(request, current, services_.context.view->version_at(generation_, sequence), entry);
-    if (current.version != 0 && entry.effect != Effect::kNone &&
-        entry.effect != Effect::kStoreAll) {
-      entry.replaced_bytes = request.key.size() + current.size;
-    }
+    decide_one(request, services_.context.view->version_at(generation_, sequence), current, entry);
   }
 
   // A write that takes no more memory needs no room, so a full job can still count and hand over.
@@ -221,7 +238,7 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     }
   }
 
-  if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll) {
+  if (entry.effect != Effect::kNone && entry.effect != Effect::kEraseAll && entry.key.empty()) {
     entry.key = std::move(request.key);
   }
   replica_.append(std::move(entry));
@@ -243,6 +260,7 @@ void Writes::commit_next() {
   } else {
     unindex_key(entry.key, sequence);
   }
+  if (entry.effect == Effect::kStoreRecord) unindex_key(length_key_of(entry.key), sequence);
   if (auto& asker = askers_.front().path) {
     asker->ask_for_rest(pipeline_.rest());
     services_.replier.answer(std::move(*asker), outcome_of(entry.result));

@@ -46,6 +46,7 @@ class Writes {
   [[nodiscard]] KeyState state_of(const Request& request) const {
     return state_of(request.key, request.op);
   }
+  void decide_one(const Request& request, Version version, KeyState& current, Entry& entry) const;
   void decide_erase_all(const Request& request, Version version, Entry& entry) const;
   void index(Sequence sequence);
   void index_key(std::string_view key, Sequence sequence);

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/placed_as.h"
 #include "snapshot/format.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
@@ -68,7 +69,7 @@ class SavedStore final : public Endpoint {
   // The format lets a key be in any file, but a job saves it in that of its range.
   Outcome get(const std::string& key) {
     for (size_t tried = 0; tried < parts_.size(); ++tried) {
-      const size_t file = (hash_of(key) % parts_.size() + tried) % parts_.size();
+      const size_t file = (hash_of(placed_as(key)) % parts_.size() + tried) % parts_.size();
       const Index& index = index_of(file);
       const auto place = std::ranges::lower_bound(index, key, {}, &Place::key);
       if (place == index.end() || place->key != key) continue;

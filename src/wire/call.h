@@ -22,8 +22,12 @@ enum class Op : uint8_t {
   kPutGuarded,
   kErase,  // kNotFound if there was nothing to erase.
   // `argument` is the expected version. With a `value`, that lists the keys to erase instead, as
-  // Fingerprints of `key`'s range. Outcome::number counts them, and kConflict means none.
+  // Fingerprints of `key`'s range. Outcome::number counts them, and kConflict means none. One
+  // with kAnyVersion matches each version up to `argument`.
   kEraseIf,
+  // Adds 1 to the counter `key`, and stores `value`, which is not large, as the record that it
+  // counts. Outcome::number is the record's position. See base/log_keys.h.
+  kAppend,
   kAdd,  // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
   // A put that keeps the version in `argument`. If that is 0, `value` is a list of Items of `key`'s
   // range, and is not large. kConflict once the restore is over.

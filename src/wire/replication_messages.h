@@ -26,6 +26,8 @@ enum class Effect : uint8_t {
   kStore,
   kStoreStaged,
   kStoreAll,  // The value is a list of Items from a snapshot.
+  // The key is that of a user's log's record, at the result's number. The log's length follows it.
+  kStoreRecord,
   kErase,
   kEraseAll,  // The value is a list of keys, and the entry has no key of its own.
   kLast = kEraseAll,
