@@ -19,7 +19,7 @@ set_property(TARGET holdfast holdfast_cli APPEND PROPERTY BUILD_RPATH ${dependen
 install(TARGETS holdfast EXPORT Holdfast RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS holdfast_cli RUNTIME_DEPENDENCY_SET needed)
 install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfast
-  PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium libutf8proc libyaml-cpp
+  PRE_INCLUDE_REGEXES libabsl libfmt libisal libxxhash libsodium libutf8proc libyaml-cpp
   PRE_EXCLUDE_REGEXES .)
 if(TARGET holdfast_static)
   install(TARGETS holdfast_static EXPORT Holdfast)

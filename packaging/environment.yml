@@ -13,6 +13,7 @@ dependencies:
   - pkg-config
   - cli11
   - fmt >=9
+  - isa-l
   - libabseil
   - libsodium
   - libutf8proc

@@ -7,7 +7,8 @@ list(REMOVE_DUPLICATES suites)
 
 # The other suites start real threads and processes, so `ctest -j` leaves them room.
 set(deterministic_suites
-  base batch flow kademlia layers membership peer recipes replication sim storage transfer wire)
+  base batch flow isal_stand_in kademlia layers membership peer recipes replication sim storage
+  transfer wire)
 # ctest counts half cores. This is the most that a test reserves; schedule/ has what each one needs.
 set(real_properties PROCESSORS 8 LABELS real)
 # Tests of several builds may run in one ctest.
@@ -48,6 +49,8 @@ foreach(suite IN LISTS suites)
   gtest_discover_tests(${suite}_test TEST_PREFIX ${HOLDFAST_TEST_PREFIX}${suite}.
     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endforeach()
+
+target_link_libraries(isal_stand_in_test PRIVATE holdfast_isal_stand_in)
 
 add_executable(ending_rank chaos/rank/ending_rank.cpp)
 target_link_libraries(ending_rank PRIVATE holdfast fmt::fmt GTest::gtest_main)

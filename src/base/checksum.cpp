@@ -30,6 +30,8 @@ struct RunningHash::State {
 };
 
 RunningHash::RunningHash() : state_(std::make_unique<State>()) { reset(); }
+RunningHash::RunningHash(RunningHash&&) noexcept = default;
+RunningHash& RunningHash::operator=(RunningHash&&) noexcept = default;
 RunningHash::~RunningHash() = default;
 
 void RunningHash::reset() { XXH3_64bits_reset(&state_->xxh3); }

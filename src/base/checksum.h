@@ -21,6 +21,8 @@ inline constexpr size_t kCacheStepBytes = size_t{256} << 10;
 class RunningHash {
  public:
   RunningHash();
+  RunningHash(RunningHash&&) noexcept;
+  RunningHash& operator=(RunningHash&&) noexcept;
   ~RunningHash();
   void reset();
   void add(std::string_view bytes);

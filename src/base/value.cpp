@@ -187,6 +187,11 @@ Value Value::slice(size_t offset, size_t size) const {
   return value;
 }
 
+Value Value::compact() const {
+  const bool is_slice = block_ != nullptr && block_->kind == Block::Kind::kSlice;
+  return is_slice ? hollow(bytes(), size()) : *this;
+}
+
 Value Value::hollow(std::string_view head, size_t size) {
   if (size <= head.size()) return copy_of(head);
   Value value = Block::make(size, head.size(), checksum_of(head));

@@ -43,6 +43,8 @@ class Value {
 
   // Shares some of the bytes. It has no checksum, as that of the whole covers them.
   [[nodiscard]] Value slice(size_t offset, size_t size) const;
+  // This value, or a copy if it is a slice, so that storing it keeps no other bytes alive.
+  [[nodiscard]] Value compact() const;
 
   // A forked child cannot use the store, but would keep each old value alive once the parent has
   // replaced it. So it drops the bytes of large values that were stored and never lent to the user.
