@@ -8,6 +8,8 @@ from procs import CONTROL, run
 
 SIZE, PARTS, STEPS = 5, 40, 60
 # Each part depends on its neighbour's last state, so the ranks wait for each step to be whole.
+# The last step waits for the faults to end. Ranks that are done close, or `resume_all` in one that
+# wakes late would wait for them.
 MODEL = f"""
 saved = store.checkpoints('model', {PARTS})
 def state(step, part):
@@ -16,6 +18,8 @@ def live():
     step, ranks = saved.resume_all() or 0, saved.ranks()
     life = hash((step, *ranks))
     for step in range(step, {STEPS}):
+        if step == {STEPS - 1}:
+            store.wait('calm', timeout=None)
         for part in range(ranks.index(store.rank), {PARTS}, len(ranks)):
             own, other = state(step, part), state(step, part + 1)
             if own is None or other is None:
@@ -34,7 +38,9 @@ while True:
         if live(): break
     except holdfast.Conflict:
         pass
-[int(saved.get({STEPS}, part)[0]) for part in range({PARTS})]
+bits = [int(saved.get({STEPS}, part)[0]) for part in range({PARTS})]
+store.close()
+bits
 """
 
 
@@ -51,10 +57,12 @@ def scenario(job):
         ranks[victim + 1].pause()
         time.sleep(2)
         ranks[victim + 1].resume()
+    job.guest().must("store.put('calm', b''); store.close()")
     right = list(range(PARTS))
     for _ in range(STEPS):
         right = [(3 * own + other) % 1000003 for own, other in zip(right, right[1:] + right[:1])]
-    return [rank.answer(120) for rank in ranks] != [right] * SIZE and "the model's bits are wrong"
+    ends = [rank.answer(120) for rank in ranks]
+    return ends != [right] * SIZE and f"the ranks gave {[e == right or e for e in ends]}"
 
 
 run(scenario)

@@ -5,7 +5,6 @@ killed just after that commit and restarted.
 With --control nobody writes the key meanwhile.
 """
 
-# Needs: cores.
 from late_commit import absent_after_wait
 from procs import CONTROL, run
 

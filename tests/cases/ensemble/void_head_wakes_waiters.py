@@ -4,7 +4,6 @@ if its writer was paused for 13 s just before its commit on an absent key.
 With --control the pause is short.
 """
 
-# Needs: cores.
 from late_commit import absent_after_wait
 from procs import CONTROL, run
 

@@ -1,6 +1,6 @@
 """A library to preload, which makes the files of snapshots slow to sync."""
 
-import subprocess
+import compiled
 
 SOURCE = r"""
 #define _GNU_SOURCE
@@ -21,7 +21,5 @@ int fsync(int file) {
 def on_sync(place, statement):
     """Gives the words to put before a command, so that it runs the C `statement` before it syncs
     a range's `file`."""
-    library = place.root + "/slow_disk.so"
-    build = ["gcc", "-shared", "-fPIC", "-w", "-DON_SYNC=" + statement, "-o", library, "-xc", "-"]
-    subprocess.run(build, input=SOURCE, text=True, check=True)
+    library = compiled.library(place.root + "/slow_disk.so", SOURCE, "-DON_SYNC=" + statement)
     return ["sh", "-c", f'LD_PRELOAD="$LD_PRELOAD {library}" exec "$@"', "-"]
