@@ -147,7 +147,7 @@ bool Guest::dispatch(CallId id, GuestLine& served) {
   Pending& pending = pending_[id];
   const Call& call = pending.call;
   const uint64_t answer_bytes = call.op == Op::kGet && pending.answer_bytes == 0
-                                    ? answer_sizes_.guess(call.key)
+                                    ? answer_sizes_.guess(call)
                                     : pending.answer_bytes;
   GuestLine& own = line(std::max<uint64_t>(call.value.size(), answer_bytes) >= kLargeValueBytes);
   if (&own == &served) return forward(id, pending, answer_bytes);
@@ -262,7 +262,7 @@ void Guest::on_answer(GuestOutcome&& answer) {
   const Op op = pending.call.op;
   const Status status = answer.outcome.status;
   if (op == Op::kGet && (status == Status::kOk || status == Status::kNotFound)) {
-    answer_sizes_.note(pending.call.key,
+    answer_sizes_.note(pending.call,
                        std::max<uint64_t>({answer.outcome.value.size(), answer.withheld_bytes,
                                            answer.value.value_or(BlockHandle{}).size}));
   }

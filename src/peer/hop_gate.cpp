@@ -29,7 +29,7 @@ bool HopGate::admit(const Request& request) {
   const Window::Cost cost =
       is_write(request.op)
           ? cost_of_call(request.key.size(), request.value.size(), context_.layout().copies())
-          : cost_of_read(request.key.size(), answer_sizes_.last(AnswerSizes::kind_of(request.key)));
+          : cost_of_read(request.key.size(), answer_sizes_.last(AnswerSizes::kind_of(request)));
   const LineId id(request.range, cost.track());
   if (!lines_.contains(id) &&
       windows_.room_at(request.range, cost, request.began) <= context_.now) {
@@ -53,7 +53,7 @@ void HopGate::note_flight(const Request& request, NodeWindows::Share share, Dura
   Flight& flight = flights_[name_of(request.path)];
   flight.share.abandon(context_.now);
   flight = {std::move(share), context_.now, waited};
-  if (request.op == Op::kGet) flight.key_kind = AnswerSizes::kind_of(request.key);
+  if (request.op == Op::kGet) flight.key_kind = AnswerSizes::kind_of(request);
 }
 
 void HopGate::on(Reply& reply) {

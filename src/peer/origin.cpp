@@ -74,7 +74,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     return report(pending, {op == Op::kSettle ? Status::kInvalid : Status::kUnavailable});
   }
   if (!is_write(op)) {
-    pending.key_kind = AnswerSizes::kind_of(pending.call.key);
+    pending.key_kind = AnswerSizes::kind_of(pending.call);
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
   }
   pending.waited_before = refusals_.take(pending.call.key, context_.now);

@@ -13,13 +13,14 @@ constexpr size_t kMaxSharers = size_t{1} << 16;
 constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
 
 auto question(const Request& request) {
-  return std::tie(request.op, request.generation, request.target, request.argument, request.hold,
-                  request.key);
+  return std::tuple(request.op, request.generation, request.target, request.argument, request.hold,
+                    std::string_view(request.key), request.value.bytes());
 }
 
 uint64_t share_of(const Request& request) {
   uint64_t hash = position_of(request.key) * kOdd + request.argument;
   hash = hash * kOdd + request.generation.value;
+  hash += uint64_t{request.value.checksum()} << 32;  // Of its excerpt.
   return (hash * kOdd + (request.op == Op::kWait ? 2 : 0) + uint64_t{4} * request.hold) | 1;
 }
 

@@ -44,6 +44,8 @@ void Primary::charge(Request& request) {
   if (request.op == Op::kGet) {
     const std::optional<Row> row = replica_.table.find(request.key);
     bytes = row ? row->value_size() : 0;
+    if (const auto part = Excerpt::asked_by(request.value))
+      bytes = part->bytes_before(bytes, bytes);
   }
   request.path.ask_for_rest(context.precedence.charge(bytes, context.now));
 }

@@ -52,8 +52,8 @@ void Reads::answer(Request&& request) {
     outcome = replica_.cuts.check(request);
   } else if (const auto row = replica_.table.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
-    outcome.version = row->version();
-    outcome.value = row->value();
+    return cutter_.answer(std::move(request.path), request.value,
+                          {.version = row->version(), .value = row->value()});
   } else if (request.op == Op::kGet) {
     outcome.status = Status::kNotFound;
   } else if (request.hold == 0) {
@@ -64,7 +64,7 @@ void Reads::answer(Request&& request) {
     // It outlasts its hold, so that it is still here while its origin checks and has it held again.
     const Time expires = services_.context.now + 2 * request.hold_time() + kResendBackstop;
     const ReturnPath::Way way = request.path.way();
-    const Waiter waiter{std::move(request.path), request.argument, expires};
+    const Waiter waiter{std::move(request.path), request.argument, expires, request.value};
     waiter_count_ += waiters_[request.key].insert_or_assign(way, waiter).second ? 1 : 0;
     sweep_at_ = std::min(sweep_at_, expires);
     return;
@@ -133,16 +133,17 @@ void Reads::on_commit(const Entry& entry) {
   waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
     const Waiter& waiter = each.second;
     if (entry.result.version <= waiter.newer_than) return false;
-    services_.replier.answer(waiter.path, {.version = entry.result.version, .value = value});
+    cutter_.answer(waiter.path, waiter.excerpt, {.version = entry.result.version, .value = value});
     return true;
   });
   if (found->second.empty()) waiters_.erase(found);
 }
 
 Time Reads::tick() {
-  if (replica_.cuts.is_idle()) return expire_waiters();
+  const Time due = std::min(cutter_.tick(), expire_waiters());
+  if (replica_.cuts.is_idle()) return due;
   const Time cuts_at = replica_.cuts.tick(services_.context.now, services_.spare_memory().critical);
-  return std::min(cuts_at, expire_waiters());
+  return std::min(cuts_at, due);
 }
 
 Time Reads::expire_waiters() {

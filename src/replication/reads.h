@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/excerpt_cutter.h"
 #include "replication/replica.h"
 #include "replication/services.h"
 
@@ -26,6 +27,7 @@ class Reads {
     ReturnPath path;
     Version newer_than;
     Time expires;
+    Value excerpt;
   };
 
   // A wait that is held again by the same way replaces itself.
@@ -40,6 +42,7 @@ class Reads {
   const Services& services_;
   Replica& replica_;
   Generation generation_;
+  ExcerptCutter cutter_{services_};
   absl::btree_map<std::string, Waiters> waiters_;
   size_t waiter_count_ = 0;
   Time sweep_at_ = kNever;

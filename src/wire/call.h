@@ -12,7 +12,7 @@ namespace holdfast::core {
 
 // What a rank can be asked to do. Compound inputs and results are encoded in a `value`.
 enum class Op : uint8_t {
-  // Reads of `key`.
+  // Reads of `key`. A `value` asks for only some of its bytes; see wire/excerpt.h.
   kGet,
   kWait,  // Until its version is above `argument`; kTimeout after `timeout`.
   // Writes of `key`. Outcome::version is the new version, or the current one with kConflict.
