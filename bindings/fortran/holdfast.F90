@@ -27,6 +27,8 @@ module holdfast
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
             holdfast_put_many, holdfast_start_get_many, holdfast_start_put_many, holdfast_scan, &
             holdfast_erase_prefix, holdfast_snapshot
+  public :: holdfast_confined, holdfast_stat, holdfast_get_range, holdfast_get_range_into, &
+            holdfast_wait_version
   public :: holdfast_open_snapshot, holdfast_status, holdfast_put_array, holdfast_get_array, &
             holdfast_array_shape, holdfast_erase_array, holdfast_barrier, holdfast_checkpoints, &
             holdfast_checkpoints_open, holdfast_checkpoints_put, holdfast_checkpoints_latest, &
@@ -63,6 +65,8 @@ module holdfast
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
       array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
       checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
+    procedure :: confined => holdfast_confined, stat => holdfast_stat, &
+      get_range => holdfast_get_range, wait_version => holdfast_wait_version
     procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
     generic :: down_ranks => down_ranks32, down_ranks64
     generic :: barrier => barrier32, barrier64
@@ -74,6 +78,10 @@ module holdfast
       get_into4, get_into5, get_into6, get_into7
     generic :: get_into => get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
+    procedure, private :: range_into0, range_into1, range_into2, range_into3, &
+      range_into4, range_into5, range_into6, range_into7
+    generic :: get_range_into => range_into0, range_into1, range_into2, range_into3, &
+      range_into4, range_into5, range_into6, range_into7
 #define SECTION STORE_METHODS
 #include "holdfast_kinds.inc"
   end type
@@ -93,6 +101,10 @@ module holdfast
   interface holdfast_get_into
     module procedure get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
+  end interface
+  interface holdfast_get_range_into
+    module procedure range_into0, range_into1, range_into2, range_into3, &
+      range_into4, range_into5, range_into6, range_into7
   end interface
 #define SECTION STORE_INTERFACES
 #include "holdfast_kinds.inc"
@@ -140,6 +152,18 @@ contains
     store%size = raw_size(store%raw)
   end subroutine
 
+  ! Makes another handle. Its close frees only that handle.
+  type(holdfast_result) function holdfast_confined(store, prefix, handle, read_only) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: prefix
+    type(holdfast_store), intent(out) :: handle
+    class(*), intent(in), optional :: read_only
+    call adopt(raw_confine(store%raw, prefix, len_trim(prefix, c_size_t), &
+                           merge(1_c_int, 0_c_int, is_set(read_only)), handle%raw), outcome)
+    handle%rank = raw_rank(handle%raw)
+    handle%size = raw_size(handle%raw)
+  end function
+
   ! If it succeeds it also frees the store, so no other thread may be using it.
   type(holdfast_result) function holdfast_close(store, timeout) result(outcome)
     class(holdfast_store), intent(inout) :: store
@@ -179,6 +203,34 @@ contains
     call adopt(raw_run(store%raw, raw_call(op_get, trimmed(key))), outcome)
   end function
 
+  ! Skips `offset` bytes, and reads up to `size`, or else all the rest, as the string outcome%value.
+  type(holdfast_result) function holdfast_get_range(store, key, offset, size) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    class(*), intent(in) :: offset
+    class(*), intent(in), optional :: size
+    type(raw_call) :: one
+    one = raw_call(op_get_range, trimmed(key), amount=whole(offset))
+    one%buffer%size = huge(one%buffer%size)
+    if (present(size)) one%buffer%size = whole(size)
+    if (one%buffer%size < 0) one%amount = no_number  ! C has no negative size to refuse.
+    call adopt(raw_run(store%raw, one), outcome)
+  end function
+
+  ! `element` is an array's type, such as "f8". For plain bytes it is "", and there are no extents.
+  type(holdfast_result) function holdfast_stat(store, key, extents, element) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: key
+    integer(c_int64_t), allocatable, intent(out), optional :: extents(:)
+    character(*), intent(out), optional :: element
+    type(raw_array) :: array
+    character(size(array%element)) :: text
+    call adopt(raw_stat(store%raw, key, len_trim(key, c_size_t), array), outcome)
+    if (present(extents)) extents = array%shape(:array%dimensions)
+    text = transfer(array%element, text)
+    if (present(element)) element = text(:index(text, c_null_char) - 1)
+  end function
+
   ! One assumed-rank argument would do, but gfortran 12 then loses the length of a string.
 #define PACKED(value, fill) scalar_bytes(value)
 #define DROP(value, bytes)
@@ -187,6 +239,7 @@ contains
 #define PUT put0
 #define PUT_IF put_if0
 #define GET_INTO get_into0
+#define RANGE_INTO range_into0
 #include "holdfast_values.inc"
 #undef PACKED
 #undef DROP
@@ -198,34 +251,41 @@ contains
 #define PUT put1
 #define PUT_IF put_if1
 #define GET_INTO get_into1
+#define RANGE_INTO range_into1
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:)
 #define GET_INTO get_into2
+#define RANGE_INTO range_into2
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:)
 #define PUT put3
 #define PUT_IF put_if3
 #define GET_INTO get_into3
+#define RANGE_INTO range_into3
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:,:)
 #define PUT put4
 #define PUT_IF put_if4
 #define GET_INTO get_into4
+#define RANGE_INTO range_into4
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:,:,:)
 #define PUT put5
 #define PUT_IF put_if5
 #define GET_INTO get_into5
+#define RANGE_INTO range_into5
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:,:,:,:)
 #define PUT put6
 #define PUT_IF put_if6
 #define GET_INTO get_into6
+#define RANGE_INTO range_into6
 #include "holdfast_values.inc"
 #define ANY_VALUE type(*), dimension(:,:,:,:,:,:,:)
 #define PUT put7
 #define PUT_IF put_if7
 #define GET_INTO get_into7
+#define RANGE_INTO range_into7
 #include "holdfast_values.inc"
 
   type(holdfast_result) function holdfast_erase(store, key) result(outcome)
@@ -254,11 +314,28 @@ contains
     character(*), intent(in), target :: key
     integer(c_int64_t), intent(in), optional :: newer_than
     class(*), intent(in), optional :: timeout
-    type(raw_call) :: one
-    one = raw_call(op_wait, trimmed(key), timeout=2)
+    call adopt(raw_run(store%raw, wait_call(op_wait, trimmed(key), newer_than, timeout)), outcome)
+  end function
+
+  ! The same, without the value.
+  type(holdfast_result) function holdfast_wait_version(store, key, newer_than, timeout) &
+      result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    integer(c_int64_t), intent(in), optional :: newer_than
+    class(*), intent(in), optional :: timeout
+    call adopt(raw_run(store%raw, wait_call(op_wait_version, trimmed(key), newer_than, timeout)), &
+               outcome)
+  end function
+
+  type(raw_call) function wait_call(op, key, newer_than, timeout) result(one)
+    integer(c_int), intent(in) :: op
+    type(raw_bytes), intent(in) :: key
+    integer(c_int64_t), intent(in), optional :: newer_than
+    class(*), intent(in), optional :: timeout
+    one = raw_call(op, key, timeout=2)
     if (present(newer_than)) one%version = newer_than
     if (present(timeout)) one%timeout = seconds(timeout)
-    call adopt(raw_run(store%raw, one), outcome)
   end function
 
   type(holdfast_result) function holdfast_settle(store, ticket) result(outcome)

@@ -5,7 +5,7 @@ module holdfast_numbers
   use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64, real128
   implicit none
   private
-  public :: whole, seconds, no_number
+  public :: whole, seconds, is_set, no_number
 
   ! What anything but a number is read as. No time, count or index may be negative.
   integer(int64), parameter :: no_number = -huge(0_int64)
@@ -27,6 +27,23 @@ contains
       whole = number
     type is (integer(int64))
       whole = number
+    end select
+  end function
+
+  ! A flag is set unless it is absent or a logical that is false.
+  logical function is_set(flag)
+    class(*), intent(in), optional :: flag
+    is_set = present(flag)
+    if (.not. is_set) return
+    select type (flag)
+    type is (logical(1))
+      is_set = flag
+    type is (logical(2))
+      is_set = flag
+    type is (logical(4))
+      is_set = flag
+    type is (logical(8))
+      is_set = logical(flag)
     end select
   end function
 

@@ -5,7 +5,7 @@ module holdfast_raw
 
   enum, bind(c)
     enumerator :: op_get = 0, op_get_into, op_put, op_put_if, op_erase, op_erase_if, op_add, &
-                  op_wait, op_settle
+                  op_wait, op_settle, op_get_range, op_get_range_into, op_wait_version
   end enum
 
   ! Whether pack_bytes copies the elements of a section with gaps, or only makes room for them.
@@ -115,6 +115,16 @@ module holdfast_raw
       type(raw_options), intent(in) :: options
       integer(c_size_t), value :: size
       type(c_ptr), intent(out) :: store
+    end function
+
+    type(raw_result) function raw_confine(store, prefix, length, read_only, confined) &
+        bind(c, name="holdfast_confine")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: prefix(*)
+      integer(c_size_t), value :: length
+      integer(c_int), value :: read_only
+      type(c_ptr), intent(out) :: confined
     end function
 
     type(raw_result) function raw_close(store, timeout) bind(c, name="holdfast_close")

@@ -63,6 +63,14 @@ module holdfast_raw_ensemble
       type(raw_array), intent(inout) :: array
     end function
 
+    type(raw_result) function raw_stat(store, key, length, array) bind(c, name="holdfast_stat")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: key(*)
+      integer(c_size_t), value :: length
+      type(raw_array), intent(out) :: array
+    end function
+
     type(raw_result) function raw_erase_array(store, key, length) &
         bind(c, name="holdfast_erase_array")
       import

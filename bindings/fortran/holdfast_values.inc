@@ -36,6 +36,20 @@
     UNPACK(buffer, bytes, merge(outcome%size, 0_c_size_t, outcome%ok))
   end function
 
+  ! The same for the bytes after the value's first `offset`.
+  type(holdfast_result) function RANGE_INTO(store, key, offset, buffer) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in), target :: key
+    class(*), intent(in) :: offset
+    ANY_VALUE, intent(inout), target :: buffer
+    type(raw_call) :: one
+    one = raw_call(op_get_range_into, trimmed(key), amount=whole(offset))
+    one%buffer = PACKED(buffer, unfilled)
+    call adopt(raw_run(store%raw, one), outcome)
+    UNPACK(buffer, one%buffer, merge(outcome%size, 0_c_size_t, outcome%ok))
+  end function
+
+#undef RANGE_INTO
 #undef ANY_VALUE
 #undef PUT
 #undef PUT_IF

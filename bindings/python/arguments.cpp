@@ -109,9 +109,17 @@ Argument::Argument(int op, py::handle key, py::handle data, py::handle number, p
   call.key = key_.bytes().data();
   call.key_size = key_.bytes().size();
   if (op == HOLDFAST_PUT || op == HOLDFAST_PUT_IF) take_value(data);
-  if (op == HOLDFAST_GET_INTO) take_buffer(data);
-  if (op == HOLDFAST_WAIT) call.timeout = seconds_of(timeout);
-  if (op == HOLDFAST_PUT_IF || op == HOLDFAST_ERASE_IF || op == HOLDFAST_WAIT) {
+  if (fills_buffer(call.op)) take_buffer(data);
+  if (op == HOLDFAST_GET_RANGE) {
+    constexpr const char* kRule = "a size must be an int from 0 to 2**64 - 1, or None for all";
+    call.capacity = data.is_none() ? SIZE_MAX : number_of<size_t>(data, kRule);
+  }
+  if (op == HOLDFAST_GET_RANGE || op == HOLDFAST_GET_RANGE_INTO) {
+    call.amount = number_of<int64_t>(number, "an offset must be an int from -2**26 to 2**63 - 1");
+  }
+  const bool is_wait = op == HOLDFAST_WAIT || op == HOLDFAST_WAIT_VERSION;
+  if (is_wait) call.timeout = seconds_of(timeout);
+  if (op == HOLDFAST_PUT_IF || op == HOLDFAST_ERASE_IF || is_wait) {
     call.version = number_of<uint64_t>(number, "a version must be an int from 0 to 2**64 - 1");
   }
   if (op == HOLDFAST_ADD) {
@@ -189,7 +197,7 @@ void Argument::take_buffer(py::handle data) {
 }
 
 holdfast_result Argument::delivered(const holdfast_result& result) const {
-  if (call.op != HOLDFAST_GET_INTO || !packed_ || result.status != HOLDFAST_OK) return result;
+  if (!fills_buffer(call.op) || !packed_ || result.status != HOLDFAST_OK) return result;
   if (array_) {
     unpack(array_, static_cast<char*>(call.buffer), result.size);
     return result;

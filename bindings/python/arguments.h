@@ -26,10 +26,15 @@ class Key {
 // None is for ever.
 double seconds_of(py::handle timeout);
 
+inline bool fills_buffer(holdfast_op op) {
+  return op == HOLDFAST_GET_INTO || op == HOLDFAST_GET_RANGE_INTO;
+}
+
 // One call, which keeps the memory that it points to in place.
 class Argument {
  public:
-  // `data` is the value or the buffer; `number` the version, the amount or the ticket.
+  // `data` is the value, the buffer or a range's size; `number` the version, amount, offset or
+  // ticket.
   Argument(int op, py::handle key, py::handle data, py::handle number, py::handle timeout);
   // From a holdfast.Call.
   explicit Argument(const py::tuple& call);

@@ -27,6 +27,15 @@ py::object get_array(const py::capsule& store, py::handle name, const Slices& sl
   });
 }
 
+// The size, version, type and shape, or None.
+py::object stat_key(const py::capsule& store, py::handle key) {
+  holdfast_array array{};
+  const holdfast_result result = on_name(holdfast_stat, store, key, &array);
+  if (result.status == HOLDFAST_NOT_FOUND) return py::none();
+  return py::make_tuple(checked(result).size, result.version, std::string(array.type),
+                        std::vector(array.shape, array.shape + array.dimensions));
+}
+
 py::object erase_array(const py::capsule& store, py::handle key) {
   return returned(HOLDFAST_ERASE, on_name(holdfast_erase_array, store, key));
 }
@@ -115,6 +124,7 @@ struct Ledger {
 void define_ensemble(py::module_& module) {
   module.def("put_array", put_array)
       .def("get_array", get_array)
+      .def("stat", stat_key)
       .def("erase_array", erase_array)
       .def("get_as_one_value", get_as_one_value)
       .def("barrier", barrier);

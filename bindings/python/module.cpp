@@ -184,6 +184,14 @@ struct Store {
     })};
   }
 
+  [[nodiscard]] Store confined(py::handle prefix, bool read_only) const {
+    const auto confine = [=](holdfast_store* own, const char* text, size_t size,
+                             holdfast_store** out) {
+      return holdfast_confine(own, text, size, read_only ? 1 : 0, out);
+    };
+    return {on_prefix(holdfast_free, confine, prefix)};
+  }
+
   [[nodiscard]] py::object status(py::handle interval) const {
     const double seconds = seconds_of(interval);
     return returned(HOLDFAST_GET,
@@ -323,6 +331,7 @@ PYBIND11_MODULE(_native, module) {
       .def(py::init(&Store::open))
       .def("rank", [](const Store& self) { return holdfast_rank(self.store.get()); })
       .def("size", [](const Store& self) { return holdfast_size(self.store.get()); })
+      .def("confined", &Store::confined)
       .def("close", &Store::close)
       .def("close_at_exit", &Store::close_at_exit)
       .def("leave", &Store::leave)

@@ -1,5 +1,6 @@
 #include "outcomes.h"
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 
@@ -29,6 +30,7 @@ class Item {
 struct Loaded {
   uint64_t version;
   size_t size;
+  int64_t number;
 };
 
 const char* exception_name(holdfast_status status) {
@@ -88,6 +90,10 @@ template <class Read, class Get>
 void define_read(py::class_<Read>& type, const Get& get) {
   type.def_property_readonly("version", [get](const Read& read) { return get(read).version; })
       .def_property_readonly("size", [get](const Read& read) { return get(read).size; })
+      .def_property_readonly(
+          "whole_size",
+          [get](const Read& read) { return std::max<size_t>(get(read).size, get(read).number); },
+          "The size of the whole value, of which a range is a part.")
       .def("__repr__", [](const py::object& read) {
         return py::str("<holdfast.{} of {} bytes, version {}>")
             .format(py::type::handle_of(read).attr("__name__"), read.attr("size"),
@@ -132,7 +138,7 @@ py::object outcome_of(holdfast_op op, const holdfast_result& result) {
   }
   if (result.status != HOLDFAST_OK) return exception_of(op, result);
   if (result.owner != nullptr) return py::cast(std::make_unique<Item>(result));
-  if (op == HOLDFAST_GET_INTO) return py::cast(Loaded{result.version, result.size});
+  if (fills_buffer(op)) return py::cast(Loaded{result.version, result.size, result.number});
   if (op == HOLDFAST_ADD) return py::int_(result.number);
   if (erases) return py::bool_(true);
   return py::int_(result.version);

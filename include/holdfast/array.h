@@ -33,6 +33,15 @@ struct Slice : holdfast_slice {
 };
 using Slices = std::vector<Slice>;
 
+// What a key holds.
+struct Stat {
+  std::size_t size = 0;  // In bytes. For an array, those of its elements.
+  std::uint64_t version = 0;
+  std::string type{};  // Such as "f8". Empty for plain bytes.
+  std::vector<std::int64_t> shape{};
+  Order order = Order::kAny;
+};
+
 namespace detail {
 
 template <class T>

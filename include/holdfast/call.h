@@ -113,6 +113,14 @@ class Call {
     call.raw_.capacity = buffer.size;
     return call;
   }
+  static Call get_range(std::string_view key, std::int64_t offset, std::size_t size = SIZE_MAX) {
+    return get_range_into(key, offset, {nullptr, size}).as(HOLDFAST_GET_RANGE);
+  }
+  static Call get_range_into(std::string_view key, std::int64_t offset, Buffer buffer) {
+    Call call = get_into(key, buffer).as(HOLDFAST_GET_RANGE_INTO);
+    call.raw_.amount = offset;
+    return call;
+  }
   static Call put(std::string_view key, Bytes value) { return {HOLDFAST_PUT, key, 0, value}; }
   static Call put_if(std::string_view key, Bytes value, std::uint64_t version) {
     return {HOLDFAST_PUT_IF, key, version, value};
@@ -130,6 +138,9 @@ class Call {
     Call call(HOLDFAST_WAIT, key, newer_than);
     call.raw_.timeout = timeout.count();
     return call;
+  }
+  static Call wait_version(std::string_view key, std::uint64_t newer_than, Seconds timeout) {
+    return wait(key, newer_than, timeout).as(HOLDFAST_WAIT_VERSION);
   }
   static Call settle(std::uint64_t ticket) {
     Call call(HOLDFAST_SETTLE, {});
@@ -160,6 +171,11 @@ class Call {
     raw_.version = version;
     raw_.value = value.data;
     raw_.value_size = value.size;
+  }
+
+  Call as(holdfast_op op) {
+    raw_.op = op;
+    return *this;
   }
 
   // A null pointer stays, so that the store still refuses one that has a size.

@@ -59,11 +59,17 @@ HOLDFAST_API holdfast_result holdfast_put_array(holdfast_store* store, const cha
  * NOT_FOUND. A `type` that is set must be the array's, and an `order` that is set is obeyed. With
  * `data` set, the shape must be that of the selection; otherwise `data` is allocated, for
  * holdfast_free_array. The fields that were unset are filled in. After an error or NOT_FOUND, the
- * caller's `data` may have been written to. A chunk that is missing is LOST. */
+ * caller's `data` may have been written to. A chunk that is missing is LOST. Only the selected
+ * elements travel, and they are all of one version. */
 HOLDFAST_API holdfast_result holdfast_get_array(holdfast_store* store, const char* key,
                                                 size_t key_size, const holdfast_slice* slices,
                                                 size_t slice_count, holdfast_array* array);
-/* Fills in all of `array` but its data. OK with `version`, or NOT_FOUND. */
+/* Describes any key, and moves none of its data. OK with `version` and `size`, or NOT_FOUND. For an
+ * array, `size` is the bytes of its elements, and all of `array` but its data is filled in. For
+ * plain bytes its `type` is "". `array` may be NULL. */
+HOLDFAST_API holdfast_result holdfast_stat(holdfast_store* store, const char* key, size_t key_size,
+                                           holdfast_array* array);
+/* Like holdfast_stat, without `size`. Plain bytes are INVALID_ARGUMENT. */
 HOLDFAST_API holdfast_result holdfast_describe_array(holdfast_store* store, const char* key,
                                                      size_t key_size, holdfast_array* array);
 HOLDFAST_API void holdfast_free_array(holdfast_array* array);

@@ -160,6 +160,16 @@ HOLDFAST_API void holdfast_leave_after_error(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);
 
+/* Makes another handle of the store, for a component that must stay out of the others' way.
+ * `prefix`, such as "diag/", goes before every key, name and prefix that the handle is given, and
+ * counts towards their limits. Scans leave it off. It has 0 to 899 bytes, and no NUL. With one,
+ * holdfast_snapshot is INVALID_ARGUMENT. With `read_only`, so is every call that would write.
+ * A handle that is made from this one has its limits too. Closing, leaving or freeing it ends only
+ * the handle, and `store` must stay open for it to work. */
+HOLDFAST_API holdfast_result holdfast_confine(holdfast_store* store, const char* prefix,
+                                              size_t prefix_size, int read_only,
+                                              holdfast_store** confined);
+
 HOLDFAST_API int holdfast_rank(const holdfast_store* store); /* -1 for a guest. */
 HOLDFAST_API int holdfast_size(const holdfast_store* store);
 /* Writes up to `capacity` of the ranks that are down, in rising order; `size` counts them all.
@@ -182,6 +192,14 @@ HOLDFAST_API holdfast_result holdfast_get(holdfast_store* store, const char* key
  * If it does not fit: INVALID_ARGUMENT, `size` is what it needs, and `buffer` is unchanged. */
 HOLDFAST_API holdfast_result holdfast_get_into(holdfast_store* store, const char* key,
                                                size_t key_size, void* buffer, size_t capacity);
+/* Like those two, for up to `size` or `capacity` bytes from `offset`. Only they travel, and they
+ * are all of one version. A negative offset, of up to 64 MiB, counts from the end. A range is
+ * clipped to the value: `size` is what was read, and `number` the size of the whole value. */
+HOLDFAST_API holdfast_result holdfast_get_range(holdfast_store* store, const char* key,
+                                                size_t key_size, int64_t offset, size_t size);
+HOLDFAST_API holdfast_result holdfast_get_range_into(holdfast_store* store, const char* key,
+                                                     size_t key_size, int64_t offset, void* buffer,
+                                                     size_t capacity);
 HOLDFAST_API holdfast_result holdfast_put(holdfast_store* store, const char* key, size_t key_size,
                                           const void* value, size_t value_size);
 /* Puts only if the key is at `version`, or absent if that is 0. Else CONFLICT. */
@@ -203,6 +221,11 @@ HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key
  * A timeout of up to 2 s ends by 1.92 s, so that the call keeps within 2 s. */
 HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                                            uint64_t newer_than, double timeout);
+/* Like holdfast_wait, but the value does not travel: OK with `version`, and its size as `number`.
+ */
+HOLDFAST_API holdfast_result holdfast_wait_version(holdfast_store* store, const char* key,
+                                                   size_t key_size, uint64_t newer_than,
+                                                   double timeout);
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
  * CANCELLED. UNKNOWN again, and never UNAVAILABLE, means that nobody can tell yet; ask again.
  * INVALID_ARGUMENT is final: the ticket is another store's, too old, or from before a reset of its
@@ -220,7 +243,10 @@ typedef enum holdfast_op {
   HOLDFAST_ERASE_IF = 5,
   HOLDFAST_ADD = 6,
   HOLDFAST_WAIT = 7,
-  HOLDFAST_SETTLE = 8
+  HOLDFAST_SETTLE = 8,
+  HOLDFAST_GET_RANGE = 9,
+  HOLDFAST_GET_RANGE_INTO = 10,
+  HOLDFAST_WAIT_VERSION = 11
 } holdfast_op;
 
 /* The arguments of one of the functions above. Set the fields that it lacks to 0. */
@@ -230,10 +256,10 @@ typedef struct holdfast_call {
   size_t key_size;
   const void* value;
   size_t value_size;
-  void* buffer; /* Must last until the result is handed over, or its task or queue is freed. */
-  size_t capacity;
+  void* buffer;     /* Must last until the result is handed over, or its task or queue is freed. */
+  size_t capacity;  /* For a range, `size`. */
   uint64_t version; /* For a wait, `newer_than`. */
-  int64_t amount;
+  int64_t amount;   /* For a range, `offset`. */
   uint64_t ticket;
   double timeout;
   uint64_t tag; /* The caller's own, copied to the result. */

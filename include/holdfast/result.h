@@ -84,7 +84,8 @@ class [[nodiscard]] Result {
   }
   // The size of the value, also after get_into.
   [[nodiscard]] std::size_t size() const { return raw_.size; }
-  // The new count after add; the keys erased after erase_prefix.
+  // The new count after add; the keys erased after erase_prefix; the whole value's size after
+  // get_range.
   [[nodiscard]] std::int64_t number() const { return raw_.number; }
   // With kUnknown, what to pass to Store::settle.
   [[nodiscard]] std::uint64_t ticket() const { return raw_.ticket; }

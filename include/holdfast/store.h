@@ -70,6 +70,8 @@ struct Options {
   }
 };
 
+enum class Access : int { kReadWrite, kReadOnly };
+
 // One rank of a job, or a guest. Thread-safe.
 class Store {
  public:
@@ -107,6 +109,13 @@ class Store {
   void leave() { holdfast_leave(raw()); }
   void leave_after_error() { holdfast_leave_after_error(raw()); }
 
+  // Another handle, which works for as long as this store is open. Its own end closes nothing else.
+  Expected<Store> confined(std::string_view prefix, Access access = Access::kReadWrite) {
+    return make<Store, holdfast_store>([&](auto** out) {
+      return holdfast_confine(raw(), prefix.data(), prefix.size(), static_cast<int>(access), out);
+    });
+  }
+
   [[nodiscard]] int rank() const { return holdfast_rank(raw()); }
   [[nodiscard]] int size() const { return holdfast_size(raw()); }
   Expected<std::vector<int>> down_ranks() {
@@ -118,6 +127,22 @@ class Store {
 
   Result get(std::string_view key) { return run(Call::get(key)); }
   Result get_into(std::string_view key, Buffer buffer) { return run(Call::get_into(key, buffer)); }
+  Result get_range(std::string_view key, std::int64_t offset, std::size_t size = SIZE_MAX) {
+    return run(Call::get_range(key, offset, size));
+  }
+  Result get_range_into(std::string_view key, std::int64_t offset, Buffer buffer) {
+    return run(Call::get_range_into(key, offset, buffer));
+  }
+  Expected<Stat> stat(std::string_view key) {
+    holdfast_array array{};
+    Result result(holdfast_stat(raw(), key.data(), key.size(), &array));
+    Stat found{result.size(),
+               result.version(),
+               array.type,
+               {array.shape, array.shape + array.dimensions},
+               static_cast<Order>(array.order)};
+    return {std::move(result), std::move(found)};
+  }
   Result put(std::string_view key, Bytes value) { return run(Call::put(key, value)); }
   Result put_if(std::string_view key, Bytes value, std::uint64_t version) {
     return run(Call::put_if(key, value, version));
@@ -129,6 +154,10 @@ class Store {
   Result add(std::string_view key, std::int64_t amount = 1) { return run(Call::add(key, amount)); }
   Result wait(std::string_view key, std::uint64_t newer_than = 0, Seconds timeout = Seconds(2)) {
     return run(Call::wait(key, newer_than, timeout));
+  }
+  Result wait_version(std::string_view key, std::uint64_t newer_than = 0,
+                      Seconds timeout = Seconds(2)) {
+    return run(Call::wait_version(key, newer_than, timeout));
   }
   Result settle(std::uint64_t ticket) { return run(Call::settle(ticket)); }
   Result run(const Call& call) { return Result(holdfast_run(raw(), Call::raw(&call))); }

@@ -39,34 +39,36 @@ void collect(Queue& queue, std::span<holdfast_result> results) {
 
 }  // namespace
 
-holdfast_result run_one(const std::shared_ptr<Session>& session, const holdfast_call& call) {
-  if (const char* fault = fault_in(call)) {
+holdfast_result run_one(const std::shared_ptr<Session>& session, const Scope& scope,
+                        const holdfast_call& call) {
+  if (const char* fault = fault_in(call, scope)) {
     return tagged(result_of(HOLDFAST_INVALID_ARGUMENT, fault), call.tag);
   }
   // A thread whose waits all end quickly would never reach the end of a slice.
-  if (call.op == HOLDFAST_WAIT) CallerState::allow_cancellation();
+  if (is_wait(call.op)) CallerState::allow_cancellation();
   // A thread has only one such call under way, so a small one need not wait for room.
   const CallOptions& options = session->call_options();
-  if (call.op == HOLDFAST_WAIT || charge_of(call) >= kLargeValueBytes ||
+  if (is_wait(call.op) || charge_of(call, scope) >= kLargeValueBytes ||
       is_patient(options.retry_for)) {
     holdfast_result result;
-    run_batch(session, {&call, 1}, {}, {&result, 1});
+    run_batch(session, scope, {&call, 1}, {}, {&result, 1});
     return result;
   }
   const ReserveAccess access(Need::kVital);
   const Session::Work work(*session);
-  Call own = translate(call);
+  Call own = translate(call, scope);
   own.is_alone = true;
   return translate(Shape(call), session->endpoint().run(std::move(own)), options.knows_lost);
 }
 
-void run_batch(const std::shared_ptr<Session>& session, std::span<const holdfast_call> calls,
-               holdfast_conversion conversion, std::span<holdfast_result> results) {
+void run_batch(const std::shared_ptr<Session>& session, const Scope& scope,
+               std::span<const holdfast_call> calls, holdfast_conversion conversion,
+               std::span<holdfast_result> results) {
   // A write that has started must get its own result.
   const ReserveAccess access(Need::kVital);
   std::ranges::fill(results, holdfast_result{});
   try {
-    Queue queue(session);
+    Queue queue(session, scope);
     queue.submit(calls, conversion, CallSource::Pace::kAsNeeded);
     collect(queue, results);
   } catch (const std::exception&) {

@@ -5,6 +5,7 @@
 
 #include "api/failure.h"
 #include "api/process_exit.h"
+#include "api/scope.h"
 #include "api/session.h"
 #include "base/memory_reserve.h"
 #include "runtime/caller_state.h"
@@ -14,6 +15,10 @@
 struct holdfast_store {
   std::shared_ptr<holdfast::core::Session> session;
   bool ends_at_exit = false;  // An exit handler has it, so it is not freed.
+  holdfast::core::Scope scope{};
+  // A handle from holdfast_confine. Closing it ends only the handle, and not the session.
+  bool is_confined = false;
+  std::atomic<bool> is_closed = false;
 };
 
 namespace holdfast::core {
@@ -54,10 +59,20 @@ std::span<T> required(T* first, size_t count, const char* what) {
 
 inline const std::shared_ptr<Session>& session_of(holdfast_store* store) {
   if (store == nullptr) throw Failure(HOLDFAST_CLOSED, "the store is not open; open it first");
+  if (store->is_closed) throw Failure(HOLDFAST_CLOSED, "this confined handle has been closed");
   return store->session;
 }
 
-inline Client& client_of(holdfast_store* store) { return session_of(store)->client(); }
+inline const Scope& scope_of(holdfast_store* store) {
+  session_of(store);
+  return store->scope;
+}
+
+// For a read-only handle, a client that refuses every write. So no recipe needs a check of its own.
+inline Client& client_of(holdfast_store* store) {
+  Session& session = *session_of(store);
+  return store->scope.is_read_only() ? session.read_only_client() : session.client();
+}
 
 template <class Handle>
 Handle& usable(Handle* handle) {
@@ -68,6 +83,11 @@ Handle& usable(Handle* handle) {
 inline std::string text_of(const char* first, size_t size, const char* what = "the name") {
   const auto bytes = required(first, size, what);
   return {bytes.begin(), bytes.end()};
+}
+
+// Every name that is given with a store goes through here, to get the handle's prefix.
+inline std::string name_in(holdfast_store* store, const char* name, size_t size) {
+  return scope_of(store).full_name({required(name, size, "the name").data(), size});
 }
 
 // For the project's own tools, which also make calls that the C API lacks.

@@ -20,8 +20,8 @@ namespace {
 
 static_assert(HOLDFAST_MAX_DIMENSIONS == kMaxDimensions);
 
-std::string array_key(const char* key, size_t size) {
-  std::string text = text_of(key, size);
+std::string array_key(holdfast_store* store, const char* key, size_t size) {
+  std::string text = name_in(store, key, size);
   check_name(text, "an array");
   return text;
 }
@@ -123,7 +123,7 @@ holdfast_result holdfast_put_array(holdfast_store* store, const char* key, size_
     const char* elements = elements_of(array);
     holdfast_result result = result_of(HOLDFAST_OK);
     result.version =
-        put_array(client_of(store), array_key(key, key_size), shape_of(*array), elements);
+        put_array(client_of(store), array_key(store, key, key_size), shape_of(*array), elements);
     return result;
   });
 }
@@ -133,7 +133,7 @@ holdfast_result holdfast_get_array(holdfast_store* store, const char* key, size_
                                    holdfast_array* array) {
   return guarded([&] {
     return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
-      return get_array(client_of(store), array_key(key, key_size), read);
+      return get_array(client_of(store), array_key(store, key, key_size), read);
     });
   });
 }
@@ -142,11 +142,26 @@ holdfast_result holdfast_describe_array(holdfast_store* store, const char* key, 
                                         holdfast_array* array) {
   return guarded([&] {
     required(array, "the array") = {};
-    const auto place = [&](const ArrayShape& shape) -> char* {
-      describe(shape, *array);
-      return nullptr;
-    };
-    return found_at(get_array(client_of(store), array_key(key, key_size), {{}, {}, place}));
+    const std::string name = array_key(store, key, key_size);
+    const KeyStat found = stat_of(client_of(store), name);
+    if (found.shape) describe(*found.shape, *array);
+    if (found.version != 0 && !found.shape) throw_no_array(name);
+    return found_at(found.version);
+  });
+}
+
+holdfast_result holdfast_stat(holdfast_store* store, const char* key, size_t key_size,
+                              holdfast_array* array) {
+  return guarded([&] {
+    if (array != nullptr) *array = {};
+    if (const char* fault = fault_in({HOLDFAST_GET, key, key_size}, scope_of(store))) {
+      throw std::invalid_argument(fault);
+    }
+    const KeyStat found = stat_of(client_of(store), name_in(store, key, key_size));
+    if (found.shape && array != nullptr) describe(*found.shape, *array);
+    holdfast_result result = found_at(found.version);
+    result.size = found.bytes;
+    return result;
   });
 }
 
@@ -155,10 +170,12 @@ void holdfast_free_array(holdfast_array* array) {
 }
 
 holdfast_result holdfast_erase_array(holdfast_store* store, const char* key, size_t key_size) {
-  if (key == nullptr || key_size == 0 || key_size > kMaxNameBytes) {
+  if (store == nullptr || key == nullptr || key_size == 0 ||
+      key_size > kMaxNameBytes - store->scope.prefix().size()) {
     return holdfast_erase(store, key, key_size);
   }
-  return guarded([&] { return found_at(erase_array(client_of(store), {key, key_size})); });
+  return guarded(
+      [&] { return found_at(erase_array(client_of(store), name_in(store, key, key_size))); });
 }
 
 holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key, size_t key_size) {
@@ -170,6 +187,6 @@ holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key
   holdfast_release(&got);
   return guarded([&] {
     return translate(Shape(holdfast_call{.op = HOLDFAST_GET}),
-                     get_as_one_value(client_of(store), {key, key_size}));
+                     get_as_one_value(client_of(store), name_in(store, key, key_size)));
   });
 }

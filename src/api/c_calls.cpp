@@ -14,6 +14,13 @@ holdfast_result run(holdfast_store* store, const holdfast_call& call) {
   return holdfast_run(store, &call);
 }
 
+holdfast_result run_wait(holdfast_store* store, holdfast_call wait, uint64_t newer_than,
+                         double timeout) {
+  wait.version = newer_than;
+  wait.timeout = timeout;
+  return run(store, wait);
+}
+
 // `calls()` returns `count` calls, and may throw.
 template <class Calls>
 holdfast_status run_all(holdfast_store* store, size_t count, holdfast_result* results,
@@ -22,7 +29,7 @@ holdfast_status run_all(holdfast_store* store, size_t count, holdfast_result* re
   const std::span all(results, count);
   const holdfast_result whole = guarded([&] {
     check_batch_size(count);
-    run_batch(session_of(store), calls(), conversion, all);
+    run_batch(session_of(store), scope_of(store), calls(), conversion, all);
   });
   if (whole.status != HOLDFAST_OK) std::ranges::fill(all, whole);
   const auto failed = std::ranges::find_if(all, [](const holdfast_result& result) {
@@ -43,7 +50,8 @@ std::vector<holdfast_call> calls_on(holdfast_op op, const holdfast_bytes* keys, 
 }  // namespace
 
 holdfast_result holdfast_run(holdfast_store* store, const holdfast_call* call) {
-  return guarded([&] { return run_one(session_of(store), required(call, "the call")); });
+  return guarded(
+      [&] { return run_one(session_of(store), scope_of(store), required(call, "the call")); });
 }
 
 holdfast_result holdfast_get(holdfast_store* store, const char* key, size_t key_size) {
@@ -53,6 +61,21 @@ holdfast_result holdfast_get(holdfast_store* store, const char* key, size_t key_
 holdfast_result holdfast_get_into(holdfast_store* store, const char* key, size_t key_size,
                                   void* buffer, size_t capacity) {
   return run(store, {HOLDFAST_GET_INTO, key, key_size, nullptr, 0, buffer, capacity});
+}
+
+holdfast_result holdfast_get_range(holdfast_store* store, const char* key, size_t key_size,
+                                   int64_t offset, size_t size) {
+  return run(store, {.op = HOLDFAST_GET_RANGE,
+                     .key = key,
+                     .key_size = key_size,
+                     .capacity = size,
+                     .amount = offset});
+}
+
+holdfast_result holdfast_get_range_into(holdfast_store* store, const char* key, size_t key_size,
+                                        int64_t offset, void* buffer, size_t capacity) {
+  return run(store,
+             {HOLDFAST_GET_RANGE_INTO, key, key_size, nullptr, 0, buffer, capacity, 0, offset});
 }
 
 holdfast_result holdfast_put(holdfast_store* store, const char* key, size_t key_size,
@@ -87,11 +110,12 @@ holdfast_result holdfast_add(holdfast_store* store, const char* key, size_t key_
 
 holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                               uint64_t newer_than, double timeout) {
-  return run(store, {.op = HOLDFAST_WAIT,
-                     .key = key,
-                     .key_size = key_size,
-                     .version = newer_than,
-                     .timeout = timeout});
+  return run_wait(store, {HOLDFAST_WAIT, key, key_size}, newer_than, timeout);
+}
+
+holdfast_result holdfast_wait_version(holdfast_store* store, const char* key, size_t key_size,
+                                      uint64_t newer_than, double timeout) {
+  return run_wait(store, {HOLDFAST_WAIT_VERSION, key, key_size}, newer_than, timeout);
 }
 
 holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket) {

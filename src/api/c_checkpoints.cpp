@@ -83,8 +83,8 @@ holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* nam
                                           int64_t parts, int64_t keep,
                                           holdfast_checkpoints** checkpoints) {
   return create(checkpoints, [&] {
-    return new holdfast_checkpoints{session_of(store),
-                                    {client_of(store), text_of(name, name_size), parts, keep}};
+    return new holdfast_checkpoints{
+        session_of(store), {client_of(store), name_in(store, name, name_size), parts, keep}};
   });
 }
 

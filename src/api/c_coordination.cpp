@@ -32,7 +32,7 @@ holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t
     const std::span<int> room = required(ranks, capacity, "the array of ranks");
     Client& client = client_of(store);
     const auto arrived =
-        barrier(client, text_of(name, name_size), client.now() + checked_timeout(timeout));
+        barrier(client, name_in(store, name, name_size), client.now() + checked_timeout(timeout));
     return arrived ? listed(*arrived, room) : result_of(HOLDFAST_TIMEOUT);
   });
 }
@@ -43,7 +43,7 @@ holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name, si
     const std::optional<Duration> length = duration_of(lease);
     if (!length || lease == 0) throw std::invalid_argument("a lease must be above 0 seconds");
     return new holdfast_ledger{session_of(store),
-                               {client_of(store), text_of(name, name_size), count, *length}};
+                               {client_of(store), name_in(store, name, name_size), count, *length}};
   });
 }
 

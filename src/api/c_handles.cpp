@@ -20,12 +20,13 @@ struct holdfast_task {
 
 struct holdfast_queue {
   std::shared_ptr<Session> session;
-  Queue queue{session};
+  Queue queue;
 };
 
 struct holdfast_cursor {
   std::shared_ptr<Session> session;
   Scanner scanner;
+  size_t hidden_bytes = 0;  // The prefix of the handle that began it.
   std::mutex mutex{};
   std::vector<Item> items{};
   std::vector<holdfast_entry> entries{};
@@ -33,12 +34,12 @@ struct holdfast_cursor {
 
 namespace {
 
-std::string checked_prefix(const char* prefix, size_t size) {
-  if (size > kMaxKeyBytes) {
+std::string checked_prefix(const Scope& scope, const char* prefix, size_t size) {
+  if (size > kMaxKeyBytes - scope.prefix().size()) {
     throw Failure(HOLDFAST_INVALID_ARGUMENT,
                   "the prefix is too long; a key has at most 1024 bytes");
   }
-  return text_of(prefix, size, "the prefix");
+  return scope.prefix() + text_of(prefix, size, "the prefix");
 }
 
 }  // namespace
@@ -54,7 +55,8 @@ holdfast_result holdfast_start_converted(holdfast_store* store, const holdfast_c
   return create(task, [&] {
     const auto& session = session_of(store);
     return new holdfast_task{
-        session, start_batch(session, required(calls, count, "the array of calls"), conversion)};
+        session, start_batch(session, store->scope, required(calls, count, "the array of calls"),
+                             conversion)};
   });
 }
 
@@ -66,7 +68,8 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
                     "the prefix is empty, which would erase every key; give at least one byte");
     }
     Session& session = *session_of(store);
-    auto job = [&session, text = checked_prefix(prefix, prefix_size)] {
+    if (store->scope.is_read_only()) throw std::invalid_argument(Scope::kReadOnly);
+    auto job = [&session, text = checked_prefix(store->scope, prefix, prefix_size)] {
       return erase_prefix(session, text);
     };
     const ReserveAccess access(Need::kVital);
@@ -82,6 +85,10 @@ holdfast_result holdfast_snapshot(holdfast_store* store, const char* path, holdf
     Session& session = *session_of(store);
     if (session.call_options().is_snapshot) {
       throw std::invalid_argument("a snapshot is no job, and cannot be saved; copy its directory");
+    }
+    if (!store->scope.prefix().empty()) {
+      throw std::invalid_argument(
+          "a snapshot has every key, and this handle is confined to a prefix; use the store's own");
     }
     // Resolved now, as the caller may change its working directory while the job runs.
     auto job = [&session, directory = std::filesystem::absolute(path)] {
@@ -117,7 +124,9 @@ holdfast_result holdfast_task_results(holdfast_task* task, holdfast_result* resu
 void holdfast_task_free(holdfast_task* task) { destroy(task); }
 
 holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** queue) {
-  return create(queue, [&] { return new holdfast_queue{session_of(store)}; });
+  return create(queue, [&] {
+    return new holdfast_queue{session_of(store), Queue(store->session, store->scope)};
+  });
 }
 
 holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls, size_t count) {
@@ -156,9 +165,11 @@ holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t 
   return create(cursor, [&] {
     Session& session = *session_of(store);
     const Session::Work work(session);
-    return new holdfast_cursor{store->session, Scanner(session.endpoint(), session.size(),
-                                                       checked_prefix(prefix, prefix_size),
-                                                       session.call_options().retry_for)};
+    return new holdfast_cursor{store->session,
+                               Scanner(session.endpoint(), session.size(),
+                                       checked_prefix(store->scope, prefix, prefix_size),
+                                       session.call_options().retry_for),
+                               store->scope.prefix().size()};
   });
 }
 
@@ -180,8 +191,9 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
     }
     cursor->entries.clear();
     for (const Item& item : cursor->items) {
-      if (is_hidden(item.key)) continue;
-      cursor->entries.push_back({item.key.c_str(), item.key.size(), item.version});
+      const std::string_view key = std::string_view(item.key).substr(cursor->hidden_bytes);
+      if (key.empty() || is_hidden(key)) continue;
+      cursor->entries.push_back({key.data(), key.size(), item.version});
     }
     *entries = cursor->entries.data();
     return result_with_size(cursor->entries.size());

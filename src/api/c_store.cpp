@@ -29,6 +29,17 @@ holdfast_options or_default(const holdfast_options* options, size_t size) {
 
 bool knows_lost(size_t size_of_options) { return size_of_options > sizeof(FirstOptions); }
 
+// One component must not end the store for the others.
+holdfast_result end_handle(holdfast_store* store, absl::FunctionRef<void(Session&)> end_session) {
+  return guarded([&] {
+    if (store != nullptr && store->is_confined) {
+      store->is_closed = true;
+    } else {
+      end_session(*session_of(store));
+    }
+  });
+}
+
 }  // namespace
 
 void holdfast_release(holdfast_result* result) {
@@ -72,8 +83,18 @@ holdfast_result(holdfast_attach)(const holdfast_options* options, holdfast_store
   return holdfast_attach_sized(options, sizeof(FirstOptions), store);
 }
 
+holdfast_result holdfast_confine(holdfast_store* store, const char* prefix, size_t prefix_size,
+                                 int read_only, holdfast_store** confined) {
+  return create(confined, [&] {
+    return new holdfast_store{
+        .session = session_of(store),
+        .scope = store->scope.narrowed(text_of(prefix, prefix_size, "the prefix"), read_only != 0),
+        .is_confined = true};
+  });
+}
+
 holdfast_result holdfast_close(holdfast_store* store, double timeout) {
-  return guarded([&] { session_of(store)->close(checked_timeout(timeout)); });
+  return end_handle(store, [&](Session& session) { session.close(checked_timeout(timeout)); });
 }
 
 void holdfast_close_implicitly(holdfast_store* store) {
@@ -82,7 +103,7 @@ void holdfast_close_implicitly(holdfast_store* store) {
         holdfast_close(static_cast<holdfast_store*>(own), HOLDFAST_FOREVER);
     if (result.status == HOLDFAST_FAILED) fail_at_exit(result.message);
   };
-  if (store != nullptr && defer_until_exit_status(close, store)) {
+  if (store != nullptr && !store->is_confined && defer_until_exit_status(close, store)) {
     store->ends_at_exit = true;
   } else {
     close(store);
@@ -90,16 +111,19 @@ void holdfast_close_implicitly(holdfast_store* store) {
 }
 
 void holdfast_leave(holdfast_store* store) {
-  guarded([&] { session_of(store)->leave(Leaving::kInGoodOrder, /*interruptible=*/true); });
+  end_handle(store, [](Session& session) {
+    session.leave(Leaving::kInGoodOrder, /*interruptible=*/true);
+  });
 }
 
 void holdfast_leave_after_error(holdfast_store* store) {
-  guarded([&] { session_of(store)->leave(Leaving::kAfterError, /*interruptible=*/true); });
+  end_handle(store,
+             [](Session& session) { session.leave(Leaving::kAfterError, /*interruptible=*/true); });
 }
 
 void holdfast_free(holdfast_store* store) {
   if (store != nullptr && store->ends_at_exit) return;
-  guarded([&] { session_of(store)->leave(); });
+  end_handle(store, [](Session& session) { session.leave(); });
   destroy(store);
 }
 

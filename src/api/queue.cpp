@@ -42,8 +42,7 @@ Duration time_spent_in(holdfast_conversion conversion) {
 
 // Any other call is due within the promised bound.
 bool waits_past_bound(const holdfast_call& call) {
-  return call.op == HOLDFAST_WAIT &&
-         call.timeout > std::chrono::duration<double>(kPromisedBound).count();
+  return is_wait(call.op) && call.timeout > std::chrono::duration<double>(kPromisedBound).count();
 }
 
 // From a wait's start to the moment at which its result is as urgent as that of a new call.
@@ -53,9 +52,8 @@ Duration respite_of(const holdfast_call& wait) {
   return std::clamp(timeout, kCallDeadline, kLongestShortWait) - kCallDeadline;
 }
 
-const char* fault_for(const holdfast_call& call, const CallOptions& options) {
-  const bool is_get = call.op == HOLDFAST_GET || call.op == HOLDFAST_GET_INTO;
-  return options.is_snapshot && !is_get ? kOnlyGets : fault_in(call);
+const char* fault_for(const holdfast_call& call, const Scope& scope, const CallOptions& options) {
+  return options.is_snapshot && !is_get(call.op) ? kOnlyGets : fault_in(call, scope);
 }
 
 }  // namespace
@@ -73,7 +71,7 @@ struct Queue::Member {
     return outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown;
   }
   [[nodiscard]] bool holds_submits_back() const {
-    return is_error() && fault == nullptr && shape.op != HOLDFAST_WAIT;
+    return is_error() && fault == nullptr && !is_wait(shape.op);
   }
 
   Shape shape{holdfast_call{}};
@@ -177,8 +175,10 @@ struct Queue::Mailbox {
   bool is_dropped = false;
 };
 
-Queue::Queue(std::shared_ptr<Session> session)
-    : session_(std::move(session)), mailbox_(std::make_shared<Mailbox>()) {}
+Queue::Queue(std::shared_ptr<Session> session, Scope scope)
+    : session_(std::move(session)),
+      scope_(std::move(scope)),
+      mailbox_(std::make_shared<Mailbox>()) {}
 
 Queue::~Queue() {
   if (session_->forked()) return;
@@ -217,10 +217,10 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     Member& member = group->members.emplace_back(
         Member{Shape(call), group.get(), index, waits_past_bound(call)});
     group->uncollected_plain += member.is_long_wait ? 0 : 1;
-    if (index < converted) member.fault = fault_for(call, session_->call_options());
+    if (index < converted) member.fault = fault_for(call, scope_, session_->call_options());
     if (index >= converted || member.fault != nullptr) continue;
     group->valid.push_back(index);
-    if (call.op == HOLDFAST_WAIT) {
+    if (is_wait(call.op)) {
       member.timeout = timeouts.insert(began + respite_of(call));
     } else {
       ++group->busy;
@@ -258,9 +258,9 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   }
 
   if (session_->call_options().is_snapshot) return read_snapshot(*group, calls);
-  const auto charge = [&](size_t turn) { return charge_of(calls[group->valid[turn]]); };
+  const auto charge = [&](size_t turn) { return charge_of(calls[group->valid[turn]], scope_); };
   const auto copy = [&](size_t turn) {
-    Call call = translate(calls[group->valid[turn]]);
+    Call call = translate(calls[group->valid[turn]], scope_);
     call.retry_for = retry_for;
     call.is_alone = is_alone;
     group->members[group->valid[turn]].started = true;
@@ -279,7 +279,7 @@ void Queue::read_snapshot(Group& group, std::span<const holdfast_call> calls) {
     Member& member = group.members[index];
     Outcome outcome{Status::kUnavailable};
     try {
-      outcome = session_->endpoint().run(translate(calls[index]));
+      outcome = session_->endpoint().run(translate(calls[index], scope_));
     } catch (const std::exception&) {
       member.fault = kUnreadable;
       member.fault_status = HOLDFAST_FAILED;

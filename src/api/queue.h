@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "api/scope.h"
 #include "api/session.h"
 #include "holdfast/binding.h"
 
@@ -11,7 +12,7 @@ namespace holdfast::core {
 // Calls in flight, and the outcomes of those that have finished. Thread-safe.
 class Queue {
  public:
-  explicit Queue(std::shared_ptr<Session> session);
+  Queue(std::shared_ptr<Session> session, Scope scope);
   Queue(const Queue&) = delete;
   Queue& operator=(const Queue&) = delete;
   ~Queue();  // Cancels its waits.
@@ -50,6 +51,7 @@ class Queue {
   [[nodiscard]] size_t held_up_here() const;
 
   std::shared_ptr<Session> session_;
+  Scope scope_;
   std::shared_ptr<Mailbox> mailbox_;  // Outlives the queue while calls are in flight.
   std::atomic<size_t> uncollected_ = 0;
   std::atomic<bool> is_interrupted_ = false;

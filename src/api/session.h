@@ -68,6 +68,7 @@ class Session {
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] LocalRank* local() const { return local_; }
   [[nodiscard]] Client& client() { return client_; }
+  [[nodiscard]] Client& read_only_client() { return read_only_client_; }
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
@@ -131,6 +132,7 @@ class Session {
   OpenStore place_;
   std::function<void()> note_left_;
   SessionClient client_{*this};
+  SessionClient read_only_client_{*this, SessionClient::Caller::kReadOnlyUser};
 
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;

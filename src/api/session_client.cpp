@@ -4,6 +4,7 @@
 
 #include "api/failure.h"
 #include "api/scanner.h"
+#include "api/scope.h"
 #include "api/session.h"
 #include "peer/peer.h"
 #include "runtime/caller_state.h"
@@ -28,6 +29,9 @@ class SessionFlight final : public Client::Flight {
   }
 
   void start(size_t first_index, std::vector<Call> calls) override {
+    if (caller_ == Caller::kReadOnlyUser && std::ranges::any_of(calls, is_write, &Call::op)) {
+      throw std::invalid_argument(Scope::kReadOnly);
+    }
     // Close lets calls finish, but a wait could hold it up for ever.
     auto work = caller_ == Caller::kTask ? nullptr : std::make_shared<Session::Work>(session_);
     if (calls.front().op == Op::kWait) {
@@ -66,7 +70,8 @@ class SessionFlight final : public Client::Flight {
     if (has_waits_ && session_.closing()) throw CallFailed({Status::kClosed});
     if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
     if (Clock::now() >= hurries_from_) session_.endpoint().stop_retrying(arrived_.get());
-    if (caller_ != Caller::kUser || !session_.is_interrupted()) return {};
+    const bool is_users = caller_ == Caller::kUser || caller_ == Caller::kReadOnlyUser;
+    if (!is_users || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
     throw Failure(HOLDFAST_INTERRUPTED);
   }

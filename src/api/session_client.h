@@ -15,7 +15,7 @@ class SessionClient final : public Client {
  public:
   // The library's own calls are neither repeated nor interrupted. A task's wait out failovers, and
   // go on while close waits for the task.
-  enum class Caller : uint8_t { kUser, kLibrary, kTask };
+  enum class Caller : uint8_t { kUser, kReadOnlyUser, kLibrary, kTask };
   // Every key is promised to be usable again within this time of a failure.
   static constexpr Duration kPatienceOfTasks = std::chrono::seconds(30);
 
@@ -32,6 +32,9 @@ class SessionClient final : public Client {
   std::vector<std::string> keys_with(const std::string& prefix) override;
   [[nodiscard]] std::optional<Member> member() const override;
   [[nodiscard]] bool is_guest() const override;
+  [[nodiscard]] bool is_read_only() const override {
+    return caller_ == Caller::kReadOnlyUser || is_snapshot();
+  }
   void inspect_view(absl::FunctionRef<void(const View&)> look) override;
   void log_event(std::string_view text) override { log_(text); }
   Member guest_seat() override;

@@ -11,9 +11,9 @@ namespace {
 
 class BatchTask : public Task {
  public:
-  BatchTask(std::shared_ptr<Session> session, std::span<const holdfast_call> calls,
-            holdfast_conversion conversion)
-      : queue_(std::move(session)), size_(calls.size()) {
+  BatchTask(std::shared_ptr<Session> session, const Scope& scope,
+            std::span<const holdfast_call> calls, holdfast_conversion conversion)
+      : queue_(std::move(session), scope), size_(calls.size()) {
     queue_.submit(calls, conversion);
   }
 
@@ -54,10 +54,10 @@ class JobTask : public Task {
 
 }  // namespace
 
-std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
+std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session, const Scope& scope,
                                   std::span<const holdfast_call> calls,
                                   holdfast_conversion conversion) {
-  return std::make_unique<BatchTask>(std::move(session), calls, conversion);
+  return std::make_unique<BatchTask>(std::move(session), scope, calls, conversion);
 }
 
 std::unique_ptr<Task> start_job(Session& session, Need need, std::function<int64_t()> job) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "api/scope.h"
 #include "api/session.h"
 #include "holdfast/binding.h"
 
@@ -22,7 +23,7 @@ class Task {
   virtual size_t take(std::span<holdfast_result> results) = 0;
 };
 
-std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session,
+std::unique_ptr<Task> start_batch(std::shared_ptr<Session> session, const Scope& scope,
                                   std::span<const holdfast_call> calls,
                                   holdfast_conversion conversion);
 std::unique_ptr<Task> start_job(Session& session, Need need, std::function<int64_t()> job);

@@ -9,6 +9,8 @@
 #include "recipes/hidden_keys.h"
 #include "runtime/bulk_yield.h"
 #include "runtime/call_source.h"
+#include "wire/codec.h"
+#include "wire/excerpt.h"
 
 namespace holdfast::core {
 namespace {
@@ -17,8 +19,8 @@ static_assert(HOLDFAST_MAX_KEY_SIZE == kMaxKeyBytes && HOLDFAST_MAX_VALUE_SIZE =
 
 constexpr const char* kBadTimeout = "a timeout must be 0 or more seconds";
 
-constexpr std::array kOps{Op::kGet,     Op::kGet, Op::kPut,  Op::kPutIf, Op::kErase,
-                          Op::kEraseIf, Op::kAdd, Op::kWait, Op::kSettle};
+constexpr std::array kOps{Op::kGet, Op::kGet,  Op::kPut,    Op::kPutIf, Op::kErase, Op::kEraseIf,
+                          Op::kAdd, Op::kWait, Op::kSettle, Op::kGet,   Op::kGet,   Op::kWait};
 
 constexpr std::array kStatuses{HOLDFAST_OK,        HOLDFAST_NOT_FOUND,   HOLDFAST_TIMEOUT,
                                HOLDFAST_CONFLICT,  HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN,
@@ -27,6 +29,29 @@ constexpr std::array kStatuses{HOLDFAST_OK,        HOLDFAST_NOT_FOUND,   HOLDFAS
 static_assert(kStatuses.size() == static_cast<size_t>(Status::kLast) + 1);
 
 bool stores_value(holdfast_op op) { return op == HOLDFAST_PUT || op == HOLDFAST_PUT_IF; }
+bool fills_buffer(holdfast_op op) {
+  return op == HOLDFAST_GET_INTO || op == HOLDFAST_GET_RANGE_INTO;
+}
+
+// Nothing if the call wants the whole value, or is no read.
+std::optional<Excerpt> excerpt_of(const Shape& shape) {
+  if (shape.op == HOLDFAST_WAIT_VERSION) return Excerpt{};
+  if (reads_range(shape.op)) return Excerpt::of_range(shape.offset, shape.capacity);
+  return std::nullopt;
+}
+
+const char* fault_in_key(const holdfast_call& call, const Scope& scope) {
+  if (call.key_size == 0) return "the key is empty; a key has 1 to 1024 bytes";
+  if (call.key_size > kMaxKeyBytes) return "the key is too long; a key has 1 to 1024 bytes";
+  if (call.key_size + scope.prefix().size() > kMaxKeyBytes) {
+    return "the key is too long; with the handle's prefix, a key has at most 1024 bytes";
+  }
+  if (call.key == nullptr) return "the key is a null pointer";
+  if ((stores_value(call.op) || call.op == HOLDFAST_ADD) && is_hidden({call.key, call.key_size})) {
+    return "the key contains \"\\0holdfast1/\", which marks the library's own keys; change it";
+  }
+  return nullptr;
+}
 
 void copy_value(const Shape& shape, const Value& value, holdfast_result& result) {
   result.size = value.size();
@@ -64,19 +89,15 @@ void check_batch_size(size_t calls) {
   }
 }
 
-const char* fault_in(const holdfast_call& call) {
+const char* fault_in(const holdfast_call& call, const Scope& scope) {
   if (static_cast<size_t>(call.op) >= kOps.size()) return "the call's op is not a holdfast_op";
+  if (scope.is_read_only() && is_write(kOps[call.op])) return Scope::kReadOnly;
   if (call.op == HOLDFAST_SETTLE) {
     return call.ticket != 0 ? nullptr
                             : "there is no ticket to settle; repeat an ensemble call that ended "
                               "unknown, and after any other read the key";
   }
-  if (call.key_size == 0) return "the key is empty; a key has 1 to 1024 bytes";
-  if (call.key_size > kMaxKeyBytes) return "the key is too long; a key has 1 to 1024 bytes";
-  if (call.key == nullptr) return "the key is a null pointer";
-  if ((stores_value(call.op) || call.op == HOLDFAST_ADD) && is_hidden({call.key, call.key_size})) {
-    return "the key contains \"\\0holdfast1/\", which marks the library's own keys; change it";
-  }
+  if (const char* fault = fault_in_key(call, scope)) return fault;
   if (stores_value(call.op) && call.value_size > kMaxValueBytes) {
     return "the value is larger than 64 MiB (67108864 bytes); split it over several keys";
   }
@@ -88,27 +109,32 @@ const char* fault_in(const holdfast_call& call) {
     return "the value is only the head of an array above 8 MiB, without its elements; copy an "
            "array with get_array and put_array";
   }
-  if (call.op == HOLDFAST_GET_INTO && call.buffer == nullptr && call.capacity > 0) {
+  if (fills_buffer(call.op) && call.buffer == nullptr && call.capacity > 0) {
     return "the buffer is a null pointer, or has the wrong size" HOLDFAST_OR_UNCLEAR_IN_FORTRAN;
   }
-  if (call.op == HOLDFAST_WAIT && !duration_of(call.timeout)) return kBadTimeout;
+  if (reads_range(call.op) && call.amount < -HOLDFAST_MAX_VALUE_SIZE) {
+    return "a range needs an integer offset from -67108864 up, and an integer size from 0 up";
+  }
+  if (is_wait(call.op) && !duration_of(call.timeout)) return kBadTimeout;
   return nullptr;
 }
 
-size_t charge_of(const holdfast_call& call) {
-  return charge_for(call.op == HOLDFAST_WAIT, call.op != HOLDFAST_SETTLE ? call.key_size : 0,
+size_t charge_of(const holdfast_call& call, const Scope& scope) {
+  return charge_for(is_wait(call.op),
+                    call.op != HOLDFAST_SETTLE ? scope.prefix().size() + call.key_size : 0,
                     stores_value(call.op) ? call.value_size : 0);
 }
 
-Call translate(const holdfast_call& call) {
+Call translate(const holdfast_call& call, const Scope& scope) {
   if (call.op == HOLDFAST_SETTLE) return {.op = Op::kSettle, .argument = call.ticket};
-  Call own{.op = kOps[call.op], .key = {call.key, call.key_size}};
+  Call own{.op = kOps[call.op], .key = scope.full_name({call.key, call.key_size})};
+  if (const auto excerpt = excerpt_of(Shape(call))) own.value = encode_value(*excerpt);
   if (stores_value(call.op)) {
     const std::string_view bytes(static_cast<const char*>(call.value), call.value_size);
     own.value = Value::or_refused(bytes.size(),
                                   [&] { return Value::copy_of(bytes, "", yield_between_slices); });
   }
-  if (call.op == HOLDFAST_WAIT) own.timeout = checked_timeout(call.timeout);
+  if (is_wait(call.op)) own.timeout = checked_timeout(call.timeout);
   if (call.op == HOLDFAST_ADD) own.argument = static_cast<uint64_t>(call.amount);
   if (own.op == Op::kPutIf || own.op == Op::kEraseIf || own.op == Op::kWait) {
     own.argument = call.version;
@@ -134,6 +160,7 @@ holdfast_result lost_result(bool knows_lost) {
 
 holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost) {
   if (outcome.is_lost) return tagged(lost_result(knows_lost), shape.tag);
+  if (const auto excerpt = excerpt_of(shape)) excerpt->apply_to(outcome);
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
   if (outcome.status != Status::kUnavailable) result.number = outcome.number;
@@ -147,8 +174,9 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
             : "add needs a value of 8 bytes and a sum that fits 64 bits; nothing changed";
   }
   if (outcome.status != Status::kOk) return result;
-  if (shape.op == HOLDFAST_GET_INTO) copy_value(shape, outcome.value, result);
-  if (shape.op == HOLDFAST_GET || shape.op == HOLDFAST_WAIT) {
+  if (fills_buffer(shape.op)) {
+    copy_value(shape, outcome.value, result);
+  } else if (is_get(shape.op) || shape.op == HOLDFAST_WAIT) {
     share_value(std::move(outcome.value), result);
   }
   return result;

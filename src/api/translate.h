@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "api/scope.h"
 #include "base/user_input.h"
 #include "holdfast/holdfast.h"
 #include "wire/call.h"
@@ -16,18 +17,30 @@
 // Between the public calls and results, and the rank's own.
 namespace holdfast::core {
 
+constexpr bool is_wait(holdfast_op op) {
+  return op == HOLDFAST_WAIT || op == HOLDFAST_WAIT_VERSION;
+}
+constexpr bool reads_range(holdfast_op op) {
+  return op == HOLDFAST_GET_RANGE || op == HOLDFAST_GET_RANGE_INTO;
+}
+constexpr bool is_get(holdfast_op op) {
+  return op == HOLDFAST_GET || op == HOLDFAST_GET_INTO || reads_range(op);
+}
+
 // What is remembered of a public call until its outcome arrives.
 struct Shape {
   explicit Shape(const holdfast_call& call)
       : op(call.op),
         buffer(call.buffer),
         capacity(call.capacity),
+        offset(call.amount),
         ticket(call.ticket),
         tag(call.tag) {}
 
   holdfast_op op;
   void* buffer;
   size_t capacity;
+  int64_t offset;
   uint64_t ticket;
   uint64_t tag;
 };
@@ -38,10 +51,10 @@ Duration checked_timeout(double seconds);
 // Throws Failure.
 void check_batch_size(size_t calls);
 // Why the call is invalid, as a literal; null if it is valid.
-const char* fault_in(const holdfast_call& call);
-size_t charge_of(const holdfast_call& call);  // Of a valid call.
+const char* fault_in(const holdfast_call& call, const Scope& scope);
+size_t charge_of(const holdfast_call& call, const Scope& scope);  // Of a valid call.
 // Copies a valid call. A value that there is no memory for is left refused.
-Call translate(const holdfast_call& call);
+Call translate(const holdfast_call& call, const Scope& scope);
 holdfast_status translate(Status status);
 // Copies the value to the caller's buffer, or makes the result own it.
 holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost = true);

@@ -17,6 +17,15 @@ namespace {
 constexpr std::string_view kArrayMark = "holdfast array 1";
 using HeadLength = uint16_t;
 
+bool is_shape_of_an_array(const ArrayShape& shape) {
+  try {
+    std::ignore = shape.bytes();
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+  return shape.extents.size() <= kMaxDimensions;
+}
+
 }  // namespace
 
 Value ArrayHead::with(std::string_view elements) const {
@@ -26,34 +35,29 @@ Value ArrayHead::with(std::string_view elements) const {
   return Value::copy_of(elements, tail);
 }
 
-namespace {
-
-std::optional<ArrayHead> head_in(std::string_view rest) {
+std::optional<ArrayHead> ArrayHead::at_end_of(std::string_view tail, uint64_t size) {
+  std::string_view rest = tail;
   HeadLength length = 0;
   if (!rest.ends_with(kArrayMark) || rest.size() < kArrayMark.size() + sizeof length) return {};
   rest.remove_suffix(kArrayMark.size() + sizeof length);
   std::memcpy(&length, rest.data() + rest.size(), sizeof length);
   if (length > rest.size()) return {};
   auto head = decode<ArrayHead>(rest.substr(rest.size() - length));
-  if (!head || head->shape.extents.size() > kMaxDimensions) return {};
+  if (!head || !is_shape_of_an_array(head->shape)) return {};
   const bool is_whole = head->upload == 0
-                            ? head->shape.bytes() == rest.size() - length
+                            ? head->shape.bytes() == size - tail.size() + rest.size() - length
                             : head->chunk_bytes > ArrayHead::kChunkBytes / 2 &&
                                   head->chunk_bytes <= kMaxValueBytes &&
                                   head->chunk_bytes % head->shape.element_bytes() == 0;
   return is_whole ? head : std::nullopt;
 }
 
-}  // namespace
-
-std::optional<ArrayHead> ArrayHead::of(const Value& value) { return head_in(value.bytes()); }
+std::optional<ArrayHead> ArrayHead::of(const Value& value) {
+  return at_end_of(value.bytes(), value.bytes().size());
+}
 
 uint64_t ArrayHead::upload_in(std::string_view value) {
-  try {
-    return head_in(value).value_or(ArrayHead{}).upload;
-  } catch (const std::exception&) {
-    return 0;  // Its shape makes no sense, so no array has it.
-  }
+  return at_end_of(value, value.size()).value_or(ArrayHead{}).upload;
 }
 
 std::string chunk_key(std::string_view array, uint64_t upload, uint64_t index) {

@@ -12,6 +12,8 @@ namespace holdfast::core {
 struct ArrayHead {
   static constexpr uint64_t kMostInlineBytes = uint64_t{8} << 20;
   static constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
+  // With the longest type, and the extents that take the most bytes, a head has about 90.
+  static constexpr uint32_t kMostHeadBytes = 128;
   static constexpr size_t kChunkWindow = 4;  // So many chunks of one call are under way.
 
   ArrayShape shape;
@@ -22,6 +24,8 @@ struct ArrayHead {
   [[nodiscard]] Value with(std::string_view elements) const;
   // Nothing if the value is not an array.
   static std::optional<ArrayHead> of(const Value& value);
+  // The same from the last bytes of a value that has `size` of them, if they have all of the head.
+  static std::optional<ArrayHead> at_end_of(std::string_view tail, uint64_t size);
   // Whether a value only names chunks, and so means nothing under another key or at a later time.
   static bool names_chunks(std::string_view value) { return upload_in(value) != 0; }
   static uint64_t upload_in(std::string_view value);  // 0 for any other value.

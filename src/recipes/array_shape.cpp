@@ -6,8 +6,9 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
-#include <cstring>
 #include <stdexcept>
+
+#include "base/strided_copy.h"
 
 namespace holdfast::core {
 namespace {
@@ -62,15 +63,6 @@ std::vector<int64_t> strides_of(const ArrayShape& shape) {
     stride *= shape.extents[axis];
   }
   return strides;
-}
-
-// A size that the compiler knows turns each copy into one move.
-template <class Size>
-void copy_strided(const char* from, int64_t from_stride, char* to, int64_t to_stride, int64_t count,
-                  Size size) {
-  for (int64_t index = 0; index < count; ++index) {
-    std::memcpy(to + index * to_stride, from + index * from_stride, size);
-  }
 }
 
 }  // namespace
@@ -149,9 +141,9 @@ void Selection::simplify() {
   axes_.assign(merged.rbegin(), merged.rend());
 }
 
-// Calls `visit` for the part of each innermost row that lies in the window, until it returns false.
+// Calls `visit` for the part of each innermost row that lies in the window.
 template <class Visit>
-bool Selection::visit_rows(size_t depth, int64_t from, int64_t to, Window window,
+void Selection::visit_rows(size_t depth, int64_t from, int64_t to, Window window,
                            const Visit& visit) const {
   const Axis& axis = axes_[depth];
   const auto first_from = [&](int64_t offset) {
@@ -164,15 +156,30 @@ bool Selection::visit_rows(size_t depth, int64_t from, int64_t to, Window window
     const int64_t row_from = from + index * axis.from_stride;
     const int64_t row_to = to + index * axis.to_stride;
     if (depth + 1 == axes_.size()) return visit(row_from, row_to, end - begin);
-    if (!visit_rows(depth + 1, row_from, row_to, window, visit)) return false;
+    visit_rows(depth + 1, row_from, row_to, window, visit);
   }
-  return true;
 }
 
-bool Selection::needs(uint64_t offset, uint64_t size) const {
-  const Window window{static_cast<int64_t>(offset), static_cast<int64_t>(offset + size)};
-  return !axes_.empty() && !visit_rows(0, first_from_, first_to_, window,
-                                       [](int64_t, int64_t, int64_t) { return false; });
+Excerpt Selection::excerpt() const {
+  if (axes_.empty()) return {};
+  Excerpt excerpt{.start = first_from_, .run_bytes = element_bytes_};
+  for (const Axis& axis : axes_) excerpt.axes.push_back({axis.count, axis.from_stride});
+  while (!excerpt.axes.empty() && excerpt.axes.back().stride == excerpt.run_bytes) {
+    excerpt.run_bytes *= excerpt.axes.back().count;
+    excerpt.axes.pop_back();
+  }
+  return excerpt;
+}
+
+Selection Selection::of_excerpt() const {
+  Selection dense = *this;
+  dense.first_from_ = 0;
+  int64_t stride = element_bytes_;
+  for (auto axis = dense.axes_.rbegin(); axis != dense.axes_.rend(); ++axis) {
+    axis->from_stride = std::exchange(stride, stride * axis->count);
+  }
+  dense.simplify();
+  return dense;
 }
 
 void Selection::copy(uint64_t offset, std::string_view piece, char* out) const {
@@ -180,20 +187,8 @@ void Selection::copy(uint64_t offset, std::string_view piece, char* out) const {
   const Window window{static_cast<int64_t>(offset), static_cast<int64_t>(offset + piece.size())};
   const Axis& row = axes_.back();
   visit_rows(0, first_from_, first_to_, window, [&](int64_t from, int64_t to, int64_t count) {
-    const auto each = [&](auto size, int64_t times) {
-      copy_strided(&piece[from - window.begin], row.from_stride, out + to, row.to_stride, times,
-                   size);
-    };
-    if (row.from_stride == element_bytes_ && row.to_stride == element_bytes_) {
-      each(count * element_bytes_, 1);
-    } else if (element_bytes_ == sizeof(double)) {
-      each(std::integral_constant<size_t, sizeof(double)>(), count);
-    } else if (element_bytes_ == sizeof(float)) {
-      each(std::integral_constant<size_t, sizeof(float)>(), count);
-    } else {
-      each(element_bytes_, count);
-    }
-    return true;
+    copy_strided(&piece[from - window.begin], row.from_stride, out + to, row.to_stride, count,
+                 element_bytes_);
   });
 }
 

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/types.h"
+#include "wire/excerpt.h"
 
 // The arithmetic of arrays: which bytes a slice selects, and where they go. Every function throws
 // std::invalid_argument for a shape or a slice that makes no sense.
@@ -21,6 +21,7 @@ struct ArrayShape {
 
   [[nodiscard]] uint64_t element_bytes() const;
   [[nodiscard]] uint64_t bytes() const;
+  bool operator==(const ArrayShape&) const = default;
   HOLDFAST_FIELDS(type, is_column_major, extents)
 };
 
@@ -40,8 +41,10 @@ class Selection {
   Selection(const ArrayShape& stored, std::span<const AxisSlice> slices, bool as_column_major);
 
   [[nodiscard]] const ArrayShape& shape() const { return shape_; }
-  // Whether any selected element lies in these bytes of the stored array.
-  [[nodiscard]] bool needs(uint64_t offset, uint64_t size) const;
+  // The selected bytes of the stored array.
+  [[nodiscard]] Excerpt excerpt() const;
+  // The same selection, for copying from that excerpt in place of the stored array.
+  [[nodiscard]] Selection of_excerpt() const;
   // `piece` is whole elements of the stored array, from `offset` on.
   void copy(uint64_t offset, std::string_view piece, char* out) const;
 
@@ -59,7 +62,7 @@ class Selection {
 
   void simplify();
   template <class Visit>
-  bool visit_rows(size_t depth, int64_t from, int64_t to, Window window, const Visit& visit) const;
+  void visit_rows(size_t depth, int64_t from, int64_t to, Window window, const Visit& visit) const;
 
   ArrayShape shape_;
   int64_t element_bytes_;

@@ -26,6 +26,17 @@ struct ArrayRead {
   absl::FunctionRef<char*(const ArrayShape& selected)> place;
 };
 
+struct KeyStat {
+  Version version = 0;  // 0 if there is no such key.
+  uint64_t bytes = 0;   // Of the value, or of an array's elements.
+  std::optional<ArrayShape> shape;
+};
+
+// Moves none of the value but its last few bytes.
+KeyStat stat_of(Client& client, const std::string& key);
+
+[[noreturn]] void throw_no_array(const std::string& key);
+
 // Like a get, but an array in chunks comes as the value that it would be without them, if that is
 // not too large for one.
 Outcome get_as_one_value(Client& client, const std::string& key);

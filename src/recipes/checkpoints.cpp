@@ -27,9 +27,10 @@ Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_
 }
 
 void Checkpoints::check_may_write() const {
-  if (keep_ > 0 && !client_.is_snapshot()) return;
+  if (keep_ > 0 && !client_.is_read_only()) return;
   throw std::invalid_argument(
-      "checkpoints that are opened with keep 0, or in a snapshot, can only be read");
+      "checkpoints that are opened with keep 0, through a read-only handle or in a snapshot, can "
+      "only be read");
 }
 
 uint32_t Checkpoints::checked(int64_t part) const {
@@ -212,7 +213,7 @@ std::optional<int64_t> Checkpoints::latest() {
   std::unique_lock lock(mutex_, std::defer_lock);
   if (series_.parts() == 1) lock.lock();
   Record record = series_.read();
-  if (!client_.is_snapshot()) series_.drop_broken_steps(record);
+  if (!client_.is_read_only()) series_.drop_broken_steps(record);
   if (lock && !has_resumed_) {
     // A first put takes over from this life, and from no later one. A replaced writer may only be
     // polling, so it starts afresh only once it has been refused, or has also read a step.
@@ -222,7 +223,9 @@ std::optional<int64_t> Checkpoints::latest() {
   // A reset may have taken parts and left the record. A snapshot does not say if there was one.
   CheckpointRecord state = *record;
   while (const SavedStep* step = state.newest_whole()) {
-    if (!client_.is_snapshot() || series_.has_all_parts(*step)) return step->id.number;
+    const bool is_in_doubt = client_.is_snapshot() ||
+                             (client_.is_read_only() && step->losses != client_.crew()->losses());
+    if (!is_in_doubt || series_.has_all_parts(*step)) return step->id.number;
     state.drop(step->id);
   }
   return std::nullopt;

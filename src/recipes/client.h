@@ -13,6 +13,7 @@
 #include "recipes/call_mutex.h"
 #include "recipes/crew.h"
 #include "recipes/finish_turns.h"
+#include "recipes/recent_heads.h"
 #include "recipes/unfinished_uploads.h"
 #include "recipes/unsettled_writes.h"
 #include "recipes/untold_claims.h"
@@ -66,6 +67,8 @@ class Client {
   virtual std::vector<std::string> keys_with(const std::string& prefix) = 0;
   [[nodiscard]] virtual std::optional<Member> member() const = 0;  // Only a rank has one.
   [[nodiscard]] virtual bool is_guest() const = 0;
+  // Whether it refuses all writes, by throwing std::invalid_argument.
+  [[nodiscard]] virtual bool is_read_only() const { return is_snapshot(); }
   virtual Time now() = 0;
   virtual uint64_t random() = 0;  // Not 0, and unlike that of any other process.
 
@@ -115,6 +118,7 @@ class Client {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
   UntoldClaims& untold_claims() { return untold_claims_; }
+  RecentHeads& recent_heads() { return recent_heads_; }
   FinishTurns& finish_turns() { return finish_turns_; }
   UnfinishedUploads& unfinished_uploads() { return unfinished_uploads_; }
 
@@ -140,6 +144,7 @@ class Client {
   UnsettledWrites unsettled_;
   UntoldClaims untold_claims_;
   FinishTurns finish_turns_;
+  RecentHeads recent_heads_;
   std::array<CallMutex, 16> key_mutexes_;
 };
 

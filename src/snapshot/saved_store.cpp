@@ -8,6 +8,7 @@
 #include "snapshot/format.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
+#include "wire/excerpt.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -55,7 +56,11 @@ class SavedStore final : public Endpoint {
   using Index = std::vector<Place>;  // By key.
 
   Outcome answer(const Call& call) {
-    if (call.op == Op::kGet) return get(call.key);
+    if (call.op == Op::kGet) {
+      Outcome got = get(call.key);
+      if (const auto excerpt = Excerpt::asked_by(call.value)) excerpt->apply_to(got);
+      return got;
+    }
     if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);
     if (call.op != Op::kView) {
       throw std::invalid_argument(

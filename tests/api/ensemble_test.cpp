@@ -42,6 +42,29 @@ TEST_F(Ensemble, AnArrayIsReadInEitherOrderAndOnlyAsItsType) {
   EXPECT_EQ(stores_[0].get_array<float>("grid").status(), Status::kNotFound);
 }
 
+TEST_F(Ensemble, PartsAreReadThroughAConfinedHandle) {
+  const std::vector<float> grid{0, 1, 2, 3, 4, 5};
+  const uint64_t version = stores_[0].confined("a/")->put("text", "abcdef").version();
+  ASSERT_TRUE(stores_[0].put_array("a/grid", ArrayView(grid, {2, 3})));
+  Store reader = stores_[1].confined("a/", Access::kReadOnly).value();
+  EXPECT_EQ(reader.erase("text").status(), Status::kInvalidArgument);
+  EXPECT_EQ(reader.wait_version("text").version(), version);
+  EXPECT_EQ(reader.get_range("text", -2).value(), "ef");
+  std::string part(3, ' ');
+  EXPECT_EQ(reader.get_range_into("text", 1, part).number(), 6);
+  EXPECT_EQ(part, "bcd");
+  EXPECT_THAT(reader.stat("grid").value(),
+              testing::FieldsAre(24, testing::Gt(0), "f4", ElementsAre(2, 3), Order::kC));
+
+  EXPECT_EQ(holdfast_stat(reader.raw(), "text", 4, nullptr).size, 6U);
+  EXPECT_EQ(Result(holdfast_get_range(reader.raw(), "text", 4, 2, 1)).value(), "c");
+  EXPECT_EQ(holdfast_get_range_into(reader.raw(), "text", 4, 4, part.data(), 3).size, 2U);
+  EXPECT_EQ(part, "efd");
+  EXPECT_EQ(holdfast_wait_version(reader.raw(), "text", 4, version, 0).status, HOLDFAST_TIMEOUT);
+  EXPECT_EQ(holdfast_get_range_into(reader.raw(), "text", 4, 0, nullptr, 1).status,
+            HOLDFAST_INVALID_ARGUMENT);
+}
+
 TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   std::atomic<int> finished = 0;
   on_all_ranks([&](Store& store) {

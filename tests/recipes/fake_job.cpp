@@ -59,7 +59,12 @@ Outcome FakeJob::apply(const Call& call) {
   }
   const auto found = table.find(call.key);
   Outcome stored = found != table.end() ? found->second : Outcome{Status::kNotFound};
-  if (call.op == Op::kGet) return stored;
+  if (call.op == Op::kGet) {
+    const std::optional<Excerpt> excerpt = Excerpt::asked_by(call.value);
+    if (excerpt && cuts_answer()) excerpt->apply_to(stored);
+    bytes_read += stored.value.size();
+    return stored;
+  }
   if (call.op == Op::kWait) {
     return stored.version > call.argument ? stored : Outcome{Status::kTimeout};
   }

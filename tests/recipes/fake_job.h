@@ -28,6 +28,8 @@ class FakeJob {
 
   size_t room = SIZE_MAX;  // Writes that make the table larger than this end Full.
   std::map<std::string, Outcome> table;
+  std::function<bool()> cuts_answer = [] { return true; };  // A rank need not.
+  size_t bytes_read = 0;
   std::set<uint64_t> dead_guests;  // Their names.
   CrewPtr crew;
   Time time;

@@ -55,9 +55,47 @@ program fortran_ensemble
   call saved%free()
   got = store%status()
   if (index(got%value, '"ranges"') == 0) error stop "wrong status"
+  call read_parts()
+  call use_confined_handles()
   call holdfast_check(store%close())
 
 contains
+
+  subroutine read_parts()
+    integer(int64) :: version
+    real(real64) :: gaps(4)
+    got = store%stat("rows", extents, order)
+    if (got%size /= 96 .or. any(extents /= [3, 4]) .or. order /= "f8") error stop "wrong stat"
+    got = store%put("text", "abcdef")
+    version = got%version
+    got = holdfast_stat(store, "text", extents, order)
+    if (got%size /= 6 .or. size(extents) /= 0 .or. order /= "") error stop "wrong plain stat"
+    got = store%wait_version("text", timeout=60)
+    if (got%version /= version .or. allocated(got%value)) error stop "wrong wait"
+    got = store%get_range("text", 1, 2)
+    if (got%value /= "bc" .or. got%number /= 6) error stop "wrong range"
+    got = holdfast_get_range(store, "text", -2_int64)
+    if (got%value /= "ef") error stop "wrong end"
+    call refused(store%get_range("text", 1.0))
+    call refused(store%get_range("text", 1, -1))
+    call holdfast_check(store%put("reals", [1.0_real64, 2.0_real64, 3.0_real64, 4.0_real64]))
+    gaps = 0
+    call holdfast_check(store%get_range_into("reals", 8, gaps(::2)))
+    if (any(nint(gaps) /= [2, 0, 3, 0])) error stop "wrong range in a section"
+  end subroutine
+
+  subroutine use_confined_handles()
+    type(holdfast_store) :: inner, reader
+    call holdfast_check(store%confined("diag/  ", inner, read_only=.false.))
+    call holdfast_check(holdfast_confined(inner, "", reader, read_only=.true.))
+    call holdfast_check(inner%put("text", "inner"))
+    call refused(reader%put("text", "changed"))
+    call holdfast_check(inner%close())
+    got = reader%get("text")
+    if (got%value /= "inner" .or. reader%size /= store%size) error stop "wrong confined value"
+    call holdfast_check(reader%close())
+    call holdfast_check(store%erase("diag/text"))
+  end subroutine
 
   subroutine refused(outcome)
     type(holdfast_result), intent(in) :: outcome

@@ -12,6 +12,7 @@ except ModuleNotFoundError as missing:
         "-DPython3_EXECUTABLE or with this one's pip"
     ) from missing
 from ._native import version as __version__
+from .arrays import Stat
 from .calls import Call
 from .ensemble import Checkpoints, Claim, Ledger
 from .errors import (
@@ -47,6 +48,7 @@ __all__ = [
     "Queue",
     "Retired",
     "Scan",
+    "Stat",
     "Store",
     "Task",
     "TaskFailed",

@@ -6,7 +6,7 @@ import operator
 import re
 from collections.abc import Callable, Mapping
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 from .errors import InvalidArgument
 
@@ -22,6 +22,20 @@ MOST_AXES = 32
 LONGEST_TYPE = 15
 SEQUENCE_METHODS = "__len__", "__getitem__"
 MEMORY_ATTRIBUTES = "__array_interface__", "__array_struct__"
+
+
+class Stat(NamedTuple):
+    """What a key holds. Plain bytes have no `shape` or `dtype`."""
+
+    size: int
+    """In bytes. For an array, those of its elements."""
+    version: int
+    shape: tuple[int, ...] | None = None
+    dtype: Any = None
+
+
+def stat_of(size: int, version: int, name: str, shape: list[int]) -> Stat:
+    return Stat(size, version, tuple(shape), _dtype_of(name)) if name else Stat(size, version)
 
 
 def dense(values: Array) -> Array:

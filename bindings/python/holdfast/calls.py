@@ -12,6 +12,7 @@ Buffer = Any
 
 # The C API's holdfast_op.
 GET, GET_INTO, PUT, PUT_IF, ERASE, ERASE_IF, ADD, WAIT, SETTLE = range(9)
+GET_RANGE, GET_RANGE_INTO, WAIT_VERSION = range(9, 12)
 
 
 class Call(NamedTuple):
@@ -30,6 +31,14 @@ class Call(NamedTuple):
     @staticmethod
     def get_into(key: Key, buffer: Buffer) -> Call:
         return Call(GET_INTO, key, buffer)
+
+    @staticmethod
+    def get_range(key: Key, offset: int, size: int | None = None) -> Call:
+        return Call(GET_RANGE, key, size, offset)
+
+    @staticmethod
+    def get_range_into(key: Key, offset: int, buffer: Buffer) -> Call:
+        return Call(GET_RANGE_INTO, key, buffer, offset)
 
     @staticmethod
     def put(key: Key, value: Buffer) -> Call:
@@ -54,6 +63,10 @@ class Call(NamedTuple):
     @staticmethod
     def wait(key: Key, newer_than: int = 0, timeout: float | None = 2.0) -> Call:
         return Call(WAIT, key, None, newer_than, timeout)
+
+    @staticmethod
+    def wait_version(key: Key, newer_than: int = 0, timeout: float | None = 2.0) -> Call:
+        return Call(WAIT_VERSION, key, None, newer_than, timeout)
 
     @staticmethod
     def settle(ticket: int) -> Call:

@@ -16,7 +16,7 @@ from typing import Any, AnyStr, Union, overload
 
 from . import _native
 from ._native import Item, Loaded
-from .arrays import Array, dense, described, read_array, whole_number
+from .arrays import Array, Stat, dense, described, read_array, stat_of, whole_number
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
 from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
@@ -40,18 +40,28 @@ class Store:
     size: int
     """How many ranks the job has."""
 
-    def __init__(self, store: _native.Store) -> None:
+    def __init__(self, store: _native.Store, parent: Store | None = None) -> None:
         self._store = store
+        self._parent = parent  # A guest closes once nothing refers to it.
         self._run: Any = store.run
         self._capsule = store.capsule()
         self.rank = store.rank()
         self.size = store.size()
         # Unlike atexit, these also run in a process that multiprocessing started.
-        if self.rank >= 0:
+        if parent is not None:
+            self._ending = Finalize(self, store.close, (None,))
+        elif self.rank >= 0:
             self._ending = Finalize(None, self._at_exit, exitpriority=0)
             exit_watch.start_with_mpi()  # See _at_exit.
         else:
             self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
+
+    def confined(self, prefix: Key = "", *, read_only: bool = False) -> Store:
+        """Another handle, which puts `prefix` before every key and name, and may refuse writes.
+
+        Closing it, or leaving its `with` block, ends only that handle.
+        """
+        return Store(self._store.confined(prefix, bool(read_only)), self)
 
     def get(self, key: Key) -> Item | None:
         """The key's latest value and version, or None if there is no such key."""
@@ -66,6 +76,21 @@ class Store:
         """
         loaded: Loaded | None = self._run(GET_INTO, key, buffer, 0, None)
         return loaded
+
+    def get_range(self, key: Key, offset: int, size: int | None = None) -> Item | None:
+        """Like get, for up to `size` bytes from `offset`, which counts from the end if negative."""
+        item: Item | None = self._run(*Call.get_range(key, offset, size))
+        return item
+
+    def get_range_into(self, key: Key, offset: int, buffer: Buffer) -> Loaded | None:
+        """Like get_into, for as many bytes from `offset` as the buffer and the value have."""
+        loaded: Loaded | None = self._run(*Call.get_range_into(key, offset, buffer))
+        return loaded
+
+    def stat(self, key: Key) -> Stat | None:
+        """The size and version, and an array's shape and type, without moving the data."""
+        found = _native.stat(self._capsule, key)
+        return stat_of(*found) if found else None
 
     def put(self, key: Key, value: Buffer) -> int:
         """Stores up to 64 MiB, an array in C order, and returns the new version."""
@@ -96,6 +121,13 @@ class Store:
         """Gets the key once its version is above `newer_than`, or returns None on timeout."""
         item: Item | None = self._run(WAIT, key, None, newer_than, timeout)
         return item
+
+    def wait_version(
+        self, key: Key, newer_than: int = 0, timeout: float | None = 2.0
+    ) -> int | None:
+        """Like wait, but returns only the version, so that the value does not travel."""
+        version: int | None = self._run(*Call.wait_version(key, newer_than, timeout))
+        return version
 
     def settle(self, ticket: int) -> int | None:
         """Returns or raises what a write that ended Unknown would have, or None if it never can.
@@ -214,7 +246,7 @@ class Store:
             raise KeyError(key)
 
     def __contains__(self, key: Key) -> bool:
-        return self.get(key) is not None
+        return self.get_range(key, 0, 0) is not None
 
     def __iter__(self) -> Scan[str]:
         return self.scan()
