@@ -1,0 +1,91 @@
+# Moving only what is asked for
+
+## The rule of safety
+
+**A slice, a range or a `stat` says what a get would have said at some moment of the call. All of its bytes, and the shape that gives them meaning, are of one version.**
+
+| Through | Why it holds | Test |
+|---|---|---|
+| A kill or a pause | It is a get. The primary cuts one committed value after the usual round | `sim.KillsAndPauses/ExcerptsThroughAFault`, `users.slices` |
+| An overwrite | The answer has the array's head beside the elements. The reader uses them only if that is the shape which it asked by. Chunks never change, and are named by their upload | `recipes.Slices.AreOfOneVersionAtWhicheverStepTheArrayIsReplaced` |
+| A repeat or a restore | It writes nothing. The only thing remembered is a guess, which each answer checks | `recipes.Slices.FailAtAnyStepAndCanBeRepeatedAfterARestore` |
+| Merged reads | Hops merge only reads of the same bytes | `sim.Excerpts.HopsMergeOnlyReadsOfTheSameBytes` |
+
+One check is weaker. An excerpt gets its checksum where it is cut, so it does not show a bit that flipped in that rank's memory. A whole get does.
+
+## The problem
+
+A model that tried the store as a weather lab would counted the bytes on loopback. One element of an 8 MB array, `key in store` and `wait` each moved
+16 MB for a guest. A column of a 63 MB array moved 118 MB. Its assimilation cycle moved 13.2 to 13.5 GB in 7.3 to 8.2 s with slices, and 5.4 to 5.5 GB in 5.3 to 5.9 s with a key for each tile.
+
+## The choice
+
+A get or a wait may carry an *excerpt* (`wire/excerpt`): runs of bytes at regular strides, and then the value's last few bytes. There is no new operation,
+so routing, merging, windows, retries and guests needed almost no change. `in` is an empty excerpt, `stat` a tail of 128 bytes, and a range one run.
+
+| Option | Round trips for a slice | Verdict |
+|---|---|---|
+| Smaller chunks, cut by the reader | 3 | Not built. A column still touches every chunk, puts cost more, and stored arrays gain nothing |
+| A get of one byte range for each run | 2, and 1,000 calls for a column | Not built. The runs could be of different versions |
+| The primary reads the array's head and applies the slice | 1 | Not built. Replication would know the format of arrays, and the keeper of a fragment has no head to read |
+| Ask for the shape, then for strided bytes | 2 | Built: "no guess" below |
+| The same, guessing the shape from the last like key | 1 | Chosen |
+
+An excerpt takes each byte once, in rising order. So any contiguous piece can be cut alone and the results joined. The chunks of a large array use that.
+A reader that meets three new shapes in a row gets the whole value, so a slice of an array that is always being replaced still ends.
+
+### A whole answer is always allowed
+
+An excerpt is a copy. A whole value is shared, and its readers pass it on in a tree. If 16,000 ranks each wanted 1 MB of one mesh, the primary would hold and send 16 GB.
+So it cuts only while the large excerpts on their way fit a quarter of its free room, from 4 to 32 MiB, and only if at most three quarters of the value is wanted.
+Otherwise it answers as for a get, and the caller cuts. Refusing the read instead would bound the memory too, but would leave that crowd to one link.
+
+The cost shows when one batch reads all of a 64 MiB value in ranges. These are the bytes on the wire as multiples of the value, from one run. The least possible are 1 and 2.
+
+| Ranges of | 4 KiB | 40 KiB | 256 KiB to 8 MiB | 30 MiB |
+|---|---|---|---|---|
+| A rank | 1.03 | 1.54 | 1.50 | 1.47 |
+| A guest | 2.06 | 2.01 | 4.0 | 3.1 |
+
+## Figures
+
+From `bench/slices.py`: 8 ranks on loopback, on 3 cores of a machine with a load of 40 to 90. Single calls are in Python, with their check, as medians of 40 in one run.
+
+| A guest's call | Bytes before | After | Microseconds before | After |
+|---|---|---|---|---|
+| `in`, of 8 MB | 16,025,000 | 729 | 8,160 | 425 |
+| One element | 16,028,000 | 815 | 7,230 | 459 |
+| A tile of 8 KB | 16,028,000 | 17,370 | 7,030 | 517 |
+| A column of 8 KB | 16,028,000 | 16,932 | 8,700 | 584 |
+| Every other element | 16,028,000 | 8,016,000 | 7,050 | 7,920 |
+| A column of 240 B in 63 MB | 117,634,000 | 9,270 | 42,900 | 1,300 |
+| A tile of 8 KB in 63 MB | 6,303,000 | 19,049 | 4,280 | 1,440 |
+
+On loopback, half of an array is no faster than all of it: cutting costs as much as sending.
+
+In the cycle, three guests put 16 members of 7.4 MB, and then read every region of every member. Each figure is the median milliseconds of one run.
+Slices and tiles take turns within a run, so compare figures in the same place of neighbouring cells.
+
+| Regions | Build | Reading slices | Reading tiles | Cycle with slices | Cycle with tiles |
+|---|---|---|---|---|---|
+| 16 | Before | 1,243 | 258 | 1,498 | 832 |
+| 16 | No guess | 245, 287, 333 | 171, 212, 221 | 436, 512, 566 | 642, 718, 771 |
+| 16 | Chosen | 257, 271, 245, 246 | 236, 275, 193, 226 | 457, 510, 456, 467 | 725, 782, 669, 701 |
+| 256 | Before | 17,399 | 1,032 | 17,618 | 2,184 |
+| 256 | No guess | 1,506, 1,630, 2,118 | 664, 775, 1,229 | 1,764, 1,891, 2,422 | 1,434, 1,912, 2,559 |
+| 256 | Chosen | 968, 831, 1,065, 1,377 | 697, 728, 1,242, 1,221 | 1,184, 1,081, 1,352, 1,645 | 1,509, 1,526, 2,593, 2,933 |
+
+Reading alone takes 0.86 to 1.39 times as long as with tiles, and about 1.1 as a rule. Without the guess, small regions take twice as long.
+The whole cycle is faster with slices, as a member makes one put. With 256 regions, reading moved 58.5 GB before and 0.23 GB after, the same as tiles.
+
+## Wrong guesses
+
+- The first count of an excerpt's bytes included runs that lie before the value, as they do for an array's later chunks. The test against a naive twin found it.
+- The guess of an answer's size went by the key alone, so `in` and `get` of like keys would have spoiled each other's guess. Excerpts of about one size are now a kind of their own.
+- `stat` and ranges alone did not make the cycle cheap, as an analyst first waits for its members, and `wait` moved each whole. Hence `wait_version`.
+
+## Left
+
+- A slice of an array above 8 MiB takes three round trips: the head, the list of uploads that old snapshots need, and the chunks.
+- From a snapshot, a slice still reads its whole value or chunk from the file, as that is what the checksum covers.
+- There is no put of a region.
