@@ -114,6 +114,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [freeing-chunks](freeing-chunks.md) | A guarded put commits a large array, and one sweep frees chunks | |
 | [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
+| [followed-log](followed-log.md) | A log that can be followed, and a ledger's results in bulk | |
 | [failed-tasks](failed-tasks.md) | A task that crashes its owners, and who may try it again | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |

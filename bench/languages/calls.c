@@ -8,11 +8,23 @@
 
 enum { kKeys = 6 };
 enum { kBarrier, kPut, kGetInto, kGet, kPutArray, kGetArray, kSave, kLoad, kLatest };
-enum { kPutIf = kLatest + 1, kAdd, kClaim, kClaimAndFinish, kKinds };
+enum {
+  kPutIf = kLatest + 1,
+  kAdd,
+  kClaim,
+  kClaimAndFinish,
+  kResults,
+  kAppend,
+  kRead,
+  kTrim,
+  kKinds
+};
 
 static holdfast_store* store;
 static holdfast_checkpoints* saved;
 static holdfast_ledger* ledger;
+static holdfast_log* output;
+static int64_t first_done;
 static holdfast_array array = {.type = "i1", .dimensions = 1};
 static int64_t step;
 
@@ -25,6 +37,18 @@ static double now(void) {
 static void check(holdfast_result result) {
   if (result.status != HOLDFAST_OK) exit(fprintf(stderr, "%s\n", result.message));
   holdfast_release(&result);
+}
+
+static holdfast_result call_on_records(int kind, long number, size_t size) {
+  const size_t most = HOLDFAST_MAX_RECORD_SIZE;
+  if (kind == kAppend) return holdfast_log_append(output, array.data, size < most ? size : most);
+  if (kind == kTrim) return holdfast_log_trim(output, number + 1);
+  holdfast_records records;
+  const holdfast_result result =
+      kind == kRead ? holdfast_log_read(output, 0, 6, 0, &records)
+                    : holdfast_ledger_results(ledger, first_done, first_done + 6, &records);
+  holdfast_free_records(&records);
+  return result;
 }
 
 static holdfast_result call(int kind, long number) {
@@ -46,6 +70,7 @@ static holdfast_result call(int kind, long number) {
   if (kind == kPutIf) return holdfast_put_if(store, name, length, "mine", 4, 0);
   if (kind == kAdd) return holdfast_add(store, "count", 5, 1);
   if (kind == kClaim) return holdfast_ledger_claim(ledger, &claim);
+  if (kind >= kResults) return call_on_records(kind, number, size);
   check(holdfast_ledger_claim(ledger, &claim));
   return holdfast_ledger_finish(ledger, &claim, "done", 4);
 }
@@ -59,6 +84,8 @@ int main(int argc, char** argv) {
   check(holdfast_open(NULL, &store));
   check(holdfast_checkpoints_open(store, "saved", 5, 1, 2, &saved));
   check(holdfast_ledger_open(store, "tasks", 5, 40000000, 600, &ledger));
+  check(holdfast_log_open(store, "log", 3, &output));
+  first_done = kKeys + count;
   for (int kind = 0; kind < (holdfast_rank(store) == 0 ? kKinds : 1); ++kind) {
     for (long number = 0; number < kKeys; ++number) check(call(kind, number));
     const double start = now();
@@ -67,6 +94,7 @@ int main(int argc, char** argv) {
   }
   holdfast_checkpoints_free(saved);
   holdfast_ledger_free(ledger);
+  holdfast_log_free(output);
   check(holdfast_close(store, HOLDFAST_FOREVER));
   holdfast_free(store);
   free(array.data);

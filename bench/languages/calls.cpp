@@ -1,6 +1,7 @@
 // Rank 0 prints the seconds that COUNT calls of each kind take, on SIZE bytes. costs.py names them.
 #include <holdfast/store.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <string>
 #include <vector>
@@ -39,4 +40,13 @@ int main(int argc, char** argv) {
   measure([&] { store.add("count").check(); });
   measure([&] { ledger.claim().value(); });
   measure([&] { ledger.claim().value().finish("done").value(); });
+  const auto first_done = static_cast<int64_t>(count + kKeys);
+  measure([&] {
+    for (const auto [task, result] : ledger.results(first_done, first_done + 6)) step += task;
+  });
+  holdfast::Log log = store.log("log").value();
+  block.resize(std::min<size_t>(block.size(), HOLDFAST_MAX_RECORD_SIZE));
+  measure([&] { log.append(block).check(); });
+  measure([&] { log.read(0, {}, 6).value(); });
+  measure([&] { log.trim(static_cast<int64_t>(number) + 1).check(); });
 }

@@ -3,18 +3,23 @@ program calls
   use, intrinsic :: iso_fortran_env, only: int8, int64
   use holdfast
   implicit none
-  integer, parameter :: keys = 6, kinds = 13
+  integer, parameter :: keys = 6, kinds = 17
   type(holdfast_store) :: store
   type(holdfast_checkpoints) :: saved
   type(holdfast_ledger) :: ledger
+  type(holdfast_log) :: log
+  character(:), allocatable :: record
   integer(int8), allocatable :: block(:)
   integer(int64) :: start, finish, rate
-  integer :: kind, number, step = 0
+  integer :: kind, number, first_done, step = 0
 
   allocate (block(argument(1)), source=1_int8)
   call holdfast_check(store%open())
   call holdfast_check(store%checkpoints("saved", 1, saved))
   call holdfast_check(store%ledger("tasks", 40000000, ledger, lease=600))
+  call holdfast_check(store%log("log", log))
+  record = repeat("x", min(size(block), 16384))
+  first_done = keys + argument(2)
   do kind = 1, merge(kinds, 1, store%rank == 0)
     do number = 0, keys + argument(2) - 1
       if (number == keys) call system_clock(start, rate)
@@ -25,12 +30,14 @@ program calls
   end do
   call saved%free()
   call ledger%free()
+  call log%free()
   call holdfast_check(store%close())
 
 contains
 
   subroutine make_call()
     type(holdfast_claim) :: task
+    type(holdfast_record), allocatable :: records(:)
     character(2) :: key
     character(12) :: name
     key = "k"//achar(iachar("0") + mod(number, keys))
@@ -47,8 +54,12 @@ contains
     if (kind == 9) call holdfast_check(saved%latest())
     if (kind == 10) call holdfast_check(store%put_if(name, "mine", 0_int64))
     if (kind == 11) call holdfast_check(store%add("count", 1_int64))
-    if (kind >= 12) call holdfast_check(ledger%claim(task))
+    if (kind == 12 .or. kind == 13) call holdfast_check(ledger%claim(task))
     if (kind == 13) call holdfast_check(task%finish("done"))
+    if (kind == 14) call holdfast_check(ledger%results(first_done, records, first_done + 6))
+    if (kind == 15) call holdfast_check(log%append(record))
+    if (kind == 16) call holdfast_check(log%read(0, records, most=6))
+    if (kind == 17) call holdfast_check(log%trim(number + 1))
   end subroutine
 
   integer function argument(position)

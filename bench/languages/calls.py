@@ -17,6 +17,8 @@ block = numpy.full(size, ord("x"), "i1")
 with holdfast.open() as store:
     saved = store.checkpoints("saved")
     ledger = store.ledger("tasks", 40_000_000, lease=600)
+    log = store.log("log")
+    record = block[:16384]
     calls: list[Callable[[int], object]] = [
         lambda number: store.barrier(str(number)),
         lambda number: store.put(KEYS[number % 6], block),
@@ -31,6 +33,10 @@ with holdfast.open() as store:
         lambda number: store.add("count", 1),
         lambda number: next(ledger),
         lambda number: next(ledger).finish(b"done"),
+        lambda number: list(ledger.results(count + 6, count + 12)),
+        lambda number: log.append(record),
+        lambda number: list(log.read(0, 6)),
+        lambda number: log.trim(number + 1),
     ]
     for call in calls if store.rank == 0 else calls[:1]:
         for number in range(len(KEYS)):

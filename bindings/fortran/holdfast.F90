@@ -11,6 +11,7 @@ module holdfast
   use holdfast_raw_ensemble
   use holdfast_numbers
   use holdfast_handles
+  use holdfast_logs
   use holdfast_ensemble
   use holdfast_checkpointing
   implicit none
@@ -21,7 +22,10 @@ module holdfast
   public :: HOLDFAST_OK, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
             HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN, HOLDFAST_CANCELLED, HOLDFAST_FULL, &
             HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED, HOLDFAST_LOST, &
-            HOLDFAST_TASK_FAILED, HOLDFAST_RETIRED
+            HOLDFAST_TASK_FAILED, HOLDFAST_RETIRED, HOLDFAST_TRIMMED
+  public :: holdfast_record, holdfast_log, holdfast_log_open, holdfast_log_append, &
+            holdfast_log_read, holdfast_log_first, holdfast_log_end, holdfast_log_trim, &
+            holdfast_log_free, holdfast_ledger_results
   public :: holdfast_open, holdfast_attach, holdfast_close, holdfast_leave, holdfast_down_ranks, &
             holdfast_get, holdfast_get_into, holdfast_put, holdfast_put_if, holdfast_erase, &
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
@@ -67,6 +71,7 @@ module holdfast
       checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
     procedure :: confined => holdfast_confined, stat => holdfast_stat, &
       get_range => holdfast_get_range, wait_version => holdfast_wait_version
+    procedure :: log => holdfast_log_open
     procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
     generic :: down_ranks => down_ranks32, down_ranks64
     generic :: barrier => barrier32, barrier64
@@ -523,6 +528,13 @@ contains
     if (present(lease)) length = seconds(lease)
     call adopt(raw_ledger_open(store%raw, name, len_trim(name, c_size_t), whole(count), &
                                length, ledger%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_log_open(store, name, log) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    type(holdfast_log), intent(out) :: log
+    call adopt(raw_log_open(store%raw, name, len_trim(name, c_size_t), log%raw), outcome)
   end function
 
   function calls_on(op, keys, values) result(calls)

@@ -4,6 +4,7 @@ module holdfast_ensemble
   use holdfast_raw_ensemble
   use holdfast_numbers
   use holdfast_handles
+  use holdfast_logs
   implicit none
   private
   public :: find_section
@@ -15,6 +16,7 @@ module holdfast_ensemble
       progress => holdfast_ledger_progress, retire => holdfast_ledger_retire, &
       set_max_crashes => holdfast_ledger_set_max_crashes, failed => holdfast_ledger_failed, &
       retry_failed => holdfast_ledger_retry_failed, free => holdfast_ledger_free
+    procedure :: results => holdfast_ledger_results
   end type
 
   type, public :: holdfast_claim
@@ -25,10 +27,20 @@ module holdfast_ensemble
     procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish
   end type
 
-  public :: holdfast_ledger_claim, holdfast_ledger_result, &
+  public :: holdfast_ledger_claim, holdfast_ledger_result, holdfast_ledger_results, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim_renew, holdfast_claim_finish
   public :: holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed
+
+  interface
+    type(raw_result) function raw_ledger_results(ledger, from, stop, records) &
+        bind(c, name="holdfast_ledger_results")
+      import
+      type(c_ptr), value :: ledger
+      integer(c_int64_t), value :: from, stop
+      type(raw_records), intent(inout) :: records
+    end function
+  end interface
 
 contains
 
@@ -87,6 +99,23 @@ contains
     class(holdfast_ledger), intent(in) :: ledger
     class(*), intent(in) :: index
     call adopt(raw_ledger_result(ledger%raw, whole(index)), outcome)
+  end function
+
+  ! Some of the finished tasks from `from` on. outcome%number is the task to read on from, until the
+  ! status is HOLDFAST_NOT_FOUND.
+  type(holdfast_result) function holdfast_ledger_results(ledger, from, records, stop) &
+      result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    class(*), intent(in) :: from
+    type(holdfast_record), allocatable, intent(out) :: records(:)
+    class(*), intent(in), optional :: stop
+    type(raw_records) :: batch
+    type(raw_result) :: raw
+    integer(c_int64_t) :: limit
+    limit = huge(limit)
+    if (present(stop)) limit = whole(stop)
+    raw = raw_ledger_results(ledger%raw, whole(from), limit, batch)
+    call adopt_records(raw, batch, records, outcome)
   end function
 
   type(holdfast_result) function holdfast_ledger_progress(ledger) result(outcome)

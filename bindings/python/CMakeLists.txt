@@ -8,7 +8,7 @@ find_package(Threads REQUIRED)
 set(package ${PROJECT_BINARY_DIR}/python/holdfast)
 Python3_add_library(holdfast_python MODULE WITH_SOABI
   arguments.cpp batch.cpp checkpoint_calls.cpp ensemble_calls.cpp exit.cpp module.cpp outcomes.cpp
-  strided.cpp thread_end.cpp)
+  log_calls.cpp strided.cpp thread_end.cpp)
 holdfast_units(holdfast_python)
 target_link_options(holdfast_python PRIVATE LINKER:--wrap=__gxx_personality_v0) # thread_end.cpp
 set_target_properties(holdfast_python PROPERTIES

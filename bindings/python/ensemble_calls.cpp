@@ -9,6 +9,7 @@
 #include "handle.h"
 #include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
+#include "records.h"
 
 namespace holdfast::python {
 namespace {
@@ -94,6 +95,12 @@ struct Ledger {
                     without_gil([&] { return holdfast_ledger_result(raw.get(), index); }));
   }
 
+  [[nodiscard]] py::object results(int64_t from, int64_t stop) const {
+    return read_records([&](holdfast_records* records) {
+      return holdfast_ledger_results(raw.get(), from, stop, records);
+    });
+  }
+
   [[nodiscard]] int64_t progress() const {
     return checked(without_gil([&] { return holdfast_ledger_progress(raw.get()); })).number;
   }
@@ -136,6 +143,7 @@ void define_ensemble(py::module_& module) {
       .def("renew", &Ledger::renew)
       .def("finish", &Ledger::finish)
       .def("result", &Ledger::result)
+      .def("results", &Ledger::results)
       .def("progress", &Ledger::progress)
       .def("set_max_crashes", &Ledger::set_max_crashes)
       .def("failed", &Ledger::failed)

@@ -348,6 +348,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("open_snapshot", &Store::open_snapshot);
   define_ensemble(module);
   define_checkpoints(module);
+  define_log(module);
 }
 
 }  // namespace holdfast::python

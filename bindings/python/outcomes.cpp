@@ -45,6 +45,8 @@ const char* exception_name(holdfast_status status) {
       return "TaskFailed";
     case HOLDFAST_RETIRED:
       return "Retired";
+    case HOLDFAST_TRIMMED:
+      return "Trimmed";
     case HOLDFAST_UNKNOWN:
       return "Unknown";
     case HOLDFAST_FULL:

@@ -35,6 +35,10 @@ HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, co
 HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,
                                                        const holdfast_claim* claim);
 
+/* Likewise for the position of a record. The store's next append of those bytes returns it. */
+HOLDFAST_API holdfast_result holdfast_log_give_back(holdfast_log* log, const void* record,
+                                                    size_t size, int64_t position);
+
 /* Closes where no caller can be told of a failure, as in a destructor. If it ends FAILED, as after
  * a last snapshot that could not be saved, the message goes to stderr, and a process that then
  * exits with status 0 exits with 1 instead. */

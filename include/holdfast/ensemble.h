@@ -12,6 +12,7 @@
 /* NOLINTBEGIN(modernize-*): this header is also C. */
 #include "holdfast/checkpoints.h"
 #include "holdfast/holdfast.h"
+#include "holdfast/log.h"
 
 #ifdef __cplusplus
 extern "C" {
@@ -121,6 +122,10 @@ HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, hol
                                                     const void* result, size_t result_size);
 /* Like holdfast_get, for the result of a finished task. Else NOT_FOUND, TASK_FAILED or RETIRED. */
 HOLDFAST_API holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index);
+/* The results of the finished tasks from `from` up to `records->next`, which may be none. It ends
+ * at `stop`, or sooner after 32,768 tasks or about 64 MiB. NOT_FOUND if no task is in that span. */
+HOLDFAST_API holdfast_result holdfast_ledger_results(holdfast_ledger* ledger, int64_t from,
+                                                     int64_t stop, holdfast_records* records);
 /* `number` counts the finished tasks. It reads one key for every 32 that are not. */
 HOLDFAST_API holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger);
 /* Fills in up to `capacity` indices of failed tasks, in rising order. `size` counts them all. */

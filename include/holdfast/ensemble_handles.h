@@ -8,6 +8,7 @@
 #include "holdfast/array.h"
 #include "holdfast/checkpoints_handle.h"
 #include "holdfast/handles.h"
+#include "holdfast/log_handle.h"
 
 namespace holdfast {
 
@@ -44,6 +45,12 @@ class Ledger {
     return {std::move(result), Claim(raw_.get(), claim)};
   }
   Result result(std::int64_t index) { return Result(holdfast_ledger_result(raw_.get(), index)); }
+  // Those of the finished tasks in that span, read many at a time.
+  RecordStream results(std::int64_t from = 0, std::int64_t stop = INT64_MAX) {
+    return {from, [ledger = raw_.get(), stop](std::int64_t next, holdfast_records* records) {
+              return holdfast_ledger_results(ledger, next, stop, records);
+            }};
+  }
   // The finished tasks are number().
   Result progress() { return Result(holdfast_ledger_progress(raw_.get())); }
   Expected<std::vector<std::int64_t>> failed() {

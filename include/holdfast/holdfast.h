@@ -51,7 +51,8 @@ typedef enum holdfast_status {
   HOLDFAST_INTERRUPTED = 11, /* The options' `interrupted` function asked to stop waiting. */
   HOLDFAST_LOST = 12, /* Like UNAVAILABLE, but every copy is gone, so repeating will not help. */
   HOLDFAST_TASK_FAILED = 13, /* A ledger has set a task aside, as its owners crashed. */
-  HOLDFAST_RETIRED = 14      /* The ledger's tasks and results are erased. */
+  HOLDFAST_RETIRED = 14,     /* The ledger's tasks and results are erased. */
+  HOLDFAST_TRIMMED = 15      /* The record has been erased from the front of its log. */
 } holdfast_status;
 
 /* What a function did. Fields that a function does not mention are 0. */

@@ -30,6 +30,7 @@ enum class Status : int {
   kLost = HOLDFAST_LOST,
   kTaskFailed = HOLDFAST_TASK_FAILED,
   kRetired = HOLDFAST_RETIRED,
+  kTrimmed = HOLDFAST_TRIMMED,
 };
 
 inline const char* to_string(Status status) {
@@ -37,7 +38,7 @@ inline const char* to_string(Status status) {
 }
 
 // Thrown only when asked for: by Result::check, by taking the value of a failed Expected, and by
-// iterating over a Cursor or a Ledger.
+// iterating over a Cursor, a Ledger or a RecordStream.
 class Error : public std::runtime_error {
  public:
   Error(Status status, const std::string& message) : std::runtime_error(message), status_(status) {}

@@ -250,6 +250,10 @@ class Store {
     if (result.size() < ranks.size()) ranks.resize(result.size());
     return {std::move(result), std::move(ranks)};
   }
+  Expected<Log> log(std::string_view name) {
+    return make<Log, holdfast_log>(
+        [&](auto** out) { return holdfast_log_open(raw(), name.data(), name.size(), out); });
+  }
   Expected<Ledger> ledger(std::string_view name, std::int64_t count, Seconds lease = Seconds(60)) {
     return make<Ledger, holdfast_ledger>([&](auto** out) {
       return holdfast_ledger_open(raw(), name.data(), name.size(), count, lease.count(), out);

@@ -1,5 +1,6 @@
 // The C API: the barrier and the ledger.
 #include "api/boundary.h"
+#include "api/c_records.h"
 #include "api/translate.h"
 #include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
@@ -101,6 +102,17 @@ holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index) {
     std::optional<Value> result = usable(ledger).ledger.pages().result(index);
     if (!result) return result_of(HOLDFAST_NOT_FOUND, "the task is not finished");
     return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = std::move(*result)});
+  });
+}
+
+holdfast_result holdfast_ledger_results(holdfast_ledger* ledger, int64_t from, int64_t stop,
+                                        holdfast_records* records) {
+  return guarded([&] {
+    required(records, "the place for the records") = {.next = from};
+    RecordBatch batch = usable(ledger).ledger.pages().results(from, stop);
+    if (batch.next == from) return result_of(HOLDFAST_NOT_FOUND, "no task is left to read");
+    *records = hand_over(std::move(batch));
+    return result_of(HOLDFAST_OK);
   });
 }
 

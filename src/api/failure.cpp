@@ -10,6 +10,7 @@
 #include "base/thread_slot.h"
 #include "recipes/client.h"
 #include "recipes/ledger_errors.h"
+#include "recipes/log.h"
 
 namespace holdfast::core {
 namespace {
@@ -19,7 +20,7 @@ struct Words {
   const char* message;
 };
 
-constexpr std::array<Words, HOLDFAST_RETIRED + 1> kWords{{
+constexpr std::array<Words, HOLDFAST_TRIMMED + 1> kWords{{
     {"ok", ""},
     {"not found", "there is no such key"},
     {"timeout", "the timeout passed first; wait again if there is time"},
@@ -43,6 +44,7 @@ constexpr std::array<Words, HOLDFAST_RETIRED + 1> kWords{{
      "or run `holdfast recover --reset-lost` to carry on without the lost keys"},
     {"task failed", "a task of the ledger has failed"},
     {"retired", "the ledger is retired"},
+    {"trimmed", "the record has been trimmed from its log"},
 }};
 
 holdfast_result remembered(holdfast_status status, const std::exception& error) {
@@ -98,6 +100,8 @@ holdfast_result result_of_exception() noexcept {
     return remembered(HOLDFAST_TASK_FAILED, error);
   } catch (const LedgerRetired& error) {
     return remembered(HOLDFAST_RETIRED, error);
+  } catch (const LogTrimmed& error) {
+    return remembered(HOLDFAST_TRIMMED, error);
   } catch (const ForkedError& error) {
     return remembered(HOLDFAST_CLOSED, error);
   } catch (const std::invalid_argument& error) {

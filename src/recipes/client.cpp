@@ -59,12 +59,14 @@ Outcome Client::run(Call call, WriteFate* fate) {
 
 bool Client::has_happened(WriteFate& fate) {
   if (fate.status == Status::kUnknown) {
-    const Status status = run_bare({.op = Op::kSettle, .argument = fate.ticket}).status;
+    const Outcome settled = run_bare({.op = Op::kSettle, .argument = fate.ticket});
+    const Status status = settled.status;
     if (status == Status::kClosed) throw CallFailed({status});
     if (status == Status::kUnknown || status == Status::kUnavailable) {
       throw CallFailed({.status = Status::kUnknown, .ticket = fate.ticket});
     }
     fate.status = status;
+    fate.number = settled.number;
   }
   return fate.status == Status::kOk;
 }
@@ -113,7 +115,7 @@ void Client::note_outcomes(const Flight::Arrivals& arrived, const std::vector<si
   for (const auto& [index, outcome] : arrived) {
     note_epoch(outcome.epoch);
     if (outcome.status == Status::kUnknown) unsettled_.add(key_hashes[index], outcome.ticket);
-    if (fate != nullptr) *fate = {outcome.status, outcome.ticket};
+    if (fate != nullptr) *fate = {outcome.status, outcome.ticket, outcome.number};
   }
 }
 

@@ -16,6 +16,7 @@
 #include "recipes/recent_heads.h"
 #include "recipes/unfinished_uploads.h"
 #include "recipes/unsettled_writes.h"
+#include "recipes/untold_appends.h"
 #include "recipes/untold_claims.h"
 #include "recipes/write_fate.h"
 #include "wire/call.h"
@@ -117,6 +118,7 @@ class Client {
   CallMutex& mutex_for(const std::string& key) {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
+  UntoldAppends& untold_appends() { return untold_appends_; }
   UntoldClaims& untold_claims() { return untold_claims_; }
   RecentHeads& recent_heads() { return recent_heads_; }
   FinishTurns& finish_turns() { return finish_turns_; }
@@ -142,6 +144,7 @@ class Client {
   Epoch newest_epoch_;  // That an answer has shown.
   UnfinishedUploads unfinished_uploads_;
   UnsettledWrites unsettled_;
+  UntoldAppends untold_appends_;
   UntoldClaims untold_claims_;
   FinishTurns finish_turns_;
   RecentHeads recent_heads_;

@@ -20,6 +20,11 @@ constexpr uint64_t kPagesPerLead = 32;
 constexpr Duration kFirstClaimPause = milliseconds(5);
 constexpr Duration kLongestClaimPause = milliseconds(500);
 
+void check_not_snapshot(const Client& client) {
+  if (!client.is_snapshot()) return;
+  throw std::invalid_argument("a snapshot's tasks cannot be claimed; restore it into a job");
+}
+
 }  // namespace
 
 Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease)
@@ -27,9 +32,10 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       pages_(client, name, tasks),
       name_hash_(hash_of(name)),
       lease_ms_(std::chrono::ceil<milliseconds>(lease).count()),
-      self_(client.self()),
+      self_(client.is_snapshot() ? Owner{} : client.self()),
       handle_(client.random()),
       page_(pages_.page(0)) {
+  if (client.is_snapshot()) return;
   start_over();
   if (is_over_) return;
   here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
@@ -56,6 +62,7 @@ void Ledger::set_max_crashes(int64_t count) {
 }
 
 std::optional<TaskClaim> Ledger::claim() {
+  check_not_snapshot(client_);
   while (true) {
     std::unique_lock lock(mutex_);
     if (const auto found = recover_claim()) return found;

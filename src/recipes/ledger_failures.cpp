@@ -71,7 +71,9 @@ uint64_t LedgerPages::retry_failed() {
         state.forget_tries(place);
         return true;
       });
-      check_not_retired(task / page_tasks(), *record);
+      if (record->is_closed() || (!record->is_confirmed() && is_sealed(task / page_tasks()))) {
+        throw_retired();
+      }
       count += is_put_back ? 1 : 0;
     }
   } catch (const CallFailed& failure) {

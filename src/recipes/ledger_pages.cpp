@@ -41,13 +41,6 @@ std::vector<uint64_t> sizes_that_fit(const std::map<uint64_t, TaskPage>& pages,
   return sizes;
 }
 
-[[noreturn]] void throw_retired(const std::string& name) {
-  throw LedgerRetired(fmt::format(
-      "the ledger {:?} is retired, so its tasks and results are erased; a process that comes this "
-      "late should skip the work that needed them",
-      name));
-}
-
 }  // namespace
 
 uint64_t TaskPage::finished() const {
@@ -82,6 +75,9 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   header.read();
   header.update([&](Header& state) {
     if (state.page_tasks != 0) return false;
+    if (client.is_snapshot()) {
+      throw std::invalid_argument(fmt::format("the snapshot has no ledger {:?}", name));
+    }
     state.tasks = tasks;
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
@@ -195,7 +191,10 @@ bool LedgerPages::is_sealed(uint64_t number) {
   return false;
 }
 
-uint64_t LedgerPages::losses() const { return client_.crew()->losses(); }
+// A snapshot does not say whether its job had a reset, so its reader trusts no summary.
+uint64_t LedgerPages::losses() const {
+  return client_.is_snapshot() ? UINT64_MAX : client_.crew()->losses();
+}
 
 SharedRecord<LedgerPages::Header> LedgerPages::header() const {
   return {client_, hidden_key(name_, "ledger")};
@@ -255,28 +254,11 @@ void LedgerPages::reopen_lost(uint64_t number, Page& page) {
   });
 }
 
-void LedgerPages::check_not_retired(uint64_t number, const TaskPage& page) {
-  if (page.is_confirmed() || (!page.is_closed() && !is_sealed(number))) return;
-  throw_retired(name_);
-}
-
-std::optional<Value> LedgerPages::result(int64_t task) {
-  check_task(task);
-  const TaskPage state = page(task / page_tasks()).read();
-  check_size(state);
-  const uint64_t place = task % page_tasks();
-  check_not_retired(task / page_tasks(), state);
-  if (place >= state.slots.size()) return std::nullopt;
-  const TaskSlot& slot = state.slots[place];
-  if (slot.has_failed()) throw_failed(task, 1);
-  if (!slot.is_finished()) return std::nullopt;
-  if (slot.stage == TaskSlot::Stage::kFinished) return Value::copy_of(slot.result);
-  Outcome apart = client_.get(result_key(task, slot.claim));
-  if (apart.status == Status::kOk) return std::move(apart.value);
-  if (retirement().is_final() || page(task / page_tasks()).read().is_closed()) {
-    throw_retired(name_);
-  }
-  throw_missing(fmt::format("the result of task {} of the ledger {:?}", task, name_));
+void LedgerPages::throw_retired() const {
+  throw LedgerRetired(fmt::format(
+      "the ledger {:?} is retired, so its tasks and results are erased; a process that comes this "
+      "late should skip the work that needed them",
+      name_));
 }
 
 uint64_t LedgerPages::progress() {

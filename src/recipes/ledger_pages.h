@@ -5,6 +5,7 @@
 #include "recipes/done_tree.h"
 #include "recipes/ledger_errors.h"
 #include "recipes/ledger_records.h"
+#include "recipes/record_batch.h"
 
 namespace holdfast::core {
 
@@ -42,6 +43,8 @@ class LedgerPages {
   void reopen_lost(uint64_t number, Page& page);
   // Nothing if the task is unfinished. Throws TaskFailed or LedgerRetired.
   std::optional<Value> result(int64_t task);
+  // Of the finished tasks from `first` on. It may stop before `end`, to bound its memory.
+  RecordBatch results(int64_t first, int64_t end);
   uint64_t progress();
   void retire();
 
@@ -71,12 +74,19 @@ class LedgerPages {
     HOLDFAST_FIELDS(pages)
   };
 
+  struct NumberedSlot {
+    int64_t task = 0;
+    TaskSlot slot;
+  };
+
+  std::vector<NumberedSlot> settled_among(int64_t first, int64_t end);  // Finished or failed.
+  std::vector<Value> results_of(std::span<const NumberedSlot> finished);
   [[nodiscard]] SharedRecord<FailureIndex> failure_index() const;
   std::vector<uint64_t> pages_that_may_have_failures();
   void read_pages(std::span<const uint64_t> numbers,
                   absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
   Retirement retirement();
-  void check_not_retired(uint64_t number, const TaskPage& page);
+  [[noreturn]] void throw_retired() const;
   bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
   static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name,

@@ -8,6 +8,7 @@ namespace holdfast::core {
 struct WriteFate {
   Status status = Status::kUnavailable;
   uint64_t ticket = 0;
+  int64_t number = 0;  // As in its Outcome.
 };
 
 }  // namespace holdfast::core

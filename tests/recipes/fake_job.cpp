@@ -1,6 +1,7 @@
 #include "tests/recipes/fake_job.h"
 
 #include "base/guard.h"
+#include "base/log_keys.h"
 #include "kademlia/capacity.h"
 #include "membership/view/reset.h"
 #include "replication/decide.h"
@@ -68,13 +69,29 @@ Outcome FakeJob::apply(const Call& call) {
   if (call.op == Op::kWait) {
     return stored.version > call.argument ? stored : Outcome{Status::kTimeout};
   }
+  return write(call, stored);
+}
+
+Outcome FakeJob::write(const Call& call, const Outcome& stored) {
+  if (call.op == Op::kEraseIf && call.value.size() > 0) {  // Only a log's trim sends a list.
+    const auto listed = decode_value<std::vector<Fingerprint>>(call.value);
+    for (const auto& [key, any_version] : listed.value()) {
+      if (table.contains(key) && table.at(key).version <= call.argument) table.erase(key);
+    }
+    return {};
+  }
   const size_t size = stored.value.size();
   const auto guard = call.op == Op::kPutGuarded ? table.find(guard_of(call.key)) : table.end();
   Entry entry;
-  decide({.op = call.op, .value = call.value, .argument = call.argument},
+  decide({.op = call.op, .key = call.key, .value = call.value, .argument = call.argument},
          {stored.version, size, size == kCounterBytes ? read_counter(stored.value) : 0,
           guard != table.end() ? guard->second.version : 0},
          ++last_number, entry);
+  if (entry.effect == Effect::kStoreRecord) {
+    table[record_key(call.key, entry.result.number)] = {.version = last_number,
+                                                        .value = entry.value};
+    table[call.key] = {.version = last_number, .value = length_after(entry)};
+  }
   if (entry.effect == Effect::kErase) table.erase(call.key);
   if (entry.effect == Effect::kStore || entry.effect == Effect::kStoreStaged) {
     const size_t needed = entry.value.size() + (stored.version == 0 ? call.key.size() : 0);

@@ -38,6 +38,7 @@ class FakeJob {
 
  private:
   void launch(Generation generation, uint32_t ranks);
+  Outcome write(const Call& call, const Outcome& stored);
 
   ViewPtr view_;
 };

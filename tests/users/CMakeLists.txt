@@ -9,7 +9,7 @@ if(NOT HOLDFAST_PYTHON OR NOT TARGET holdfast_fortran)
   return()
 endif()
 
-foreach(program fortran_calls fortran_ensemble)
+foreach(program fortran_calls fortran_ensemble fortran_log)
   add_executable(${program} ${program}.f90)
   target_link_libraries(${program} PRIVATE holdfast_fortran)
 endforeach()

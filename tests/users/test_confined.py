@@ -36,6 +36,8 @@ def use_every_kind_of_call(store):
     seen += [saved.latest(), list(saved.get(3, 0))]
     ledger = store.ledger("tasks", 3)
     seen += [sorted(task.index for task in ledger if task.finish(b"r")), ledger.result(1)]
+    log = store.log("out")
+    seen += [log.append(b"a"), log.append(b"b"), log.trim(1), *log.read(1), *ledger.results()]
     return [*seen, sorted(store.scan())]
 
 
@@ -101,6 +103,8 @@ class Confined(JobTest):
                 (saved.put, 4, 0, LARGE[:2]),
                 (next, ledger),
                 (ledger.retire,),
+                (reader.log("out").append, b""),
+                (reader.log("out").trim, 2),
                 *([(reader.barrier, "meet"), (saved.resume_all,)] if owner is store else []),
             ]
             for write in writes:
@@ -117,6 +121,8 @@ class Confined(JobTest):
             self.assertEqual((saved.latest(), saved.get(3, 0, 2)), (3, 2))
             done = reader.ledger("tasks", 3)
             self.assertEqual((done.progress(), done.result(0), done.failed()), (3, b"r", []))
+            self.assertEqual(next(reader.log("out").follow(1)), (1, b"b"))
+            self.assertEqual(list(done.results(2)), [(2, b"r")])
             self.assertEqual(sorted(reader.scan()), sorted(store.scan()))
         # With one rank, every write takes the next version of the same log.
         self.assertEqual(store.put("clock", b""), before + 1)

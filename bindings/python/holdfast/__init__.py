@@ -25,10 +25,12 @@ from .errors import (
     Retired,
     TaskFailed,
     Timeout,
+    Trimmed,
     Unavailable,
     Unknown,
 )
 from .handles import Queue, Scan, Task
+from .log import Log, Records
 from .opening import attach, open, open_snapshot
 from .store import Store
 
@@ -44,8 +46,10 @@ __all__ = [
     "Item",
     "Ledger",
     "Loaded",
+    "Log",
     "Lost",
     "Queue",
+    "Records",
     "Retired",
     "Scan",
     "Stat",
@@ -53,6 +57,7 @@ __all__ = [
     "Task",
     "TaskFailed",
     "Timeout",
+    "Trimmed",
     "Unavailable",
     "Unknown",
     "__version__",

@@ -6,6 +6,7 @@ from . import _native
 from .arrays import whole_number
 from .calls import Buffer
 from .checkpoints import Checkpoints as Checkpoints
+from .log import NO_END, Records
 
 
 class Claim:
@@ -70,6 +71,11 @@ class Ledger:
         """What the task was finished with. None until then. Raises TaskFailed or Retired."""
         item = self._ledger.result(whole_number(index, "index"))
         return None if item is None else item.value
+
+    def results(self, start: int = 0, stop: int | None = None) -> Records:
+        """(index, result) for each finished task from `start` to `stop`, read many at a time."""
+        end = NO_END if stop is None else whole_number(stop, "stop")
+        return Records(lambda first: self._ledger.results(first, end), start)
 
     def progress(self) -> int:
         """How many tasks are finished."""

@@ -46,5 +46,9 @@ class Retired(Error):
     """The ledger is retired, so its tasks and results are erased."""
 
 
+class Trimmed(Error):
+    """The record has been erased from the front of its log. `log.first()` is where it begins."""
+
+
 class Timeout(Error, TimeoutError):
     """`close`, or waiting for a task, outlasted its timeout."""

@@ -22,6 +22,7 @@ from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
 from .exiting import Closer, exit_watch, outlive_handled_signals, working_children, working_threads
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
+from .log import Log
 
 Path = Union[str, bytes, "os.PathLike[str]"]
 Pairs = Union[Mapping[Any, Buffer], Iterable[tuple[Key, Buffer]]]
@@ -226,6 +227,10 @@ class Store:
         ledger = _native.Ledger(self._capsule, name, whole_number(count, "count"), lease)
         ledger.set_max_crashes(whole_number(max_crashes, "max_crashes"))
         return Ledger(self, ledger)
+
+    def log(self, name: Key) -> Log:
+        """A log that any process appends to, and others follow in order."""
+        return Log(self, _native.Log(self._capsule, name))
 
     def status(self, interval: float = 0.1) -> dict[str, Any]:
         """What `holdfast status --json` reports, with rates over `interval` seconds."""

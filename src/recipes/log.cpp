@@ -1,0 +1,160 @@
+#include "recipes/log.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "base/log_keys.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+void check_position(int64_t position) {
+  if (position >= 0) return;
+  throw std::invalid_argument(fmt::format("a log's positions count from 0; {} is none", position));
+}
+
+}  // namespace
+
+RecordLog::RecordLog(Client& client, std::string name)
+    : client_(client), name_(std::move(name)), length_key_(length_key(name_)) {
+  check_name(name_, "a log");
+}
+
+uint64_t RecordLog::hash_with(std::string_view record) const {
+  return 3 * hash_of(length_key_) + hash_of(record);
+}
+
+int64_t RecordLog::append(std::string_view record) {
+  if (record.size() > kMaxRecordBytes) {
+    throw std::invalid_argument(
+        fmt::format("a log's record has at most {} bytes, and this one has {}; put the data under "
+                    "a key, and append the key",
+                    kMaxRecordBytes, record.size()));
+  }
+  const uint64_t hash = hash_with(record);
+  WriteFate fate = client_.untold_appends().take(hash).value_or(WriteFate{});
+  try {
+    if (client_.has_happened(fate)) return fate.number;
+    if (fate.status == Status::kInvalid) {
+      throw_missing(fmt::format("the outcome of an earlier append to the log {:?}", name_));
+    }
+    return client_.run({Op::kAppend, length_key_, Value::copy_of(record)}, &fate).number;
+  } catch (const std::exception&) {
+    if (fate.status == Status::kOk || fate.status == Status::kUnknown) {
+      client_.untold_appends().add(hash, fate);
+    }
+    throw;
+  }
+}
+
+void RecordLog::give_back(std::string_view record, int64_t position) {
+  client_.untold_appends().add(hash_with(record), {.status = Status::kOk, .number = position});
+}
+
+RecordLog::Length RecordLog::length_in(const Outcome& got) const {
+  if (got.status != Status::kOk) return {};
+  if (got.value.size() != kCounterBytes) throw_erased();
+  return {read_counter(got.value), got.version};
+}
+
+Outcome RecordLog::get(int64_t position) { return client_.get(record_key(length_key_, position)); }
+
+void RecordLog::throw_erased() const {
+  throw_missing(fmt::format("the log {:?} that this handle was reading", name_));
+}
+
+// A log that is erased or lost begins again at 0, and its readers must not carry on in the new one.
+void RecordLog::check_same_log(Length earlier, Length later, int64_t from) {
+  if (from == 0 || earlier.records == 0) return;
+  if (later.records < earlier.records) throw_erased();
+  // Each append raises the version, so a new log of this length would have raised it further.
+  if (std::cmp_less(later.version - earlier.version, later.records)) return;
+  if (get(earlier.records - 1).version > earlier.version) throw_erased();
+}
+
+RecordLog::Length RecordLog::await_record(int64_t position, Time deadline) {
+  const Length earlier = [&] {
+    const std::scoped_lock lock(mutex_);
+    return last_read_;
+  }();
+  bool may_wait = !client_.is_snapshot() && client_.now() < deadline;
+  // A wait begins with a look at the key, so a reader that has caught up needs no get.
+  Length length = may_wait && earlier.records == position ? earlier : read_length();
+  while (true) {
+    check_same_log(earlier, length, position);
+    if (length.records > position || !may_wait) break;
+    const Client::Watch watch{length_key_, length.version};
+    const auto newer = client_.await({&watch, 1}, deadline, [] { return false; });
+    may_wait = newer.has_value();
+    length = newer ? length_in(newer->second) : read_length();
+  }
+  const std::scoped_lock lock(mutex_);
+  return last_read_ = length;
+}
+
+RecordBatch RecordLog::read(int64_t from, int64_t most, Time deadline) {
+  check_position(from);
+  if (most < 1) {
+    throw std::invalid_argument(fmt::format("a read asks for 1 record or more, not {}", most));
+  }
+  const Length length = await_record(from, deadline);
+  std::vector<Outcome> got(
+      std::clamp<int64_t>(length.records - from, 0, std::min(most, kMostRead)));
+  client_.run_all(
+      got.size(), kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kGet, record_key(length_key_, from + index)};
+      },
+      [&](size_t index, Outcome&& outcome) { got[index] = std::move(outcome); });
+
+  RecordBatch batch{.next = from};
+  for (Outcome& record : got) {
+    if (record.status != Status::kOk) break;
+    if (record.version > length.version) throw_erased();
+    batch.records.push_back({batch.next++, std::move(record.value)});
+  }
+  if (batch.records.empty() && !got.empty()) {
+    throw LogTrimmed(fmt::format("record {} of the log {:?} has been trimmed; it now begins at {}",
+                                 from, name_, first()));
+  }
+  return batch;
+}
+
+// The first record that is left, or `limit` if none below that is.
+int64_t RecordLog::first_below(int64_t limit) {
+  int64_t low = 0;
+  while (low < limit) {
+    const int64_t middle = low + (limit - low) / 2;
+    if (get(middle).status == Status::kOk) {
+      limit = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return low;
+}
+
+// Each write begins once all records before its own are gone. It spares those that are newer than
+// the length which was read, so a trim that wakes from a pause cannot touch a later log.
+void RecordLog::trim(int64_t before) {
+  check_position(before);
+  const Length length = read_length();
+  if (before > length.records) {
+    throw std::invalid_argument(fmt::format(
+        "the log {:?} ends at {}, so it cannot be trimmed to {}", name_, length.records, before));
+  }
+  constexpr size_t kMostBytesBesideKey = kPositionBytes + 4;
+  const size_t keys_per_write = kLargeValueBytes / (length_key_.size() + kMostBytesBesideKey) - 1;
+  for (int64_t next = first_below(before); next < before;) {
+    std::vector<Fingerprint> keys;
+    for (; next < before && keys.size() < keys_per_write; ++next) {
+      keys.push_back({record_key(length_key_, next), Fingerprint::kAnyVersion});
+    }
+    client_.run({Op::kEraseIf, keys.front().key, encode_value(keys), length.version});
+  }
+}
+
+}  // namespace holdfast::core
