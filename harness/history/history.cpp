@@ -77,8 +77,10 @@ size_t History::begin(std::string_view key, const Request& request) {
 }
 
 std::string_view name_of(Op op) {
-  static constexpr std::array kNames = {"get",   "wait",     "put", "put_if",  "put_guarded",
-                                        "erase", "erase_if", "add", "restore", "settle"};
+  static constexpr std::array kNames = {"get",         "wait",    "put",      "put_if",
+                                        "put_guarded", "erase",   "erase_if", "append",
+                                        "add",         "restore", "settle"};
+  static_assert(kNames.size() == static_cast<size_t>(Op::kSettle) + 1);
   return op <= Op::kSettle ? kNames.at(static_cast<size_t>(op)) : "other";
 }
 
