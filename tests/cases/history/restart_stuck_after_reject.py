@@ -26,7 +26,7 @@ def scenario(hosts):
         rank=4,
         size=5,
         node="spare",
-        address="10.77.0.2",
+        address="10.91.0.2",
         timeout=30,
     )
     time.sleep(2)

@@ -36,8 +36,8 @@ def scenario(hosts):
             rank=rank,
             size=5,
             node=f"n{rank}",
-            address=f"10.77.0.{host + 1}",
-            rendezvous="10.77.0.1:7000",
+            address=f"10.91.0.{host + 1}",
+            rendezvous="10.91.0.1:7000",
             secret="a secret of this case",
         )
 

@@ -31,8 +31,8 @@ def scenario(hosts):
             rank=rank,
             size=5,
             node=f"n{rank}",
-            address=f"10.77.0.{host + 1}",
-            rendezvous="10.77.0.1:7000",
+            address=f"10.91.0.{host + 1}",
+            rendezvous="10.91.0.1:7000",
             secret="a secret of this case",
         )
 
@@ -45,7 +45,7 @@ def scenario(hosts):
         action = "drop" if CONTROL else "reject with tcp reset"
         hosts.hosts[1].nft(
             "table ip t { chain c { type filter hook input priority 0; "
-            f"ip saddr 10.77.0.1 meta l4proto tcp {action}; }}; }}\n"
+            f"ip saddr 10.91.0.1 meta l4proto tcp {action}; }}; }}\n"
         )
         time.sleep(1)
     assert all(rank.wait(60) == 0 for rank in ranks[:4])

@@ -49,7 +49,7 @@ def scenario(job):
     def links_at(address):
         return machines.hosts["n1"].sh("ss", "-Htn", "state", "established").count(f"{address}:")
 
-    until(lambda: links_at("10.88.0.2") or links_at("10.77.1.2"), "rank 1 has a link")
+    until(lambda: links_at("10.88.0.2") or links_at("10.91.1.2"), "rank 1 has a link")
     is_on_ib0 = links_at("10.88.0.2") and not moved
     return not is_on_ib0 and f"the job runs on eth0 {moved}"
 

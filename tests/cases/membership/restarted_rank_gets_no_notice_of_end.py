@@ -15,7 +15,7 @@ SIZE, VICTIM = 6, 4
 
 def scenario(job):
     machines = Machines(job)
-    settings = {"rendezvous": "10.77.1.1:7000", "secret": "a secret of this case"}
+    settings = {"rendezvous": "10.91.1.1:7000", "secret": "a secret of this case"}
 
     def spawn(rank):
         return machines.spawn(rank, SIZE, f"n{rank}", dir=f"{job.root}/{rank}", **settings)

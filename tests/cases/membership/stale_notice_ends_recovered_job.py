@@ -20,7 +20,7 @@ def host(rank):
 
 def scenario(job):
     machines = Machines(job)
-    settings = {"rendezvous": "10.77.1.1:7000", "secret": "a secret of this case", "copies": 6}
+    settings = {"rendezvous": "10.91.1.1:7000", "secret": "a secret of this case", "copies": 6}
 
     def spawn(rank):
         own = {"node": f"n{rank}", "dir": f"{job.root}/{host(rank)}"}

@@ -19,7 +19,7 @@ PATIENCE = int(os.environ.get("PATIENCE", 15))
 
 def scenario(job):
     machines = Machines(job)
-    settings = {"rendezvous": "10.77.1.1:7000", "secret": "a secret of this case"}
+    settings = {"rendezvous": "10.91.1.1:7000", "secret": "a secret of this case"}
     ranks = opened(
         [machines.spawn(r, SIZE, f"n{r}", dir=f"{job.root}/{r}", **settings) for r in range(SIZE)]
     )

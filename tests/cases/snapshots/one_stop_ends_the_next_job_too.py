@@ -13,11 +13,11 @@ TWICE = ["sh", "-c", '"$0" serve; touch "$ROOT/first-$HOLDFAST_RANK"; exec "$0" 
 
 
 def scenario(place):
-    switch = Switch("10.77.0.1/16")
+    switch = Switch("10.91.0.1/16")
     login = switch.plug("login")
-    login.connect("10.77.1.1/16")
+    login.connect("10.91.1.1/16")
     switch.ip("link set login nomaster")
-    servers = place.ranks(3, TWICE, address="10.77.0.1")
+    servers = place.ranks(3, TWICE, address="10.91.0.1")
     until(lambda: place.tool("put", "k", "v")[0] == 0, "the job")
     print(place.tool("serve", "--stop", prefix=() if CONTROL else login.prefix))
     until(lambda: all(place.has(f"first-{rank}") for rank in range(3)), "the first job's end")
