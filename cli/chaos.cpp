@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "harness/chaos/records.h"
+#include "harness/chaos/tidewater.h"
 #include "harness/load/resources.h"
 
 namespace holdfast::cli::chaos_command {
@@ -39,7 +40,12 @@ int chaos(const Options& options) {
   machine.progress = [&](const std::string& line) {
     if (!options.quiet) fmt::print(stderr, "{}\n", line);
   };
-  harness::Evidence evidence = harness::run_chaos(options.plan, machine);
+  harness::Plan plan = options.plan;
+  if (plan.is_acceptance) {
+    add_tidewater_script(
+        plan, machine.nodes == 0 && machine.own_network && !harness::Network::why_unavailable());
+  }
+  harness::Evidence evidence = harness::run_chaos(plan, machine);
   if (!options.out.empty()) save(evidence, options.out);
   if (evidence.timeline.nodes.size() == options.plan.shape.nodes) {
     return options.report.present(harness::Report(evidence.history, std::move(evidence.timeline)));
@@ -52,6 +58,10 @@ int chaos(const Options& options) {
 void declare_job(CLI::App& app, Options& options) {
   harness::Plan& plan = options.plan;
   add_shape_options(app, plan.shape);
+  // Options are applied in the order of these lines, so the later ones override what this sets.
+  app.add_flag_callback(
+      "--tidewater", [&plan] { set_tidewater_load(plan); },
+      "Run a full ensemble's load through every kind of fault; pass or fail");
   app.add_option("--copies", plan.copies, "Copies of each key")->envname("HOLDFAST_COPIES");
   app.add_option("--links", plan.links, "Link budget of a rank")->envname("HOLDFAST_LINKS");
   app.add_option("--fault", plan.faults, "KIND:VICTIMS@SECONDS[+SECONDS]; may be repeated");
@@ -74,6 +84,11 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
   app.add_option("--storing-rate", plan.storing_rate, "Bytes of them a second that the job stores")
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--block-rate", plan.block_rate, "Block gets and puts a second from each rank");
+  app.add_option("--burst", plan.bursts,
+                 "The second at which all ranks rewrite blocks; may be repeated")
+      ->default_str("");
+  app.add_option("--burst-blocks", plan.burst_blocks, "Blocks that each rank rewrites in a burst");
+  app.add_option("--guests", plan.guests, "Ranks of each node that make their calls as guests");
   app.add_option("--probe-rate", plan.probe_rate, "Calls a second on every range, to time stalls");
   app.add_flag("--costs", plan.costs, "Also measure what a rank uses, idle and under load");
 }
@@ -99,7 +114,7 @@ void declare(CLI::App& app, Options& options) {
   declare_load(app, options.plan);
   declare_machines(app, options);
   app.footer(
-      "Kinds: kill, power, pause, partition, mute, deafen, cut, saturate.\n"
+      "Kinds: kill, power, pause, partition, mute, deafen, cut, saturate, slow.\n"
       "Victims: node=3,5  domain=1  rank=0  random=2  percent=5  council=2  group=2  all.\n"
       "A fault with a length is undone after it; the dead restart empty. For example:\n"
       "  holdfast chaos --seconds 45 --fault power:domain=1@5 --fault pause:random=1@10+20");

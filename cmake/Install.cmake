@@ -28,6 +28,7 @@ endif()
 install(DIRECTORY include/holdfast TYPE INCLUDE)
 install(FILES LICENSE TYPE DOC)
 install(FILES examples/slurm/job.sbatch examples/slurm/ensemble.sbatch examples/slurm/member.f90
+  examples/slurm/acceptance.sbatch
   DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Holdfast)

@@ -143,6 +143,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [fault-runs](fault-runs.md) | Faults on real processes | [repair-under-load](repair-under-load.md): paced copies |
 | [scale](scale.md) | The first runs on several machines | [many-machines](many-machines.md) |
 | [many-machines](many-machines.md) | The stall on 2,048 to 16,000 real ranks | |
+| [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
 | [promises](promises.md) | The promises, checked from outside | |

@@ -16,7 +16,8 @@ namespace holdfast::harness {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faults, outside_faults,
                                                 beyond_promises, seconds, seed, ledger_per_rank,
                                                 rate, skew, block_bytes, largest_block, block_rate,
-                                                storing_rate, probe_rate, sample, start_at, costs)
+                                                storing_rate, probe_rate, sample, start_at, costs,
+                                                is_acceptance, bursts, burst_blocks, guests)
 
 namespace {
 
@@ -46,6 +47,11 @@ void Plan::validate() const {
           "storing the blocks would take an hour; raise --storing-rate");
   require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,
           "the largest block is over 64 KiB and at most 64 MiB");
+  require(guests <= shape.ranks_per_node, "a node has at most one guest for each rank");
+  for (const double at : bursts) {
+    require(at >= 0 && at < seconds, "a burst begins within the run; raise --seconds");
+    require(has_blocks() && burst_blocks > 0, "a burst needs --blocks and --burst-blocks above 0");
+  }
   require(sample >= 1, "the sample is one key in 1 or more");
   require(start_at >= 0 && start_at < 1e11, "the start is a Unix time in seconds");
   for (const auto* list : {&faults, &outside_faults}) {
@@ -59,6 +65,10 @@ void Plan::validate() const {
 
 Duration Plan::length() const {
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+Duration Plan::burst_time(size_t burst) const {
+  return Duration(std::llround(1e6 * bursts[burst]));
 }
 
 Duration Plan::tick() const { return 250ms * (1 + (length() - 1us) / (250ms * kMostTicks)); }

@@ -18,6 +18,7 @@ struct Plan {
   std::vector<std::string> faults;
   std::vector<std::string> outside_faults;  // Somebody else applies these.
   bool beyond_promises = false;             // Keys may stay unusable; answers must still be right.
+  bool is_acceptance = false;               // The run must also meet Report::criteria.
   double seconds = 15;
   uint64_t seed = 1;
 
@@ -26,10 +27,14 @@ struct Plan {
   double rate = 47;
   double skew = 0.99;
   uint64_t block_bytes = uint64_t{64} << 20;   // In the whole job, one copy.
-  uint64_t largest_block = uint64_t{8} << 20;  // Also the size of a burst's blocks.
+  uint64_t largest_block = uint64_t{8} << 20;  // Also the size of those of "saturate".
   double block_rate = 0.05;
   // Bytes of blocks a second that the whole job stores before the load. The default suits one host.
   uint64_t storing_rate = uint64_t{512} << 20;
+
+  std::vector<double> bursts;  // The seconds at which every rank rewrites blocks,
+  uint32_t burst_blocks = 16;  // and how many.
+  uint32_t guests = 0;  // So many ranks of each node make their calls through a guest's handle.
 
   double probe_rate = 20;  // Calls a second on each range.
   uint64_t sample = 1;     // The history holds one key in this many.
@@ -40,6 +45,7 @@ struct Plan {
   void validate() const;  // Throws std::invalid_argument.
 
   [[nodiscard]] Duration length() const;
+  [[nodiscard]] Duration burst_time(size_t burst) const;
   [[nodiscard]] Duration tick() const;  // The timeline's resolution.
 
   // The ledger and the blocks are stored first and never erased. The hot keys see every call.

@@ -21,6 +21,7 @@ void Tick::merge(const Tick& other) {
   requests_sent += other.requests_sent;
   repair_bytes += other.repair_bytes;
   errors += other.errors;
+  small_errors += other.small_errors;
   slowest = std::max(slowest, other.slowest);
   slowest_unstarved = std::max(slowest_unstarved, other.slowest_unstarved);
   stall = std::max(stall, other.stall);
@@ -37,7 +38,15 @@ void Findings::merge(const Findings& other) {
   audited_keys += other.audited_keys;
   unrecorded_writes += other.unrecorded_writes;
   audited_writes += other.audited_writes;
+  audited_bytes += other.audited_bytes;
   shed_calls += other.shed_calls;
+  bursts.resize(std::max(bursts.size(), other.bursts.size()));
+  for (size_t index = 0; const BurstNote& more : other.bursts) {
+    BurstNote& burst = bursts[index++];
+    burst.bytes += more.bytes;
+    burst.length = std::max(burst.length, more.length);
+    burst.unfinished_ranks += more.unfinished_ranks;
+  }
 }
 
 void Timeline::count_events(const std::vector<std::pair<std::string, uint64_t>>& more) {

@@ -19,6 +19,7 @@ struct Tick {
   uint64_t repair_bytes = 0;
   // On healthy ranks only.
   uint64_t errors = 0;
+  uint64_t small_errors = 0;
   Duration slowest{};
   Duration slowest_unstarved{};  // Less the time in which its caller waited for a processor.
   Duration stall{};              // The longest from a call's first try to an answer.
@@ -29,21 +30,32 @@ struct Tick {
     return std::chrono::ceil<Duration>(latencies.quantile(share));
   }
   void merge(const Tick& other);
-  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, slowest,
+  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, small_errors, slowest,
                   slowest_unstarved, stall, small_stall, latencies)
+};
+
+// What the ranks made of one of the plan's bursts.
+struct BurstNote {
+  uint64_t bytes = 0;
+  Duration length{};  // Until the last rank had finished or given up.
+  uint64_t unfinished_ranks = 0;
+  HOLDFAST_FIELDS(bytes, length, unfinished_ranks)
 };
 
 // What the history cannot show, as it may hold only a sample of the keys.
 struct Findings {
   std::vector<Violation> violations;  // The first few.
   uint64_t audited_keys = 0;
+  uint64_t audited_bytes = 0;
   uint64_t unrecorded_writes = 0;  // That were acknowledged during the load.
   uint64_t audited_writes = 0;     // Of those.
-  uint64_t shed_calls = 0;         // Not made, as too many others were under way.
+  uint64_t shed_calls = 0;         // Not made: too many were under way, or the rank fell behind.
+  std::vector<BurstNote> bursts;
 
   void add(Violation violation);
   void merge(const Findings& other);
-  HOLDFAST_FIELDS(violations, audited_keys, unrecorded_writes, audited_writes, shed_calls)
+  HOLDFAST_FIELDS(violations, audited_keys, audited_bytes, unrecorded_writes, audited_writes,
+                  shed_calls, bursts)
 };
 
 // A worker writes one of these for each tick, with what is new since the last.

@@ -10,7 +10,7 @@
 namespace holdfast::harness {
 
 void apply(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes, Network* network) {
-  if (kind == FaultKind::kSaturate || nodes.empty()) return;
+  if (kind >= FaultKind::kSaturate || nodes.empty()) return;
   const bool drops =
       needs_own_network(kind) || (kind == FaultKind::kPowerLoss && network != nullptr);
   if (drops && network == nullptr) {
@@ -24,7 +24,7 @@ void apply(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes,
 }
 
 void undo(tools::Job& job, FaultKind kind, std::span<const core::NodeId> nodes, Network* network) {
-  if (kind == FaultKind::kSaturate || nodes.empty()) return;
+  if (kind >= FaultKind::kSaturate || nodes.empty()) return;
   if (network != nullptr && kind != FaultKind::kKill && kind != FaultKind::kPause) {
     network->restore(kind, nodes);
   }
@@ -42,7 +42,8 @@ Incident PlannedFault::incident(Time start) const {
   return {.label = to_string(fault),
           // A rank that computes is healthy, so "saturate" has no victims.
           .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
-          .stopped = loses_memory() || fault.kind == FaultKind::kPause,
+          .stopped =
+              loses_memory() || fault.kind == FaultKind::kPause || fault.kind == FaultKind::kSlow,
           .begin = start + fault.at,
           .end = is_for_good() ? core::kNever : start + fault.at + fault.length};
 }
@@ -93,6 +94,7 @@ void Director::begin(const PlannedFault& planned, Incident& incident) {
   if (planned.outside) return;
   incident.begin = wall_time();
   apply(*job_, planned.fault.kind, planned.nodes, network_.get());
+  if (planned.fault.kind == FaultKind::kSlow) stutter(planned.ranks, incident.end);
   const auto is_here = [&](core::Rank rank) { return job_->is_local(rank); };
   if (planned.fault.kind != FaultKind::kSaturate || std::ranges::none_of(planned.ranks, is_here))
     return;
@@ -111,6 +113,18 @@ void Director::end(const PlannedFault& planned, Incident& incident) {
   if (!planned.loses_memory()) return;
   reap({});  // The deaths that we caused.
   living_.insert(incident.victims.begin(), incident.victims.end());
+}
+
+// Each stop is too short to pass for a pause.
+void Director::stutter(const std::vector<core::Rank>& ranks, Time end) {
+  constexpr Duration kStop = std::chrono::milliseconds(45);
+  constexpr Duration kRun = std::chrono::milliseconds(5);
+  if (wall_time() + kStop > end) return;
+  for (const core::Rank rank : ranks) job_->signal(rank, SIGSTOP);
+  agenda_.emplace(wall_time() + kStop, [=, this] {
+    for (const core::Rank rank : ranks) job_->signal(rank, SIGCONT);
+    agenda_.emplace(wall_time() + kRun, [=, this] { stutter(ranks, end); });
+  });
 }
 
 void Director::reap(Duration timeout) {

@@ -54,6 +54,7 @@ class Director {
  private:
   void begin(const PlannedFault& planned, Incident& incident);
   void end(const PlannedFault& planned, Incident& incident);
+  void stutter(const std::vector<core::Rank>& ranks, Time end);
   void reap(Duration timeout);
 
   tools::Interrupts interrupts_;

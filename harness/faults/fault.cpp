@@ -18,8 +18,8 @@ using Choice = Victims::Choice;
 using core::NodeId;
 using core::Rank;
 
-constexpr std::array<std::string_view, 8> kKindNames = {"kill", "power",  "pause", "partition",
-                                                        "mute", "deafen", "cut",   "saturate"};
+constexpr std::array<std::string_view, 9> kKindNames = {
+    "kill", "power", "pause", "partition", "mute", "deafen", "cut", "saturate", "slow"};
 constexpr std::array<std::string_view, 8> kChoiceNames = {"node",    "domain",  "rank",  "random",
                                                           "percent", "council", "group", "all"};
 constexpr double kLongestSeconds = 1e7;
@@ -117,6 +117,9 @@ Fault parse_fault(std::string_view text) try {
   fault.victims = parse_victims(take_until(rest, '@'));
   fault.at = parse_seconds(take_until(rest, '+'));
   if (!rest.empty()) fault.length = parse_seconds(rest);
+  if (fault.kind == FaultKind::kSlow && fault.length == core::Duration{}) {
+    throw std::invalid_argument("\"slow\" needs a length");
+  }
   return fault;
 } catch (const std::invalid_argument& error) {
   throw std::invalid_argument(fmt::format(

@@ -19,7 +19,8 @@ enum class FaultKind : uint8_t {
   kDeafen,     // "deafen": one-way; what the others send to the victims is lost.
   kCut,        // "cut": the victims cannot reach each other, but reach everyone else.
   kSaturate,   // "saturate": computation takes every core, and ranks put 8 MB blocks in bursts.
-  kLast = kSaturate,
+  kSlow,       // "slow": a tenth of their speed: of real processes, or of simulated links.
+  kLast = kSlow,
 };
 
 // Whether the fault is nothing but dropped packets.

@@ -45,6 +45,8 @@ void Injector::apply(FaultKind kind, const Ranks& victims, Span length) {
       return begin(name, victims, length, block({between(victims, victims)}));
     case FaultKind::kSaturate:
       return begin(name, victims, length, starve(victims));
+    case FaultKind::kSlow:
+      return slow_links(victims, 10, length);
   }
 }
 

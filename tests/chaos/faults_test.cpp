@@ -41,6 +41,18 @@ void expect_failover_and_repair(const Report& report) {
   EXPECT_TRUE(report.full_copies) << to_text(report);
 }
 
+TEST(Faults, GuestsFinishABurstBesideASlowNode) {
+  Plan plan = small_plan({"slow:node=3@1+2"}, 6);
+  plan.shape = {.nodes = 6, .ranks_per_node = 2, .nodes_per_domain = 2};
+  plan.guests = 1;
+  plan.bursts = {1.5};
+  plan.burst_blocks = 1;
+  plan.largest_block = 256 << 10;
+  const std::vector<BurstNote> bursts = survive(plan).timeline.findings.bursts;
+  ASSERT_EQ(bursts.size(), 1);
+  EXPECT_GE(bursts[0].bytes, uint64_t{10} << 16);
+}
+
 class DroppedPackets : public testing::Test {
   void SetUp() override {
     if (const auto obstacle = Network::why_unavailable()) GTEST_SKIP() << *obstacle;

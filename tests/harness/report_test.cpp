@@ -34,6 +34,32 @@ TEST(Report, ComparesTheStormWithTheCalm) {
   EXPECT_EQ(report.healthy_suspensions, 1);
 }
 
+TEST(Report, AnAcceptanceRunFailsOnAnyOneCriterion) {
+  Timeline clean = clean_run();
+  clean.plan = to_json_text(
+      {.faults = {"kill:node=1@5"}, .is_acceptance = true, .seconds = 10, .bursts = {2}});
+  clean.findings.bursts = {{.bytes = 1}};
+  clean.ticks[0].calls = 1000;
+  clean.closed = 13s;
+  EXPECT_TRUE(to_text(Report({}, clean)).ends_with("\nPASSED\n"));
+  const std::vector<void (*)(Timeline&)> flaws{
+      [](Timeline& run) { run.ticks[3].small_stall = 2001ms; },
+      [](Timeline& run) { run.ticks[3].small_errors = 1; },
+      [](Timeline& run) { run.findings.shed_calls = 1; },
+      [](Timeline& run) { run.findings.bursts[0].unfinished_ranks = 1; },
+      [](Timeline& run) { run.findings.bursts.clear(); },
+      [](Timeline& run) { --run.findings.audited_keys; },
+      [](Timeline& run) { run.views[2].newly_suspended = {{9}}; },
+      [](Timeline& run) { run.views[2].short_ranges = 1; },
+      [](Timeline& run) { run.closed = {}; }};
+  for (const auto flaw : flaws) {
+    Timeline run = clean;
+    flaw(run);
+    const Report report({}, run);
+    EXPECT_TRUE(!report.ok() && to_text(report).ends_with("\nFAILED\n")) << to_text(report);
+  }
+}
+
 TEST(Report, GivesEachEventItsOwnFigures) {
   Timeline timeline = clean_run();
   timeline.plan = to_json_text({.faults = {"kill:node=1@5+2"}, .seconds = 10});

@@ -95,6 +95,10 @@ SCENARIOS = {
         *STAYS_IN_JOB,
         "SlurmdTimeout=300",
     ],
+    "acceptance": [
+        """HOLDFAST_RENDEZVOUS=10.7.0.10:9000 sbatch --nodes=8 acceptance.sbatch 1 2 --seconds 20 \
+        --blocks 8MB --largest-block 1MB --burst-blocks 2 --ledger 50 --rate 10"""
+    ],
     "failing_rank": [
         """echo c >input; sbatch --nodes=2 --ntasks-per-node=2 --input=input job.sbatch sh -c '
         test $HOLDFAST_RANK = 2 && exit 7
@@ -257,6 +261,14 @@ class Slurm(unittest.TestCase):
         output = self.played["batch_node_rebooted"].result()
         self.assertEqual(output.count("found 8 blocks without [0, 2]"), 6, output)
         self.assertIn("Restarts=0", output)
+
+    def test_the_acceptance_script_runs_every_fault_and_exits_with_its_verdict(self):
+        output = self.played["acceptance"].result()
+        self.assertEqual(len(re.findall(r"^Fault ", output, re.M)), 5, output)
+        self.assertIn("pass  Every key is audited", output)
+        self.assertEqual(len(re.findall(r"^P[123] .* kept ", output, re.M)), 3, output)
+        # Stalls and suspensions depend on the machine.
+        self.assertEqual("\nPASSED\n" in output, "ExitCode=0:0" in output, output)
 
     def test_a_failing_rank_ends_no_other_and_gives_the_job_its_exit_code(self):
         output = self.played["failing_rank"].result()

@@ -85,6 +85,9 @@ void Report::list_phases() {
     if (!planned.is_for_good())
       events[fault.at + fault.length].push_back(to_string(fault) + " ends");
   }
+  for (size_t burst = 0; burst < plan.bursts.size(); ++burst) {
+    events[plan.burst_time(burst)].emplace_back("a burst");
+  }
   for (const auto& [begin, names] : events) {
     phases.push_back({fmt::format("{}", fmt::join(names, ", ")), begin});
   }
@@ -97,7 +100,8 @@ Phase& Report::phase_at(Duration time) {
 
 void Report::measure_load() {
   const Duration step = plan.tick();
-  const Duration calm_end = script.faults.empty() ? plan.length() : script.faults[0].fault.at;
+  const Duration calm_end = phases.size() > 1 ? phases[1].begin : plan.length();
+  const Duration first_fault = script.faults.empty() ? plan.length() : script.faults[0].fault.at;
   const int64_t window = std::max<int64_t>(1s / step, 1);
   const auto per_second = [&](uint64_t count, int64_t ticks) {
     return static_cast<double>(count) / milliseconds(step * ticks) * 1e3;
@@ -115,13 +119,14 @@ void Report::measure_load() {
     }
     recent_requests += tick.requests_sent;
     if (index >= window) recent_requests -= timeline.ticks[index - window].requests_sent;
-    if (begin + step > Time(calm_end)) {
+    if (begin + step > Time(first_fault)) {
       struck.merge(tick);
       peak_requests_per_second =
           std::max(peak_requests_per_second, per_second(recent_requests, window));
-    } else if (begin >= Time(1s)) {
+    } else if (begin >= Time(1s) && begin + step <= Time(calm_end)) {
       calm.merge(tick);
       calm_requests_per_second = per_second(calm.requests_sent, ++calm_ticks);
+      calm_calls_per_second = per_second(calm.calls, calm_ticks);
     }
   }
 }

@@ -9,8 +9,8 @@
 
 namespace holdfast::harness {
 
-// The time from one event of the script (the load's start, or a fault's start or end) to the next.
-// A stall counts in the phase in which it ends.
+// The time from one event of the script (the load's start, a burst, or a fault's start or end) to
+// the next. A stall counts in the phase in which it ends.
 struct Phase {
   std::string event;
   Duration begin{};
@@ -19,8 +19,13 @@ struct Phase {
   uint64_t healthy_suspensions = 0;
 };
 
-// The verdict on a chaos run, and what its faults cost. "Calm" is the time before the first fault,
-// less the first second, in which links are still being made.
+struct Criterion {
+  bool is_met = false;
+  std::string text;
+};
+
+// The verdict on a chaos run, and what its faults cost. "Calm" is the time before the first fault
+// or burst, less the first second, in which links are still being made.
 struct Report {
   Report(const History& history, Timeline merged);
 
@@ -36,6 +41,7 @@ struct Report {
   Tick repair;  // The ticks in which copies moved.
   // The same, without ticks in which ranks were suspended or a range could not serve.
   Tick settled_repair;
+  double calm_calls_per_second = 0;
   double calm_requests_per_second = 0;
   double peak_requests_per_second = 0;  // In any one second from the first fault on.
   // What ranks that were away with their data lacked on their return. An estimate, if the history
@@ -48,7 +54,8 @@ struct Report {
   double failed_reads_share = 0;
   double failed_writes_share = 0;
 
-  [[nodiscard]] bool ok() const { return verdict.ok() && timeline.troubles.empty(); }
+  [[nodiscard]] std::vector<Criterion> criteria() const;  // Empty unless plan.is_acceptance.
+  [[nodiscard]] bool ok() const;
 
   // From the end of the audit, if any rank closed.
   [[nodiscard]] std::optional<Duration> closing() const;

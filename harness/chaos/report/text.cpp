@@ -63,6 +63,14 @@ std::string phase_table(const Report& report) {
   return text;
 }
 
+std::string criteria_table(const Report& report) {
+  std::string text;
+  for (const auto& [is_met, words] : report.criteria()) {
+    text += fmt::format("{}  {}\n", is_met ? "pass" : "FAIL", words);
+  }
+  return text.empty() ? "" : fmt::format("\n{}\n{}\n", text, report.ok() ? "PASSED" : "FAILED");
+}
+
 std::string usage_text(const Usage& usage) {
   return fmt::format("{:.0f} messages/s, {:.1f} KB/s, {:.2f}% of a core",
                      usage.per_second(usage.messages), usage.per_second(usage.bytes) / 1e3,
@@ -130,9 +138,13 @@ std::string to_text(const Report& report) {
                          megabytes(timeline.held_bytes), report.script.copies));
   row("Start", fmt::format("opened in {}, data stored by {}", to_text(timeline.opening),
                            to_text(timeline.loading)));
-  row("Load", fmt::format("{:.0f} calls/s for {} s; {} not made",
+  row("Load", fmt::format("{:.0f} calls/s for {} s, and {:.0f} while calm; {} not made",
                           static_cast<double>(report.whole.calls) / plan.seconds, plan.seconds,
-                          findings.shed_calls));
+                          report.calm_calls_per_second, findings.shed_calls));
+  for (const BurstNote& burst : findings.bursts) {
+    row("Burst", fmt::format("{:.1f} MB in {}; {} ranks did not finish", megabytes(burst.bytes),
+                             to_text(burst.length), burst.unfinished_ranks));
+  }
   for (const PlannedFault& planned : report.script.faults) {
     const bool stopped_instead =
         planned.fault.kind == FaultKind::kPowerLoss && !timeline.drops_packets;
@@ -168,7 +180,8 @@ std::string to_text(const Report& report) {
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
     row("TROUBLE", fmt::format("{:?}", trouble));
   }
-  return fmt::format("{}\n{}\n{}", text, phase_table(report), to_text(report.verdict));
+  return fmt::format("{}\n{}\n{}{}", text, phase_table(report), to_text(report.verdict),
+                     criteria_table(report));
 }
 
 void to_json(Json& json, const Report& report) {
@@ -183,6 +196,16 @@ void to_json(Json& json, const Report& report) {
   json["loading_ms"] = milliseconds(timeline.loading);
   json["held_bytes"] = timeline.held_bytes;
   json["calls_per_second"] = static_cast<double>(report.whole.calls) / report.plan.seconds;
+  json["calm_calls_per_second"] = report.calm_calls_per_second;
+  json["audited_bytes"] = timeline.findings.audited_bytes;
+  for (const auto& [is_met, text] : report.criteria()) {
+    json["criteria"].push_back({{"met", is_met}, {"text", text}});
+  }
+  for (const BurstNote& burst : timeline.findings.bursts) {
+    json["bursts"].push_back({{"bytes", burst.bytes},
+                              {"length_ms", milliseconds(burst.length)},
+                              {"unfinished_ranks", burst.unfinished_ranks}});
+  }
   json["shed_calls"] = timeline.findings.shed_calls;
   json["keys_to_audit"] = report.plan.audited_keys();
   json["unrecorded_writes"] = timeline.findings.unrecorded_writes;
@@ -213,6 +236,7 @@ void to_json(Json& json, const Report& report) {
                               {"stall_ms", milliseconds(phase.load.stall)},
                               {"small_stall_ms", milliseconds(phase.load.small_stall)},
                               {"errors", phase.load.errors},
+                              {"small_errors", phase.load.small_errors},
                               {"views", phase.views},
                               {"healthy_suspensions", phase.healthy_suspensions}});
   }

@@ -38,7 +38,10 @@ void Worker::audit() {
 
 // One range's ledger entries, and as large a part of the other keys.
 void Worker::audit_share(core::RangeId range) {
-  const auto count = [&](const Response&) { ++caller_.findings().audited_keys; };
+  const auto count = [&](const Response& response) {
+    ++caller_.findings().audited_keys;
+    caller_.findings().audited_bytes += response.value.size;
+  };
   const uint64_t others = plan_.audited_keys() - plan_.ledger().keys;
   for (uint64_t index = range.value; index < others; index += plan_.shape.ranks()) {
     audit_key(key_beside_ledger(index), 1, count);

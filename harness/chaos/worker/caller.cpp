@@ -165,7 +165,11 @@ void Caller::measure(const Pending& pending, const Response& response) {
   if (!is_error(response.status)) ++tick.calls;
   if (response.status == core::Status::kOk) tick.written_bytes += call.value.size();
   if (!incident_index_.is_healthy(self_.rank, pending.first_begin, response.end)) return;
-  if (is_error(response.status) || response.status == core::Status::kFull) ++tick.errors;
+  const bool is_small = !pending.operation.moves_block;
+  if (is_error(response.status) || response.status == core::Status::kFull) {
+    ++tick.errors;
+    if (is_small) ++tick.small_errors;
+  }
   if (call.op == Op::kWait) return;
   tick.slowest = std::max(tick.slowest, response.end - pending.request.begin);
   if (response.end - pending.request.begin > tick.slowest_unstarved) {
@@ -173,10 +177,19 @@ void Caller::measure(const Pending& pending, const Response& response) {
         std::max(tick.slowest_unstarved, unstarved_time() - pending.unstarved_begin);
   }
   tick.stall = std::max(tick.stall, response.end - pending.first_begin);
-  if (std::max<size_t>(call.value.size(), response.value.size) < core::kLargeValueBytes) {
+  if (is_small) {
     tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);
     tick.latencies.add(response.end - pending.operation.due);
   }
+}
+
+void Caller::note(const Findings& findings) {
+  const std::scoped_lock lock(sample_mutex_);
+  sample_.findings.merge(findings);
+}
+
+void Caller::note_missed_call(Time due) {
+  if (incident_index_.is_healthy(self_.rank, due, wall_time())) note({.shed_calls = 1});
 }
 
 void Caller::take_measurements(Sample& sample) {

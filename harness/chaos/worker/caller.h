@@ -19,6 +19,7 @@ struct Operation {
   Time due{};          // If set, the call is part of the load, and is measured.
   Time retry_until{};  // An unknown write is settled first, so that it happens at most once.
   bool audit = false;
+  bool moves_block = false;  // The answer does not tell, if it is an error.
   // Gets the last answer. It may start other operations.
   std::function<void(const core::Call&, const Response&)> done;
 };
@@ -43,6 +44,8 @@ class Caller {
   void expect(std::vector<Incident> incidents);
   // Moves what was measured since the last time into `sample`. Any thread may call this.
   void take_measurements(Sample& sample);
+  void note(const Findings& findings);
+  void note_missed_call(Time due);
   Findings& findings() { return sample_.findings; }  // Only while no other thread takes them.
   HistoryWriter& history() { return history_; }
 

@@ -38,7 +38,8 @@ class Schedule {
       Stream& next = *std::ranges::min_element(streams_, {}, &Stream::due);
       if (next.due >= end) break;
       if (next.due > wall_time()) caller.work_until(next.due);
-      if (next.due + kMostLateness > wall_time()) next.act(next.due);
+      next.due + kMostLateness > wall_time() ? next.act(next.due)
+                                             : caller.note_missed_call(next.due);
       next.due += next.gap();
     }
     caller.work_until(end);
@@ -107,15 +108,42 @@ void Worker::offer_small_calls() {
 void Worker::offer_blocks() {
   Random random(Random::mix(~plan_.seed) + Random::mix(client_));
   Schedule schedule(start_, random);
-  schedule.at_random(plan_.has_blocks() ? plan_.block_rate : 0,
-                     [&](Time due) { block_caller_.start({.call = blocks_.next(), .due = due}); });
+  schedule.at_random(plan_.has_blocks() ? plan_.block_rate : 0, [&](Time due) {
+    block_caller_.start({.call = blocks_.next(), .due = due, .moves_block = true});
+  });
   schedule.every(kBurstInterval, {}, [&](Time due) {
     if (!bursts_at(due)) return;
     core::Call call{.op = Op::kPut, .key = burst_key(plan_.shape.node_of(self_.rank))};
     call.value = make_value(call.key, random.next(), plan_.largest_block);
-    block_caller_.start({.call = std::move(call), .due = due});
+    block_caller_.start({.call = std::move(call), .due = due, .moves_block = true});
   });
+  for (size_t burst = 0; burst < plan_.bursts.size(); ++burst) {
+    schedule.every(plan_.length(), plan_.burst_time(burst),
+                   [this, burst](Time) { rewrite_block(burst, 0); });
+  }
   schedule.follow(block_caller_, start_ + plan_.length());
+}
+
+// One after another, as a model that saves its state would. Each burst takes the next of the blocks
+// that this rank stored.
+void Worker::rewrite_block(size_t burst, uint32_t turn) {
+  const Time end = start_ + plan_.length();
+  const auto done = [=, this](const core::Call& call, const Response& response) {
+    const bool is_stored = response.status == core::Status::kOk;
+    const bool is_last = turn + 1 == plan_.burst_blocks;
+    const bool gives_up = !is_stored || (!is_last && response.end >= end);
+    Findings findings{.bursts = std::vector<BurstNote>(burst)};
+    findings.bursts.push_back({is_stored ? call.value.size() : 0,
+                               response.end - start_ - plan_.burst_time(burst), gives_up ? 1U : 0});
+    block_caller_.note(findings);
+    if (!is_last && !gives_up) rewrite_block(burst, turn + 1);
+  };
+  const uint64_t own = self_.rank.value + (burst * plan_.burst_blocks + turn) * plan_.shape.ranks();
+  block_caller_.start({.call = blocks_.put(own % plan_.blocks().keys),
+                       .due = wall_time(),
+                       .retry_until = end,
+                       .moves_block = true,
+                       .done = done});
 }
 
 // A conditional write that conflicts tries once more with the version that it was told, as a rank

@@ -22,6 +22,10 @@ void require_success(const core::Call& call, const Response& response) {
       name_of(call.op), call.key, name_of(response.status)));
 }
 
+std::optional<Store> attach_if(bool is_guest) {
+  return is_guest ? std::optional(Store::attach().value()) : std::nullopt;
+}
+
 }  // namespace
 
 std::string RunFiles::stem(core::Member process) const {
@@ -48,8 +52,9 @@ Worker::Worker(RunFiles files, Store& store, core::Incarnation incarnation)
       script_(plan_),
       self_{{static_cast<uint32_t>(store.rank())}, incarnation},
       client_(incarnation.value * plan_.shape.ranks() + self_.rank.value),
-      caller_(store, plan_, self_, files_.stem(self_)),
-      block_caller_(store, plan_, self_, files_.stem(self_) + "-blocks"),
+      guest_(attach_if(self_.rank.value % plan_.shape.ranks_per_node < plan_.guests)),
+      caller_(guest_ ? *guest_ : store, plan_, self_, files_.stem(self_)),
+      block_caller_(guest_ ? *guest_ : store, plan_, self_, files_.stem(self_) + "-blocks"),
       samples_(files_.stem(self_) + std::string(kSamplesExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),

@@ -47,6 +47,7 @@ class Worker {
   void offer_small_calls();
   void offer_blocks();
   void offer(Workload& workload, Time due);
+  void rewrite_block(size_t burst, uint32_t turn);
   void probe(uint64_t turn, Time due);
   [[nodiscard]] bool bursts_at(Time due) const;
   core::Call probe_put(uint64_t range);
@@ -68,7 +69,8 @@ class Worker {
   const Plan plan_;
   const Script script_;
   const core::Member self_;
-  const uint32_t client_;  // Differs between all processes of the run.
+  const uint32_t client_;       // Differs between all processes of the run.
+  std::optional<Store> guest_;  // If there is one, the calls go through it.
   Caller caller_;
   // Blocks have their own thread: making and checking one would delay the small calls' answers.
   Caller block_caller_;

@@ -1,0 +1,47 @@
+# Running the whole job
+
+## Questions for real machines
+
+**First, 128 cores, before coding and the cheaper get.** Serving before copying and the new handling of bursts were built on one
+machine, with shaped links. Three failures of the last release showed only on separate machines:
+
+1. Are 60 GiB in blocks of up to 8 MiB now stored, where they never were?
+2. Is the stall after two holders die under a second with 250 MB a rank, where it was 33 s?
+3. Do 1,024 ranks go through the whole script with no healthy rank suspended, and how much memory does a rank need beyond its data?
+
+The smallest cluster that answers them is the one on which they failed: 64 machines of 2 cores.
+
+## One command for the job
+
+`holdfast chaos --tidewater` is a set of defaults for `chaos`, not a second harness. It needed four additions: bursts, guests, a slow node and a verdict.
+
+- **Guests** are handles, not processes: one rank of each node attaches and makes all its calls through that handle. A fault on the node then
+  strikes the guest too, and the history needs no second kind of client. Separate processes would add nothing that the gateway can see.
+- **The slow node** is stopped for 45 ms in every 50, as a site's batch job may neither shape links nor make cgroups.
+- **The probes had two errors.** A get of a block that timed out returned no bytes, so it counted as a *small* call's stall of 1.8 s. And a rank that was over
+  a second behind dropped its calls without a trace. Calls are now classed by what they ask for, and dropped ones count as unserved.
+
+## 128 cores, with whole copies (7114d554)
+
+One run each, on 64 shared virtual machines of 2 cores. The chassis was cut off by dropping its packets. No answer was wrong or lost.
+
+| | 192 ranks, 3 a machine | 1,024 ranks, 16 a machine |
+|---|---|---|
+| Data, in 4 copies; stored in | 47.7 GB, 250 MB a rank; 52 s | 30.5 GB; 37 s |
+| Calls a second; processors busy when calm | 10,190; 27% | 50,716; 85% |
+| Small calls' stall: chassis silent; back | 0.35; 0.30 s | 1.33; 1.13 s |
+| Pause; slow node | 0.28; 0.18 s | 0.54; 0.51 s |
+| Two holders killed; 5% killed | **0.41** (was 33); 0.29 s | 1.03; 1.33 s |
+| In a burst | 0.26 s | 1.65 s |
+| A calm burst; one beside the 5% repair | 5.3 GB in 6.9 s; 4.8 GB in 10 s | 6.9 GB in 23 s; 6.6 GB in **50 s** |
+| Longest wait of a block | 5.5 s | **42 s, which breaks P5** |
+| Healthy ranks suspended | **9** | **1** |
+| Slowest call; less its wait for a processor | 1.80 s | **2.35**; 1.69 s |
+
+- The first two questions are answered with yes, though with 48 GB: a fourth rank on each machine would have left no room for a chassis's repair.
+- The nine suspensions were one machine, three times, as slow. It lost 26% of its processor time to its host, against a median of 3%.
+- With 1,024 ranks the processors are the limit. A message waits 10 to 15 ms for one, the detector's waits grow with that, and the chassis was
+  found node by node, in nine views over 1.2 s. Blocks moved at 19 MB/s into a machine beside the small calls, and at about 75 without them.
+  So cheaper small calls are what the full run needs most.
+- About ten puts starved behind the repair while the rest of the job was quiet.
+- A rank needs under 10 MB beyond its copies: 16 ranks with 1,815 MiB of data took about 1,900 MiB of their machine.
