@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/plural.h"
 #include "cli/command.h"
 #include "config/setting.h"
 #include "config/topology/host_lists.h"
@@ -25,6 +26,7 @@ using core::Layout;
 using core::Odds;
 
 constexpr double kNotablyFull = 1.5;
+constexpr double kUsualSmallShare = 0.02;
 constexpr double kMebibyte = 1 << 20;
 
 struct Question {
@@ -35,8 +37,10 @@ struct Question {
   std::string hosts;
   uint32_t copies = 0;
   std::string data = "0";
+  std::string small_data;
   std::string largest_value = "64MiB";
   uint32_t links = core::Settings{}.link_budget;
+  bool coded = false;
   bool json = false;
 };
 
@@ -118,9 +122,9 @@ void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::
       ++enough;
     }
     advice.push_back(fmt::format(
-        "A lost domain leaves some keys with {} of the {} holders that they need, and they wait "
-        "for a copy. Use {}more domains.",
-        odds.copies_after_domain_loss, core::kHoldersToServe,
+        "A lost domain leaves some keys on only {} until they have been copied again. Use "
+        "{}more domains.",
+        core::counted(odds.copies_after_domain_loss, "node"),
         enough <= most ? fmt::format("--copies {}, or ", enough) : ""));
   }
 }
@@ -133,7 +137,7 @@ void advise_on_wide_nodes(const Layout& layout, std::vector<std::string>& advice
   }
   if (std::ranges::count(budgets, budgets[0]) == std::ssize(budgets)) return;
   const core::Fill fill = core::fill_of(layout, budgets);
-  if (!fill.is_uneven()) return;
+  if (!fill.is_uneven) return;
   advice.push_back(fmt::format(
       "If the nodes have equal memory, the store holds {:.0f}% of what that allows, as node {:?} "
       "fills first. Run equal numbers of ranks on each node.",
@@ -181,7 +185,7 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
   return advice;
 }
 
-nlohmann::ordered_json answer(const Question& question) {
+core::Contents contents_of(const Question& question) {
   const std::optional<double> data_bytes = core::bytes_in(question.data);
   if (!data_bytes || *data_bytes > 1e18) {
     throw std::invalid_argument("--data must be a size from 0 to 1000PB, such as 4TB or 512GiB");
@@ -190,33 +194,57 @@ nlohmann::ordered_json answer(const Question& question) {
   if (!largest_value || *largest_value > core::kMaxValueBytes) {
     throw std::invalid_argument("--largest-value must be a size from 0 to 64MiB, such as 8MB");
   }
+  const std::optional<double> small = question.small_data.empty()
+                                          ? kUsualSmallShare * *data_bytes
+                                          : core::bytes_in(question.small_data);
+  if (!small || *small > *data_bytes) {
+    throw std::invalid_argument("--small-data must be a size from 0 to that of --data");
+  }
+  const bool has_coded_blocks = question.coded && *largest_value > core::kMostLoggedBytes;
+  return {*data_bytes, has_coded_blocks ? *data_bytes - *small : 0, *largest_value};
+}
+
+void add_codes(const core::CodedOdds& odds, const core::Contents& contents,
+               nlohmann::ordered_json& plan) {
+  if (odds.codes.empty()) return;
+  plan["codes"] = core::describe_codes(odds.codes);
+  plan["small_bytes"] = std::llround(contents.bytes - contents.coded_bytes);
+  plan["chance_of_loss"] = odds.loss;
+  plan["chance_of_loss_one_keeper_short"] = odds.loss_one_short;
+}
+
+nlohmann::ordered_json answer(const Question& question) {
+  const core::Contents contents = contents_of(question);
   const Layout layout(sites_of(question), question.copies);
-  const double budget = core::budget_for(layout, *data_bytes, *largest_value);
+  const core::MemoryNeeds memory = core::memory_needs(layout, contents);
   const Odds odds = core::odds_of(layout);
   const auto digits = core::Digits::choose(layout, question.links);
-  const double per_rank = *data_bytes * layout.copies() / layout.size();
   std::map<std::string, uint32_t> domains;
   for (core::DomainId domain; domain.value < layout.domain_count(); domain = domain.next()) {
     if (!question.topology.empty()) domains[layout.name_of(domain)] = layout.nodes_in(domain);
   }
-  return {{"ranks", layout.size()},
-          {"nodes", layout.on_one_host() ? 1 : layout.node_count()},
-          {"domains", layout.on_one_host() ? 1 : layout.domain_count()},
-          {"nodes_by_domain", domains},
-          {"copies", layout.copies()},
-          {"copies_after_domain_loss", layout.on_one_host() ? 0 : odds.copies_after_domain_loss},
-          {"replica_sets", odds.replica_sets},
-          {"bytes_per_rank", std::llround(per_rank)},
-          {"bytes_on_fullest_rank", std::llround(per_rank * odds.fullest_rank)},
-          {"memory_setting_mib", std::llround(std::ceil(budget / kMebibyte))},
-          {"fullest_node_over_mean", odds.fullest_node},
-          {"hops", digits.hops()},
-          {"routing_links", digits.links},
-          {"five_percent_of_nodes", odds.dead_nodes},
-          {"chance_of_loss", odds.loss},
-          {"chance_of_too_few", odds.too_few},
-          {"survives", core::describe_survival(layout)},
-          {"advice", advise(layout, odds, question.links)}};
+  nlohmann::ordered_json plan{
+      {"ranks", layout.size()},
+      {"nodes", layout.on_one_host() ? 1 : layout.node_count()},
+      {"domains", layout.on_one_host() ? 1 : layout.domain_count()},
+      {"nodes_by_domain", domains},
+      {"copies", layout.copies()},
+      {"copies_after_domain_loss", layout.on_one_host() ? 0 : odds.copies_after_domain_loss},
+      {"replica_sets", odds.replica_sets},
+      {"bytes_per_rank", std::llround(memory.mean)},
+      {"bytes_on_fullest_rank", std::llround(memory.fullest)},
+      {"bytes_on_fullest_rank_after_a_loss", std::llround(memory.after_a_loss)},
+      {"memory_setting_mib", std::llround(std::ceil(memory.budget / kMebibyte))},
+      {"fullest_node_over_mean", odds.fullest_node},
+      {"hops", digits.hops()},
+      {"routing_links", digits.links},
+      {"five_percent_of_nodes", odds.dead_nodes},
+      {"chance_of_loss", odds.loss},
+      {"chance_of_too_few", odds.too_few},
+      {"survives", core::describe_survival(layout, question.coded)},
+      {"advice", advise(layout, odds, question.links)}};
+  if (question.coded) add_codes(core::coded_odds_of(layout, odds), contents, plan);
+  return plan;
 }
 
 void print_table(const nlohmann::ordered_json& plan) {
@@ -229,7 +257,15 @@ void print_table(const nlohmann::ordered_json& plan) {
   row("Copies",
       fmt::format("{}, in {:.0f} replica sets; {} left after losing a domain", number("copies"),
                   number("replica_sets"), number("copies_after_domain_loss")));
+  const bool is_coded = plan.contains("codes");
+  if (is_coded) {
+    row("Blocks", plan.at("codes").get<std::string>() + " fragments for each value over 128 KiB");
+  }
   if (number("bytes_per_rank") > 0) {
+    if (is_coded) {
+      row("Smaller values", fmt::format("{:.0f} MiB in all; give --small-data if there are more",
+                                        std::ceil(number("small_bytes") / kMebibyte)));
+    }
     row("Memory a rank", fmt::format("{:.0f} MiB, {:.0f} MiB on the fullest",
                                      std::ceil(number("bytes_per_rank") / kMebibyte),
                                      std::ceil(number("bytes_on_fullest_rank") / kMebibyte)));
@@ -239,7 +275,10 @@ void print_table(const nlohmann::ordered_json& plan) {
                           number("routing_links")));
   row("A random 5% die", fmt::format("{} at one instant", number("five_percent_of_nodes")));
   row("  data lost", core::describe_chance(number("chance_of_loss")));
-  row("  wait for a copy", core::describe_chance(number("chance_of_too_few")));
+  if (is_coded) {
+    row("  a keeper short", core::describe_chance(number("chance_of_loss_one_keeper_short")));
+  }
+  row("  under 3 copies", core::describe_chance(number("chance_of_too_few")));
   fmt::print("\n{}\n", plan.at("survives").get<std::string>());
   for (const auto& line : plan.at("advice")) fmt::print("Advice: {}\n", line.get<std::string>());
 }
@@ -268,8 +307,9 @@ void declare(CLI::App& app, Question& question) {
   app.add_option("--hosts", question.hosts, "The job's hosts in the file, such as nid[001-128]")
       ->needs(topology)
       ->excludes(nodes);
-  app.add_option("--copies", question.copies, "Copies of each key; by default from the job's size")
-      ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
+  auto* copies = app.add_option("--copies", question.copies,
+                                "Copies of each key; by default from the job's size")
+                     ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
   app.add_option("--data", question.data, "One copy of all keys and values, such as 4TB")
       ->type_name("SIZE");
   app.add_option("--largest-value", question.largest_value, "Large values spread less evenly")
@@ -278,6 +318,12 @@ void declare(CLI::App& app, Question& question) {
   app.add_option("--links", question.links, "Link budget of a rank")
       ->check(count)
       ->capture_default_str();
+  // Hidden, as jobs do not code blocks by default. See journal/crews.md.
+  app.add_flag("--coded", question.coded, "Erasure-code blocks")->excludes(copies)->group("");
+  app.add_option("--small-data", question.small_data,
+                 "The part of --data in values of up to 128 KiB; by default 2%")
+      ->type_name("SIZE")
+      ->group("");
   app.add_flag("--json", question.json, "Print JSON");
 }
 

@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "kademlia/capacity.h"
+#include "kademlia/codes.h"
 #include "kademlia/placement.h"
 
 namespace holdfast::core {
@@ -16,73 +19,152 @@ namespace {
 
 constexpr double kWithTables = 1.1;
 
-// A loss displaces no other holder, so only the ranges of the lost ranks are placed again.
-uint32_t most_ranges_without(const Layout& layout, std::span<const Rank> lost,
-                             std::span<const std::vector<RangeId>> held) {
-  std::vector<RangeId> moved;
-  for (const Rank rank : lost) {
-    moved.insert(moved.end(), held[rank.value].begin(), held[rank.value].end());
-  }
-  std::ranges::sort(moved);
-  moved.erase(std::unique(moved.begin(), moved.end()), moved.end());
-  const auto is_left = [&](Rank rank) { return !std::ranges::binary_search(lost, rank); };
-  std::optional<DomainId> down = layout.domain_of(lost.front());
-  const auto is_on_another_node = [&](Rank rank) {
-    return layout.node_of(rank) != layout.node_of(lost.front());
-  };
-  if (std::ranges::none_of(lost, is_on_another_node)) down.reset();
-  std::map<Rank, uint32_t> gained;
-  size_t most = 0;
-  for (const RangeId range : moved) {
-    for (const Rank rank : place(layout, range, is_left, down)) {
-      const std::vector<RangeId>& own = held[rank.value];
-      if (!std::ranges::binary_search(own, range)) {
-        most = std::max(most, own.size() + ++gained[rank]);
-      }
-    }
-  }
-  return most;
-}
+bool any_rank(Rank /*rank*/) { return true; }
 
 std::vector<std::vector<RangeId>> ranges_by_holder(const Layout& layout) {
   std::vector<std::vector<RangeId>> held(layout.size());
   for (RangeId range; range.value < layout.size(); range = range.next()) {
-    for (const Rank holder : place(layout, range, [](Rank) { return true; })) {
+    for (const Rank holder : place(layout, range, any_rank)) {
       held[holder.value].push_back(range);
     }
   }
   return held;
 }
 
+// What each rank stores, in units of one range's keys and values.
+class RankLoads {
+ public:
+  RankLoads(const Layout& layout, double coded_share)
+      : layout_(layout),
+        coded_share_(coded_share),
+        held_(ranges_by_holder(layout)),
+        data_rows_(layout.size()),
+        at_launch_(layout.size()) {
+    const auto add = [&](Rank rank, double load) { at_launch_[rank.value] += load; };
+    for (const Rank rank : layout.by_id()) {
+      const Rank first = layout.crew_of({rank.value}).front();
+      data_rows_[rank.value] =
+          rank == first ? add_fragments(first, any_rank, add) : data_rows_[first.value];
+    }
+    for (const Rank rank : layout.by_id()) {
+      for (const RangeId range : held_[rank.value])
+        add(rank, copied_share(data_rows_[range.value]));
+    }
+  }
+
+  [[nodiscard]] const std::vector<double>& at_launch() const { return at_launch_; }
+  // Of all the codes met so far. It is 1 if some crew kept whole copies.
+  [[nodiscard]] uint32_t fewest_data_rows() const { return fewest_data_rows_; }
+
+  // The most on any rank whose load changes. `lost` is sorted, and is a node or a domain. A loss
+  // displaces no other holder, so only the lost ranks' ranges and crews are placed again.
+  double fullest_without(std::span<const Rank> lost) {
+    const auto is_left = [&](Rank rank) { return !std::ranges::binary_search(lost, rank); };
+    std::map<Rank, double> gains;
+    const auto add = [&](Rank rank, double load) { gains[rank] += load; };
+    const auto remove = [&](Rank rank, double load) { gains[rank] -= load; };
+    std::map<RangeId, uint32_t> moved;  // With their data rows afterwards.
+    std::set<Rank> crews;
+    for (const Rank rank : lost) {
+      for (const RangeId range : held_[rank.value]) moved.emplace(range, data_rows_[range.value]);
+      crews.insert(layout_.crew_of({rank.value}).front());
+    }
+    for (const Rank first : crews) {
+      const uint32_t before = add_fragments(first, any_rank, remove);
+      const uint32_t after = add_fragments(first, is_left, add);
+      if ((before == 1) == (after == 1)) continue;
+      for (const Rank rank : layout_.crew_of({first.value})) moved[{rank.value}] = after;
+    }
+    std::optional<DomainId> down = layout_.domain_of(lost.front());
+    if (lost.size() == layout_.ranks_of(layout_.node_of(lost.front())).size()) down.reset();
+    for (const auto& [range, data_rows] : moved) {
+      for (const Rank rank : place(layout_, range, is_left, down)) {
+        add(rank, copied_share(data_rows));
+        if (std::ranges::binary_search(held_[rank.value], range)) {
+          remove(rank, copied_share(data_rows_[range.value]));
+        }
+      }
+    }
+    double most = 0;
+    for (const auto& [rank, gain] : gains) most = std::max(most, at_launch_[rank.value] + gain);
+    return most;
+  }
+
+ private:
+  [[nodiscard]] double copied_share(uint32_t data_rows) const {
+    return data_rows == 1 ? 1 : 1 - coded_share_;
+  }
+
+  // For all the ranges of a rank's crew. Returns their data rows, or 1 for whole copies.
+  uint32_t add_fragments(Rank member, absl::FunctionRef<bool(Rank)> eligible,
+                         absl::FunctionRef<void(Rank, double)> add) {
+    const RangeId range{member.value};
+    const auto choice = coded_share_ > 0 ? choose_code(layout_, range, eligible) : std::nullopt;
+    const uint32_t data_rows = choice ? choice->code.data : 1;
+    fewest_data_rows_ = std::min(fewest_data_rows_, data_rows);
+    if (!choice) return data_rows;
+    const auto ranges = static_cast<double>(layout_.crew_of(range).size());
+    for (const Rank keeper : choice->keepers) add(keeper, coded_share_ * ranges / data_rows);
+    return data_rows;
+  }
+
+  const Layout& layout_;
+  const double coded_share_;
+  const std::vector<std::vector<RangeId>> held_;
+  std::vector<uint32_t> data_rows_;  // By range, at launch.
+  std::vector<double> at_launch_;
+  uint32_t fewest_data_rows_ = kMostDataRows;
+};
+
+// The part of their budgets that as many equal nodes fill, if dealt evenly into as many domains.
+double share_filled_if_even(const Layout& layout) {
+  const uint32_t nodes = layout.node_count();
+  const uint32_t ranks_per_node = layout.size() / nodes;
+  std::vector<Site> sites = uniform_sites(nodes, ranks_per_node, 0);
+  for (size_t rank = 0; rank < sites.size(); ++rank) {
+    sites[rank].domain = std::to_string(rank / ranks_per_node * layout.domain_count() / nodes);
+  }
+  const auto held = ranges_by_holder(Layout(std::move(sites), layout.copies()));
+  return layout.copies() /
+         static_cast<double>(
+             std::ranges::max_element(held, {}, &std::vector<RangeId>::size)->size());
+}
+
 }  // namespace
 
-uint32_t most_ranges_after_a_loss(const Layout& layout) {
-  const std::vector<std::vector<RangeId>> held = ranges_by_holder(layout);
+MemoryNeeds memory_needs(const Layout& layout, const Contents& contents) {
+  constexpr double kChanceOfOverflow = 0.001;
+  constexpr uint64_t kSample = 1000;
+  if (contents.bytes == 0) return {};
+  RankLoads loads(layout, contents.coded_bytes / contents.bytes);
+  const double range_bytes = contents.bytes / layout.size();
+  const std::vector<double>& at_launch = loads.at_launch();
+  MemoryNeeds needs;
+  needs.mean = range_bytes * std::reduce(at_launch.begin(), at_launch.end()) / layout.size();
+  needs.after_a_loss = needs.fullest = range_bytes * std::ranges::max(at_launch);
+
   std::vector<std::vector<Rank>> losses(layout.node_count() + layout.domain_count());
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     losses[layout.node_of(rank).value].push_back(rank);
     losses[layout.node_count() + layout.domain_of(rank).value].push_back(rank);
   }
-  uint32_t most = std::ranges::max_element(held, {}, &std::vector<RangeId>::size)->size();
   for (const std::vector<Rank>& lost : losses) {
-    if (lost.size() < layout.size()) most = std::max(most, most_ranges_without(layout, lost, held));
+    if (lost.size() == layout.size()) continue;
+    needs.after_a_loss = std::max(needs.after_a_loss, range_bytes * loads.fullest_without(lost));
   }
-  return most;
-}
 
-double budget_for(const Layout& layout, double data, double largest_value) {
-  constexpr double kChanceOfOverflow = 0.001;
-  constexpr uint64_t kSample = 1000;
-  if (data == 0) return 0;
-  const double mean = data * most_ranges_after_a_loss(layout) / layout.size();
-  // Bernstein's inequality, for a sum of independent values of at most `largest_value` each.
-  const double tail = largest_value * std::log(layout.size() / kChanceOfOverflow);
-  const double excess = tail / 3 + std::sqrt(tail * tail / 9 + 2 * tail * mean);
+  // Bernstein's inequality, for a sum of independent values or fragments of a bounded size.
+  const double largest = std::max(contents.largest_value / loads.fewest_data_rows(),
+                                  std::min<double>(contents.largest_value, kMostLoggedBytes));
+  const double tail = largest * std::log(layout.size() / kChanceOfOverflow);
+  const double excess = tail / 3 + std::sqrt(tail * tail / 9 + 2 * tail * needs.after_a_loss);
   const double usable = static_cast<double>(for_user_data(kSample)) / kSample;
-  return std::min(mean + excess, data) * kWithTables / usable;
+  needs.budget = std::min(needs.after_a_loss + excess, contents.bytes) * kWithTables / usable;
+  return needs;
 }
 
 Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets) {
+  constexpr double kMuchLess = 0.8;
   const std::vector<std::vector<RangeId>> held = ranges_by_holder(layout);
   Fill fill{.bytes = HUGE_VAL};
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
@@ -92,6 +174,8 @@ Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets) {
     const double bytes = room * layout.size() / static_cast<double>(held[rank.value].size());
     if (bytes < fill.bytes) fill = {bytes, rank, fill.even_bytes};
   }
+  const double share = fill.bytes / fill.even_bytes;
+  fill.is_uneven = share < kMuchLess && share < kMuchLess * share_filled_if_even(layout);
   return fill;
 }
 
@@ -105,7 +189,7 @@ std::string describe_capacity(const Layout& layout, std::span<const uint64_t> bu
         "after any two others fail; give their ranks a larger HOLDFAST_MEMORY to store more",
         safe / kMiB);
   }
-  if (!fill.is_uneven()) return {};
+  if (!fill.is_uneven) return {};
   return fmt::format(
       "this job stores about {:.1f} MiB, which is {:.0f}% of what its budgets allow, as rank {} on "
       "node {:?} fills first; give all nodes equal numbers of ranks, all ranks equal memory, and "

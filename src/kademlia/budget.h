@@ -6,21 +6,34 @@
 
 namespace holdfast::core {
 
-// The most ranges that any rank holds, at launch or after the loss of any one domain or node.
-// Ranges move whole, and to the closest ranks, so a few ranks may get twice what they had.
-uint32_t most_ranges_after_a_loss(const Layout& layout);
+// What a job is to store, counting one copy.
+struct Contents {
+  double bytes = 0;
+  double coded_bytes = 0;  // Those in blocks, if the job codes them.
+  double largest_value = 0;
+};
 
-// The bytes of a budget with which `data` fits on every rank, also after such a loss. Keys fall
-// into ranges by chance, and the chance that some rank still overflows is under 1 in 1,000.
-double budget_for(const Layout& layout, double data, double largest_value);
+// Bytes on a rank.
+struct MemoryNeeds {
+  double mean = 0;
+  double fullest = 0;
+  // On the fullest rank, at launch or after the loss of any one domain or node. Ranges move whole,
+  // and to the closest ranks, so a few ranks may get twice the copies that they had.
+  double after_a_loss = 0;
+  // A budget in which that fits. Keys fall into ranges by chance, and the chance that some rank
+  // still overflows is under 1 in 1,000.
+  double budget = 0;
+};
+MemoryNeeds memory_needs(const Layout& layout, const Contents& contents);
 
 // What a job can store, counting one copy. Ranges are dealt out by rank, whatever the budgets.
 struct Fill {
   double bytes = 0;       // Until the first rank is full,
   Rank first;             // which is this one.
   double even_bytes = 0;  // If all ranks filled up together.
-
-  [[nodiscard]] bool is_uneven() const { return bytes < 0.8 * even_bytes; }
+  // Whether equal nodes in equal domains would store much more. Even those do not quite fill up
+  // together, unless their number is a multiple of the copies.
+  bool is_uneven = false;
 };
 Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets);
 

@@ -25,8 +25,9 @@ Digits with_links(const Layout& layout, uint32_t bits, uint32_t count) {
 
 Digits Digits::choose(const Layout& layout, uint32_t link_budget) {
   const uint32_t room = link_budget - std::min(link_budget, kReservedLinks);
-  uint32_t depth = 0;  // Past this many bits, only pairs of ranks are left to tell apart.
-  while (layout.largest_block(depth) > 2) ++depth;
+  // Past this many bits, at most three ranks are left, and another digit would save them no link.
+  uint32_t depth = 0;
+  while (layout.largest_block(depth) > 3) ++depth;
   for (uint32_t count = 0; count < depth; ++count) {
     std::optional<Digits> best;
     for (uint32_t bits = 1; bits <= kMaxDigitBits && bits * count <= depth; ++bits) {

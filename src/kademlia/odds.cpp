@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "base/plural.h"
+#include "kademlia/codes.h"
 #include "kademlia/placement.h"
 
 namespace holdfast::core {
@@ -95,6 +97,34 @@ Odds odds_of(const Layout& layout) {
   return odds;
 }
 
+CodedOdds coded_odds_of(const Layout& layout, const Odds& odds) {
+  std::map<Code, uint32_t> crews;
+  for (const RangeId range : layout.distinct_crews()) {
+    if (const auto choice = choose_code(layout, range, [](Rank) { return true; })) {
+      ++crews[choice->code];
+    }
+  }
+  CodedOdds coded{.loss = odds.loss, .loss_one_short = odds.loss};
+  for (const auto& [code, count] : crews) {
+    coded.codes.push_back(code);
+    coded.least_parity = std::min<uint32_t>(coded.least_parity, code.parity);
+    const uint32_t nodes = layout.node_count();
+    coded.loss += chance_of_any(chance_of_hits(nodes, code.rows(), code.parity + 1), count);
+    coded.loss_one_short += chance_of_any(chance_of_hits(nodes, code.rows(), code.parity), count);
+  }
+  std::ranges::stable_sort(coded.codes, std::greater{}, [&](Code code) { return crews[code]; });
+  return coded;
+}
+
+std::string describe_codes(const std::vector<Code>& codes) {
+  constexpr size_t kMostNamed = 3;
+  std::string text;
+  for (size_t i = 0; i < std::min(codes.size(), kMostNamed); ++i) {
+    text += fmt::format("{}{}+{}", i == 0 ? "" : " or ", codes[i].data, codes[i].parity);
+  }
+  return codes.size() > kMostNamed ? text + " or others" : text;
+}
+
 std::string describe_chance(double chance) {
   if (chance <= 0) return "0";
   if (chance >= 0.01) return fmt::format("{:.0f}%", 100 * chance);
@@ -103,20 +133,24 @@ std::string describe_chance(double chance) {
                      fmt::group_digits(std::llround(std::floor(1 / chance / step) * step)));
 }
 
-std::string describe_survival(const Layout& layout) {
+std::string describe_survival(const Layout& layout, bool codes_blocks) {
   const uint32_t copies = layout.copies();
   if (copies == 1) return "1 copy on 1 rank: survives no failure";
   const Odds odds = odds_of(layout);
+  const CodedOdds coded = codes_blocks ? coded_odds_of(layout, odds) : CodedOdds{};
   const std::string_view unit = layout.on_one_host() ? "rank" : "node";
   const bool grouped = layout.domain_count() < layout.node_count();
 
   std::string line = fmt::format("{} copies on {}", copies, counted(layout.node_count(), unit));
   if (layout.on_one_host()) line += " of one host";
   if (grouped) line += " in " + counted(layout.domain_count(), "domain");
+  if (!coded.codes.empty()) line += ", with blocks coded as " + describe_codes(coded.codes);
   // After a failure or a pause, a range serves on fewer holders until it has been copied.
   const uint32_t always = std::min(copies, kHoldersToServe) - 1;
   line += ": data survives the loss of any " + counted(always, unit);
-  if (copies - 1 > always) line += fmt::format(" ({} while all copies are in place)", copies - 1);
+  // A put may leave out one keeper.
+  const uint32_t at_best = std::min(copies, coded.least_parity) - 1;
+  if (at_best > always) line += fmt::format(" ({} while all copies are in place)", at_best);
   if (grouped) {
     line += odds.copies_after_domain_loss > 0 ? " or any one domain" : ", but not of the domain";
   } else {
@@ -130,9 +164,8 @@ std::string describe_survival(const Layout& layout) {
   if (grouped && odds.copies_after_domain_loss > 0 && !odds.outvotes_domain) {
     line += "; losing a domain can need `holdfast recover`";
   }
-  if (odds.loss > 0) {
-    line +=
-        fmt::format("; chance of loss if a random 5% die at once: {}", describe_chance(odds.loss));
+  if (const double loss = std::max(odds.loss, coded.loss); loss > 0) {
+    line += fmt::format("; chance of loss if a random 5% die at once: {}", describe_chance(loss));
   }
   return line;
 }

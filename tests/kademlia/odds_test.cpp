@@ -100,9 +100,11 @@ TEST(Odds, RepairIsWide) {
       repair_after(layout, [&](Rank r) { return layout.domain_of(r).value != 3; });
   fmt::print("a node is rebuilt on {} nodes, a chassis on {}; the fullest grows to {:.2f}\n",
              node.nodes, chassis.nodes, chassis.fullest);
-  EXPECT_GE(node.nodes, 27);
+  // All the other groups of its crew, and evenly: 40 ranges, and at most 4 on one node.
+  EXPECT_EQ(node.nodes, 20);
+  EXPECT_LE(node.fullest, 1.1);
   EXPECT_GE(chassis.nodes, 1200);
-  EXPECT_LE(chassis.fullest, 1.4);
+  EXPECT_LE(chassis.fullest, 1.1);
 }
 
 TEST(Odds, OneShortNodeAddsFewReplicaSets) {

@@ -35,6 +35,24 @@ TEST(Plan, SaysHowMuchUnevenNodesShrinkTheStore) {
   EXPECT_THAT(plan("--nodes 2 --ranks-per-node 4,0"), HasSubstr("--ranks-per-node"));
 }
 
+TEST(Plan, SizesTidewaterWithCodedBlocks) {
+  const std::string job =
+      "--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --coded --json ";
+  const auto answer = nlohmann::json::parse(plan(job + "--largest-value 8MB --small-data 35GB"));
+  EXPECT_EQ(answer["codes"], "16+9");
+  EXPECT_NEAR(answer["bytes_per_rank"], (3965e9 * 25 / 16 + 35e9 * 5) / 16'000, 1);
+  EXPECT_LE(answer["memory_setting_mib"], 750);
+  EXPECT_LT(answer["chance_of_loss"], 1.0 / 8000);
+  EXPECT_LT(answer["chance_of_loss_one_keeper_short"], 1.0 / 4000);
+}
+
+TEST(Plan, CodesOnlyBlocks) {
+  const std::string job = "--nodes 16 --nodes-per-domain 4 --data 16GiB --coded ";
+  EXPECT_THAT(plan(job + "--small-data 0"), HasSubstr("1639 MiB on the fullest"));
+  EXPECT_THAT(plan(job + "--largest-value 128KiB"), HasSubstr("4096 MiB on the fullest"));
+  EXPECT_THAT(plan(job + "--small-data 17GiB"), HasSubstr("--small-data must be"));
+}
+
 TEST(Plan, AdvisesOnWeakLayouts) {
   EXPECT_THAT(plan("--nodes 64"), HasSubstr("Advice: No failure domains"));
   EXPECT_THAT(plan("--nodes 4 --nodes-per-domain 1"), HasSubstr("Advice: Use 5 or more nodes"));

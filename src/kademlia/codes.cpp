@@ -1,0 +1,66 @@
+#include "kademlia/codes.h"
+
+#include <algorithm>
+
+#include "kademlia/odds.h"
+
+namespace holdfast::core {
+namespace {
+
+// How many of `keepers` the two units with the most have, the larger first.
+std::array<uint32_t, 2> two_largest_shares(std::span<const Rank> keepers, auto unit_of) {
+  absl::InlinedVector<uint32_t, kMostRows> units;
+  for (const Rank rank : keepers) units.push_back(unit_of(rank).value);
+  std::ranges::sort(units);
+  std::array<uint32_t, 2> largest{};
+  for (auto first = units.begin(); first != units.end();) {
+    const auto share = static_cast<uint32_t>(std::upper_bound(first, units.end(), *first) - first);
+    largest = {std::max(largest[0], share), std::clamp(share, largest[1], largest[0])};
+    first += share;
+  }
+  return largest;
+}
+
+// As if every crew had this code, and one keeper missing.
+bool is_too_risky(const Layout& layout, uint32_t rows, uint32_t parity) {
+  return chance_of_hits(layout.node_count(), rows, parity) * layout.crew_seats() / rows >
+         kMostChanceOfBlockLoss;
+}
+
+}  // namespace
+
+uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers) {
+  const auto nodes = two_largest_shares(keepers, [&](Rank rank) { return layout.node_of(rank); });
+  if (layout.domain_count() == 1 || layout.at_launch().domain_count() == 1) {
+    return nodes[0] + nodes[1];
+  }
+  const auto domain_of = [&](Rank rank) { return layout.domain_of(rank); };
+  return std::max(nodes[0] + nodes[1], two_largest_shares(keepers, domain_of)[0]);
+}
+
+std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
+                                      absl::FunctionRef<bool(Rank)> eligible) {
+  Keepers keepers;
+  for (const Rank rank : layout.crew_of(range)) {
+    const auto shares_node = [&](Rank other) {
+      return layout.node_of(other) == layout.node_of(rank);
+    };
+    if (keepers.size() < kMostRows && eligible(rank) &&
+        std::ranges::none_of(keepers, shares_node)) {
+      keepers.push_back(rank);
+    }
+  }
+  const auto rows = static_cast<uint32_t>(keepers.size());
+  // One more than a fault takes lets a put leave out its slowest keeper. A second, if the block
+  // then takes no more than twice its size, lets a keeper fail with no rebuild.
+  uint32_t parity = most_lost_to_a_fault(layout, keepers) + 1;
+  if (2 * (parity + 1) <= rows) ++parity;
+  while (parity < rows && (rows - parity > kMostDataRows || is_too_risky(layout, rows, parity))) {
+    ++parity;
+  }
+  if (rows < parity + 2 || rows >= (rows - parity) * layout.copies()) return std::nullopt;
+  return CodeChoice{{static_cast<uint8_t>(rows - parity), static_cast<uint8_t>(parity)},
+                    std::move(keepers)};
+}
+
+}  // namespace holdfast::core

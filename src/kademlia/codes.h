@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
+#include "base/erasure.h"
+#include "kademlia/layout.h"
+
+namespace holdfast::core {
+
+// A code keeps the chance that a random 5% of nodes take any block below this, even with one keeper
+// of each crew missing.
+inline constexpr double kMostChanceOfBlockLoss = 1.0 / 4000;
+
+using Keepers = absl::InlinedVector<Rank, kMostRows>;
+
+struct CodeChoice {
+  Code code;
+  Keepers keepers;  // One for each row, on distinct nodes, in the order of their IDs.
+};
+
+// How to code a block of `range` on the `eligible` ranks of its crew. Nothing if whole copies would
+// take no more memory. It survives_faults() without any one of its keepers.
+std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
+                                      absl::FunctionRef<bool(Rank)> eligible);
+
+// The most of `keepers` that any two nodes have, or any one domain if the job has several.
+uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers);
+
+// Whether `data_rows` of `keepers` are left after the loss of any two nodes or any one domain.
+inline bool survives_faults(const Layout& layout, uint32_t data_rows,
+                            std::span<const Rank> keepers) {
+  return keepers.size() >= data_rows + most_lost_to_a_fault(layout, keepers);
+}
+
+}  // namespace holdfast::core
