@@ -1,8 +1,8 @@
 # `open` told a job of equal nodes to make its nodes equal
 
-Rank: 4. Status: fixed. Test: `Capacity.OfEqualNodesIsNotCalledUneven`.
+Rank: 3. Status: fixed, and never released. Test: `Capacity.OfEqualNodesIsNotCalledUneven`.
 
-**Found** in the log of a job of five equal nodes.
+**Found** by a model that ran a job of five equal nodes. 25 of the 80 even jobs in the test got that advice.
 
 **Cause.** The store's capacity was compared with all ranks filling up together. If the nodes are not a multiple of the copies, some ranks hold more ranges than others on any hardware.
 

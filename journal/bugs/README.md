@@ -552,4 +552,4 @@ Numbers are not consecutive. All testers were models.
 | [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
 | [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |
 | [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
-| [1270](1270-even-job-called-uneven.md) | 4 | `open` told a job of equal nodes to make its nodes equal |
+| [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |

@@ -1,6 +1,7 @@
 #include "membership/council/council.h"
 
 #include "flow/timing.h"
+#include "kademlia/digits.h"
 #include "membership/council/disputes.h"
 #include "membership/council/requests.h"
 #include "membership/view/announcements.h"
@@ -17,7 +18,6 @@ constexpr Duration kGapAfterSilence = kHeartbeatPeriod + milliseconds(15);
 // Ranks that return or restart do so a node at a time too.
 constexpr Duration kGapOtherwise = milliseconds(20);
 // Every view costs every rank a message, so what can wait waits longer in a larger job.
-constexpr Duration kLazyWait = milliseconds(10);
 constexpr Duration kLazyWaitPerRank = std::chrono::microseconds(10);
 constexpr Duration kLongestLazyWait = milliseconds(400);
 // For the same reason a large job that keeps changing gets few views, each with many changes.
@@ -70,7 +70,10 @@ Time Council::due_for(const Requests& requests) const {
   if (is_empty(requests)) return kNever;
   const Time spaced = last_view_ + view_spacing(requests, view);
   if (!is_urgent(requests, view)) {
-    const Duration wait = kLazyWait + kLazyWaitPerRank * view.layout().size();
+    // Requests that were made at the same moment may have waited at every hop.
+    const uint32_t relays = Digits::choose(view.layout(), context_.settings.link_budget).count;
+    const Duration wait =
+        kLazyRelayWait * std::max(relays, 1U) + kLazyWaitPerRank * view.layout().size();
     return std::max(now + std::min(wait, kLongestLazyWait), spaced);
   }
   const bool suspends = !requests.accusations.empty() || !requests.complaints.empty();

@@ -9,6 +9,9 @@
 
 namespace holdfast::core {
 
+// A hop holds a petition that is not urgent for so long, to merge it with others.
+inline constexpr Duration kLazyRelayWait = std::chrono::milliseconds(10);
+
 // The work of one seat (a member of the council): collects the requests that reach it in an agenda.
 // The chair proposes them in batches, and any other seat refers them to the chair.
 class Council {

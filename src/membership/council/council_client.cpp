@@ -8,7 +8,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kLazyRetry = milliseconds(800);
-constexpr Duration kLazyRelayWait = milliseconds(10);
 constexpr uint32_t kOtherHopsTried = 4;
 constexpr uint8_t kMaxHopsToCouncil = 24;
 constexpr size_t kMaxSeatsRelayedTo = 32;
