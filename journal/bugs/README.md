@@ -553,3 +553,4 @@ Numbers are not consecutive. All testers were models.
 | [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |
 | [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
 | [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |
+| [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |

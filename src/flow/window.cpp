@@ -102,8 +102,9 @@ Time Window::room_at(Track track, uint64_t bytes) {
   if (used_[index] > 0) return kNever;
   // Send an oversize message alone, then wait one round trip for each window's worth. The wait
   // shrinks as soon as answers are prompt, as the window itself would take many such rounds to
-  // grow.
-  const double strain = std::min(std::chrono::duration<double>(queueing_) / target_, 1.0);
+  // grow. An overdue flight among prompt answers was lost, and shows no queue.
+  const std::chrono::duration<double> queueing = std::min(queueing_, queueing_of_answers_);
+  const double strain = std::min(queueing / target_, 1.0);
   const auto gap =
       std::chrono::duration_cast<Duration>(delay() * last_bytes_[index] / size_ * strain * strain);
   return last_sent_[index] + std::min(gap, kLongestGap);
@@ -146,6 +147,7 @@ void Window::on_answer(Ticket& ticket, Time now) {
     sample(flight, queueing);
     ++round_.answers;
     round_.bases += base;
+    round_.queueing_of_answers += queueing;
     const bool is_prompt = now - flight.sent <= distance_ + crossings_ * kLeastQueueDelay;
     if (is_prompt && is_cut_off(now)) start_afresh();
     answered_at_ = now;
@@ -212,6 +214,8 @@ void Window::retire(Time now) {
   is_silent_ = round.answers == 0;
   if (!is_silent_) distance_ = round.bases / round.answers;
   queueing_ = std::max<Duration>(round.queueing / round.samples, Duration(1));
+  queueing_of_answers_ =
+      is_silent_ ? queueing_ : Duration(round.queueing_of_answers / round.answers);
   uint64_t seen = round.windows / round.samples;
   const bool are_tiny = round.bytes <= round.samples * kPacketBytes;
   // Room that was not used caused no delay, and taking it away step by step would take seconds.

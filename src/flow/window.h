@@ -96,7 +96,8 @@ class Window {
     uint64_t samples = 0;
     uint64_t answers = 0;  // The other samples are of overdue flights.
     Duration queueing{};   // Of all samples.
-    Duration bases{};      // Of the answers.
+    Duration queueing_of_answers{};
+    Duration bases{};  // Of the answers.
     uint64_t windows = 0;
     uint64_t bytes = 0;
     uint64_t demand = 0;  // The most that a track had in flight, or was asked for.
@@ -127,11 +128,12 @@ class Window {
   uint64_t size_ = 0;
   Duration target_{};
   std::shared_ptr<BaseDelays> bases_;
-  Duration round_trip_;     // As bases_ gave it last.
-  Duration distance_{};     // The last round's mean base.
-  Duration queueing_{};     // And its mean delay beyond that.
-  bool is_silent_ = false;  // No flight of that round was answered in time.
-  Time needed_at_;          // When the size was last put to use.
+  Duration round_trip_;             // As bases_ gave it last.
+  Duration distance_{};             // The last round's mean base.
+  Duration queueing_{};             // And its mean delay beyond that.
+  Duration queueing_of_answers_{};  // The same without overdue flights, unless all were.
+  bool is_silent_ = false;          // No flight of that round was answered in time.
+  Time needed_at_;                  // When the size was last put to use.
   Time now_;
   Time answered_at_;                // Before being overdue.
   std::array<uint64_t, 2> used_{};  // By track, like the next two.

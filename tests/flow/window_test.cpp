@@ -66,6 +66,19 @@ TEST(Window, KeepsAPortBusyAndItsQueueShort) {
   }
 }
 
+TEST(Window, ALostMessageAmongPromptAnswersDoesNotHoldUpALargeOne) {
+  const Lateness lateness;
+  Window window(/*ranks_per_node=*/32, 4, lateness, Time{});
+  Window::Ticket first = window.take({100}, 0, Time{});
+  // These two form the second round.
+  window.take({100}, 1, Time{});
+  Window::Ticket large = window.take({16'000}, 0, Time{});
+  window.on_answer(first, Time(1ms));
+  window.on_answer(large, Time(2ms));
+  window.review(Time(400ms));
+  EXPECT_LE(window.room_at(Track::kSmall, 16'000), Time(400ms));
+}
+
 TEST(Window, SendsLessThanOneMessageARoundTripIfItMust) {
   // One message from each would take 340 ms.
   const Port::Result result = Port{.senders = 256, .bytes_per_microsecond = 12}.run();
