@@ -27,6 +27,11 @@ A model that tried the store as a weather lab would had a guest call `erase_pref
 
 The read-only client has its own state too. With the store's, a read-only ledger could have been handed a claim that another handle had won and not yet heard of, which needs no write.
 
+## Cost
+
+In a job of one rank (`bench/languages/costs.py`), making and ending a handle takes 1.4 to 1.7 µs in C, C++ and Fortran, and 6.1 µs in Python.
+A put of 200 B through one takes 3.6 to 3.8 µs against 3.6 to 3.9 without, and in Python 4.5 against 3.7.
+
 ## Details
 
 - After a reset, `latest` discards steps that have lost parts. Through a read-only handle it passes over them instead, as it does in a snapshot.

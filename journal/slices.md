@@ -78,6 +78,32 @@ Slices and tiles take turns within a run, so compare figures in the same place o
 Reading alone takes 0.86 to 1.39 times as long as with tiles, and about 1.1 as a rule. Without the guess, small regions take twice as long.
 The whole cycle is faster with slices, as a member makes one put. With 256 regions, reading moved 58.5 GB before and 0.23 GB after, the same as tiles.
 
+### In each language
+
+Median microseconds from `bench/languages/costs.py --rounds 3`. One rank has no network, and shows the binding. The machine's load rose past 300 meanwhile,
+so rows of six ranks are good only to a factor of about two, and one cell is five times off: C and C++ run the same code.
+
+| Ranks | Value | Call | C++ | C | Fortran | Python |
+|---|---|---|---|---|---|---|
+| 1 | 200 B | `get_into`, for comparison | 3.0 | 3.1 | 3.0 | 4.1 |
+| 1 | 200 B | `get_range` | 3.4 | 3.5 | 3.4 | 4.9 |
+| 1 | 200 B | `get_range_into` | 3.3 | 3.4 | 3.4 | 5.2 |
+| 1 | 200 B | `stat` | 4.7 | 4.8 | 4.6 | 8.1 |
+| 1 | 200 B | `wait_version` | 5.0 | 5.1 | 5.0 | 6.3 |
+| 1 | 200 B | A slice | 5.7 | 6.0 | 6.6 | 12.5 |
+| 6 | 3 MB | `get_into` | 3,270 | 3,400 | 2,750 | 3,310 |
+| 6 | 3 MB | A range of 100 B | 568 | 918 | 431 | 424 |
+| 6 | 3 MB | A range of half | 3,160 | 3,060 | 2,620 | 2,360 |
+| 6 | 3 MB | `stat` | 517 | 789 | 413 | 499 |
+| 6 | 3 MB | `wait_version` | 661 | 795 | 289 | 442 |
+| 6 | 3 MB | A slice of 100 B | 612 | 569 | 527 | 461 |
+| 6 | 40 MB | `get_into` | 18,700 | 18,300 | 24,000 | 19,800 |
+| 6 | 40 MB | A range of 100 B | 1,770 | 312 | 442 | 413 |
+| 6 | 40 MB | A range of half | 17,100 | 18,500 | 17,300 | 14,900 |
+| 6 | 40 MB | `stat` | 1,630 | 1,120 | 712 | 805 |
+| 6 | 40 MB | `wait_version` | 316 | 283 | 284 | 422 |
+| 6 | 40 MB | A slice of 100 B | 2,260 | 2,020 | 1,850 | 1,380 |
+
 ## Wrong guesses
 
 - The first count of an excerpt's bytes included runs that lie before the value, as they do for an array's later chunks. The test against a naive twin found it.

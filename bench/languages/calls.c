@@ -17,10 +17,18 @@ enum {
   kAppend,
   kRead,
   kTrim,
+  kSlice,
+  kStat,
+  kConfine,
+  kConfinedPut,
+  kRange,
+  kRangeInto,
+  kWaitVersion,
   kKinds
 };
 
 static holdfast_store* store;
+static holdfast_store* inner;
 static holdfast_checkpoints* saved;
 static holdfast_ledger* ledger;
 static holdfast_log* output;
@@ -51,6 +59,21 @@ static holdfast_result call_on_records(int kind, long number, size_t size) {
   return result;
 }
 
+static holdfast_result call_on_parts(int kind, const char* key, size_t size) {
+  const holdfast_slice slice = {HOLDFAST_RANGE, 50, 150, 1};
+  holdfast_array part = {.data = array.data, .dimensions = 1, .shape = {100}};
+  if (kind == kSlice) return holdfast_get_array(store, key, 2, &slice, 1, &part);
+  if (kind == kStat) return holdfast_stat(store, key, 2, &part);
+  if (kind == kConfinedPut) return holdfast_put(inner, key, 2, array.data, size);
+  if (kind == kRange) return holdfast_get_range(inner, key, 2, 50, 100);
+  if (kind == kRangeInto) return holdfast_get_range_into(inner, key, 2, 50, array.data, size / 2);
+  if (kind == kWaitVersion) return holdfast_wait_version(inner, key, 2, 0, 2);
+  holdfast_store* other = NULL;
+  const holdfast_result result = holdfast_confine(store, "c/", 2, 0, &other);
+  holdfast_free(other);
+  return result;
+}
+
 static holdfast_result call(int kind, long number) {
   const char key[] = {'k', (char)('0' + number % kKeys)};
   const size_t size = (size_t)array.shape[0];
@@ -70,6 +93,7 @@ static holdfast_result call(int kind, long number) {
   if (kind == kPutIf) return holdfast_put_if(store, name, length, "mine", 4, 0);
   if (kind == kAdd) return holdfast_add(store, "count", 5, 1);
   if (kind == kClaim) return holdfast_ledger_claim(ledger, &claim);
+  if (kind >= kSlice) return call_on_parts(kind, key, size);
   if (kind >= kResults) return call_on_records(kind, number, size);
   check(holdfast_ledger_claim(ledger, &claim));
   return holdfast_ledger_finish(ledger, &claim, "done", 4);
@@ -85,6 +109,7 @@ int main(int argc, char** argv) {
   check(holdfast_checkpoints_open(store, "saved", 5, 1, 2, &saved));
   check(holdfast_ledger_open(store, "tasks", 5, 40000000, 600, &ledger));
   check(holdfast_log_open(store, "log", 3, &output));
+  check(holdfast_confine(store, "c/", 2, 0, &inner));
   first_done = kKeys + count;
   for (int kind = 0; kind < (holdfast_rank(store) == 0 ? kKinds : 1); ++kind) {
     for (long number = 0; number < kKeys; ++number) check(call(kind, number));
@@ -95,6 +120,7 @@ int main(int argc, char** argv) {
   holdfast_checkpoints_free(saved);
   holdfast_ledger_free(ledger);
   holdfast_log_free(output);
+  holdfast_free(inner);
   check(holdfast_close(store, HOLDFAST_FOREVER));
   holdfast_free(store);
   free(array.data);

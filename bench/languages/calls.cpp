@@ -49,4 +49,15 @@ int main(int argc, char** argv) {
   measure([&] { log.append(block).check(); });
   measure([&] { log.read(0, {}, 6).value(); });
   measure([&] { log.trim(static_cast<int64_t>(number) + 1).check(); });
+  std::vector<int8_t> part(100);
+  const holdfast::Slices slices{holdfast::Slice::range(50, 150)};
+  measure([&] { store.get_array(key(), holdfast::ArrayView(part), slices).check(); });
+  measure([&] { store.stat(key()).value(); });
+  measure([&] { store.confined("c/").value(); });
+  holdfast::Store inner = store.confined("c/").value();
+  block.resize(std::stoul(argv[1]));
+  measure([&] { inner.put(key(), block).check(); });
+  measure([&] { inner.get_range(key(), 50, 100).check(); });
+  measure([&] { inner.get_range_into(key(), 50, {block.data(), block.size() / 2}).check(); });
+  measure([&] { inner.wait_version(key()).check(); });
 }

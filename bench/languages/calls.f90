@@ -3,8 +3,8 @@ program calls
   use, intrinsic :: iso_fortran_env, only: int8, int64
   use holdfast
   implicit none
-  integer, parameter :: keys = 6, kinds = 17
-  type(holdfast_store) :: store
+  integer, parameter :: keys = 6, kinds = 24
+  type(holdfast_store) :: store, inner, other
   type(holdfast_checkpoints) :: saved
   type(holdfast_ledger) :: ledger
   type(holdfast_log) :: log
@@ -18,6 +18,7 @@ program calls
   call holdfast_check(store%checkpoints("saved", 1, saved))
   call holdfast_check(store%ledger("tasks", 40000000, ledger, lease=600))
   call holdfast_check(store%log("log", log))
+  call holdfast_check(store%confined("c/", inner))
   record = repeat("x", min(size(block), 16384))
   first_done = keys + argument(2)
   do kind = 1, merge(kinds, 1, store%rank == 0)
@@ -31,6 +32,7 @@ program calls
   call saved%free()
   call ledger%free()
   call log%free()
+  call holdfast_check(inner%close())
   call holdfast_check(store%close())
 
 contains
@@ -60,6 +62,14 @@ contains
     if (kind == 15) call holdfast_check(log%append(record))
     if (kind == 16) call holdfast_check(log%read(0, records, most=6))
     if (kind == 17) call holdfast_check(log%trim(number + 1))
+    if (kind == 18) call holdfast_check(store%get_array(key, block(:100), start=[51]))
+    if (kind == 19) call holdfast_check(store%stat(key))
+    if (kind == 20) call holdfast_check(store%confined("c/", other))
+    if (kind == 20) call holdfast_check(other%close())
+    if (kind == 21) call holdfast_check(inner%put(key, block))
+    if (kind == 22) call holdfast_check(inner%get_range(key, 50, 100))
+    if (kind == 23) call holdfast_check(inner%get_range_into(key, 50, block(:size(block)/2)))
+    if (kind == 24) call holdfast_check(inner%wait_version(key))
   end subroutine
 
   integer function argument(position)

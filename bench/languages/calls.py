@@ -18,6 +18,8 @@ with holdfast.open() as store:
     saved = store.checkpoints("saved")
     ledger = store.ledger("tasks", 40_000_000, lease=600)
     log = store.log("log")
+    inner = store.confined("c/")
+    part, half = block[:100], block[: size // 2]
     record = block[:16384]
     calls: list[Callable[[int], object]] = [
         lambda number: store.barrier(str(number)),
@@ -37,6 +39,13 @@ with holdfast.open() as store:
         lambda number: log.append(record),
         lambda number: list(log.read(0, 6)),
         lambda number: log.trim(number + 1),
+        lambda number: store.get_array(KEYS[number % 6], slice(50, 150), out=part),
+        lambda number: store.stat(KEYS[number % 6]),
+        lambda number: store.confined("c/"),
+        lambda number: inner.put(KEYS[number % 6], block),
+        lambda number: inner.get_range(KEYS[number % 6], 50, 100),
+        lambda number: inner.get_range_into(KEYS[number % 6], 50, half),
+        lambda number: inner.wait_version(KEYS[number % 6]),
     ]
     for call in calls if store.rank == 0 else calls[:1]:
         for number in range(len(KEYS)):

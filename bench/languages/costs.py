@@ -15,7 +15,16 @@ HERE = Path(__file__).resolve().parent
 SIZED = ("put", "get_into", "get", "put_array", "get_array", "checkpoint put", "checkpoint get")
 ON_RECORDS = ("append", "read 6 records", "trim 1 record")  # Which have at most 16 KiB.
 ON_TASKS = ("claim", "claim and finish", "6 results")
-CALLS = ("barrier", *SIZED, "latest", "put_if", "add", *ON_TASKS, *ON_RECORDS)
+ON_PARTS = (
+    "slice of 100 B",
+    "stat",
+    "confined",
+    "confined put",
+    "range of 100 B",
+    "range of half",
+    "wait_version",
+)
+CALLS = ("barrier", *SIZED, "latest", "put_if", "add", *ON_TASKS, *ON_RECORDS, *ON_PARTS)
 # Ranks, bytes in a value, and calls.
 CASES = ((1, 200, 12_000), (6, 200, 600), (6, 100_000, 300), (6, 3_000_000, 48), (6, 40_000_000, 6))
 
@@ -45,7 +54,7 @@ def main() -> None:
             for _ in range(arguments.rounds)
         ]
         for index, call in enumerate(CALLS):
-            if size > CASES[0][1] and call not in SIZED + ON_RECORDS:
+            if size > CASES[0][1] and call not in SIZED + ON_RECORDS + ON_PARTS:
                 continue
             medians = [statistics.median(run[index] for run in runs) for runs in zip(*rounds)]
             figures = "".join(f"{median:10.1f}" for median in medians)
