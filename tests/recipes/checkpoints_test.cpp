@@ -267,6 +267,21 @@ TEST_F(SavedModel, AStepThatLostAPartIsNotWholeAlsoAfterARestore) {
   }
 }
 
+TEST_F(SavedModel, AReadOnlyHandlePassesOverAStepThatLostAPartAndWritesNothing) {
+  auto model = start();
+  save(model, 1, 1);
+  save(model, 2, 1);
+  job_.reset([&](const std::string& key) { return key.ends_with("/2/1"); });
+  reader_.process.only_reads = true;
+  reader_.process.before_call = [](const Call& call) {
+    EXPECT_FALSE(is_write(call.op));
+    return FakeProcess::Fault::kNone;
+  };
+  EXPECT_EQ(reader_.latest(), 1);
+  job_.restore();
+  EXPECT_EQ(reader_.latest(), 1);
+}
+
 TEST_F(SavedModel, SeveralPartsAreNotPutBeforeAResume) {
   ModelProcess process(job_, 2);
   process.latest();

@@ -61,6 +61,7 @@ class FakeProcess final : public Client {
   std::function<Fault(const Call&)> before_call;
   // If it is set, the process keeps this view until an answer shows that there is a newer one.
   CrewPtr old_crew;
+  bool only_reads = false;
   // Makes that happen once, at the first call for which `is_it` is true.
   void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
 
@@ -76,6 +77,7 @@ class FakeProcess final : public Client {
   }
   [[nodiscard]] std::optional<Member> member() const override { return member_; }
   [[nodiscard]] bool is_guest() const override { return !member_; }
+  [[nodiscard]] bool is_read_only() const override { return only_reads; }
   Time now() override { return job_.time; }
   uint64_t random() override;
   void die() {

@@ -28,7 +28,7 @@ class Excerpts : public testing::Test {
   Script::Pending call(Rank rank, Call call) {
     auto pending = std::make_shared<std::optional<Outcome>>();
     call.key = Script::kKey;
-    call.retry_for = 20s;
+    call.retry_for = retry_for;
     job.cluster.process(rank).call(std::move(call), [pending](auto end) { pending->swap(end); });
     return pending;
   }
@@ -42,6 +42,7 @@ class Excerpts : public testing::Test {
   }
 
   Script job{shape()};
+  Duration retry_for = 20s;
 };
 
 TEST_F(Excerpts, HopsMergeOnlyReadsOfTheSameBytes) {
@@ -80,6 +81,20 @@ TEST_F(Excerpts, ReadersBeyondThePrimarysRoomForCopiesShareTheWholeValue) {
   EXPECT_GT(job.count("excerpt_without_room"), 0U);
   job.pass(5s);
   EXPECT_EQ(job.finish(read(job.client(), 0, kPart)).value.size(), kPart);
+}
+
+TEST_F(Excerpts, OneThatOutlastsItsCallGoesOnFromWhatArrived) {
+  constexpr size_t kPart = 6'000'000;
+  const std::string whole = bytes_of(1, 2 * kPart);
+  ASSERT_EQ(job.finish(put(whole)).status, Status::kOk);
+  job.cluster.network().set_rate(1.25e6);
+  retry_for = {};
+  int tries = 0;
+  Outcome got{Status::kUnavailable};
+  for (; got.status != Status::kOk && tries < 6; ++tries)
+    got = job.finish(read(job.client(), 5, kPart));
+  EXPECT_GT(tries, 1);
+  EXPECT_TRUE(got.value.bytes() == whole.substr(5, kPart));
 }
 
 class ExcerptsThroughAFault : public Excerpts,
