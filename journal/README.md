@@ -30,6 +30,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
 | [serve-first](serve-first.md) | New members take writes before they have the rows | |
 | [codec](codec.md) | Reed-Solomon by one formula on ISA-L, and a stand-in for static programs | |
+| [coding](coding.md) | A small head in the log, and fragments that the caller or the primary scatters and gathers | |
 | [crews](crews.md) | Fragments live on fixed crews of the closest ranks, in a code chosen for the odds | |
 | [fills-checked](fills-checked.md) | Fills, checked from outside | |
 | [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |

@@ -28,7 +28,8 @@ Cluster::Cluster(const Job& job, uint64_t seed)
   }
   const auto launch = [&] {
     return View::launch(layout_, addresses, job.first_generation, job.restoring,
-                        std::vector(layout_->size(), settings_.memory_budget), {}, job.plan);
+                        std::vector(layout_->size(), settings_.memory_budget), {}, job.plan,
+                        job.codes_blocks);
   };
   view_ = launch();
   for (Process& process : processes_) {

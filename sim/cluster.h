@@ -27,6 +27,7 @@ struct Job {
   Generation first_generation{1};
   bool restoring = false;
   SavePlan plan;  // Whoever gives it a series must report on the last snapshot.
+  bool codes_blocks = false;
 };
 
 // How a rank is started again.

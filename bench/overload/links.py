@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import subprocess
+from collections.abc import Sequence
 
 from .case import Case
 from .stage import NoNamespaces, Stage
@@ -68,7 +69,7 @@ class Links:
         """The bytes a second that TCP can carry over one link, each way. 0 on loopback."""
         return self._rate * PAYLOAD / FRAME
 
-    def shape(self, speed: float = 1) -> None:
+    def shape(self, speed: float = 1, nodes: Sequence[int] = ()) -> None:
         """A slower link keeps its queue's length in bytes, and so delays for longer."""
         if not self._rate:
             return
@@ -79,6 +80,7 @@ class Links:
             "tc",
             f"qdisc replace dev {{}} root handle 1: {sizes} tbf rate {self._rate * speed:.0f}bps "
             f"burst {burst:.0f} limit {max(self._queue_bytes, LARGEST_SEND):.0f}",
+            nodes,
         )
 
     def unshape(self) -> None:
@@ -97,10 +99,12 @@ class Links:
         rows = (line.split() for line in self._stage.devices.read_text().splitlines()[2:])
         return sum(int(row[1]) for row in rows)
 
-    def _on_each_device(self, tool: str, command: str) -> None:
+    def _on_each_device(self, tool: str, command: str, nodes: Sequence[int] = ()) -> None:
+        """On both ends of those nodes' links, or of all."""
         if not self.namespaces:
             return
-        ports = "".join(command.format(f"port{n}") + "\n" for n in range(len(self.namespaces)))
+        nodes = nodes or range(len(self.namespaces))
+        ports = "".join(command.format(f"port{n}") + "\n" for n in nodes)
         _run(self._stage.namespace, tool, "-batch", "-", text=ports)
-        for namespace in self.namespaces:
-            _run(namespace, tool, *command.format("eth0").split())
+        for node in nodes:
+            _run(self.namespaces[node], tool, *command.format("eth0").split())

@@ -14,8 +14,8 @@ namespace {
 constexpr uint64_t kOneSeedWithFullNodesIn = 16;
 constexpr uint64_t kOneSeedWithOverloadAloneIn = 25;
 
-std::vector<Site> draw_sites(Dice& dice, bool full_nodes) {
-  const uint32_t size_class = dice.below(100);
+std::vector<Site> draw_sites(Dice& dice, bool full_nodes, bool is_coded) {
+  const uint32_t size_class = is_coded ? dice.between(68, 100) : dice.below(100);
   const uint32_t nodes = size_class < 12   ? dice.between(1, 4)
                          : size_class < 80 ? dice.between(5, 8)
                          : size_class < 98 ? dice.between(9, 14)
@@ -113,6 +113,20 @@ void draw_overload(Plan& plan, Dice dice, bool alone) {
   plan.troubles.clear();
 }
 
+// Most values are then blocks, unless the links or the memory are too small for that.
+void draw_coding(Plan& plan, uint64_t seed) {
+  if (seed < kFirstCodedSeed) return;
+  Dice dice(seed ^ hash_of("coding"));
+  plan.job.codes_blocks = true;
+  plan.job.settings.link_budget = dice.one_of({1, 384, 384});
+  if (plan.overload == Overload::kAlone) return;
+  plan.workload.max_value_bytes = 200'000;
+  plan.workload.min_value_bytes = 8'000;
+  if (plan.short_of_memory || plan.overload != Overload::kNone) return;
+  plan.workload.min_value_bytes = dice.one_of({60'000, 140'000});
+  if (plan.workload.hollow) plan.workload.max_value_bytes = dice.one_of({300'000, 3'000'000});
+}
+
 // A request that strikes a minute late would take a rank out of the final checks.
 double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
 
@@ -120,7 +134,8 @@ double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 
 
 Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice dice(seed);
-  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13),
+  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13,
+                                        seed >= kFirstCodedSeed),
                     .model = draw_model(dice)},
             .workload = draw_workload(dice)};
   plan.job.copies = dice.one_of({0, 0, 3, 3, 4, 5});
@@ -189,6 +204,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
   plan.retry_for = retrying.one_of<Duration>({3s, 15s});
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
+  draw_coding(plan, seed);
   return plan;
 }
 

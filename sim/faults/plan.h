@@ -9,6 +9,9 @@
 
 namespace holdfast::sim {
 
+// From this seed on, jobs erasure-code their blocks.
+inline constexpr uint64_t kFirstCodedSeed = 1'000'000'000'000'000;
+
 // The kinds of trouble that the nemesis draws from.
 enum class Trouble : uint8_t {
   kKill,

@@ -67,7 +67,7 @@ class StoredValues {
 
 // Small bytes follow the block. Large ones lie apart, so that a power of two packs exactly.
 struct Value::Block {
-  enum class Kind : uint8_t { kOwner, kHollowWithDigest, kSlice, kRefused };
+  enum class Kind : uint8_t { kOwner, kHollowWithDigest, kSlice, kRefused, kHead };
 
   std::atomic<uint32_t> owners;
   uint32_t checksum;
@@ -263,6 +263,8 @@ void Value::set_digest(uint64_t digest) {
 bool Value::is_refused() const {
   return block_ != nullptr && block_->kind == Block::Kind::kRefused;
 }
+void Value::mark_as_head() { block_->kind = Block::Kind::kHead; }
+bool Value::is_head() const { return block_ != nullptr && block_->kind == Block::Kind::kHead; }
 bool Value::intact() const { return !has_checksum() || checksum_of(bytes()) == checksum(); }
 
 }  // namespace holdfast::core

@@ -13,6 +13,7 @@ namespace holdfast::core {
 inline constexpr size_t kLargeValueBytes = size_t{32} << 10;
 // A value up to this size is written whole, in the log. A larger one is a block, which is pulled.
 inline constexpr size_t kMostLoggedBytes = size_t{128} << 10;
+inline constexpr size_t kMostHeadBytes = 2048;
 
 // Immutable bytes with their end-to-end checksum. Copies share the bytes, across threads too.
 class Value {
@@ -66,6 +67,9 @@ class Value {
   [[nodiscard]] bool has_checksum() const { return checksum() != 0; }
   [[nodiscard]] bool intact() const;
   [[nodiscard]] bool is_refused() const;
+  // A head stands for a coded block; see wire/head.h. Mark it before sharing it.
+  void mark_as_head();
+  [[nodiscard]] bool is_head() const;
   [[nodiscard]] bool large() const { return size() >= kLargeValueBytes; }
   [[nodiscard]] bool is_block() const { return size() > kMostLoggedBytes; }
 

@@ -314,6 +314,7 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
     Roster roster{{}, network->addresses, budgets, kernels, outset, absent};
+    roster.codes_blocks = config_.codes_blocks && config_.copies == 0;
     roster.outset.plan.memory_shares = shares;
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);

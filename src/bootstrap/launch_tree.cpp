@@ -39,7 +39,7 @@ std::string LaunchTree::build_view() {
     view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
                          roster->addresses, outset.first_generation,
                          /*restoring=*/outset.first_generation > Generation{1}, roster->budgets,
-                         roster->kernels, outset.plan);
+                         roster->kernels, outset.plan, roster->codes_blocks);
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

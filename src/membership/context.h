@@ -38,6 +38,8 @@ struct Context {
   bool has_open_writes = false;
   mutable bool is_parting = false;  // It is drained and has handed over, so it begins no write.
   SilenceClock silence_clock;
+  // When a call of this rank last failed to reach enough keepers.
+  mutable Time keepers_missed_at = Time::min();
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {

@@ -17,11 +17,12 @@ BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
 }  // namespace
 
 BlockArrivals::BlockArrivals(const Context& context, BlockReceiver& receiver,
-                             const BlockSender& sender, Ranges& ranges, Replier& replier,
-                             Origin& origin, Dispatch dispatch, OnReply on_reply)
+                             const BlockSender& sender, Gathers& gathers, Ranges& ranges,
+                             Replier& replier, Origin& origin, Dispatch dispatch, OnReply on_reply)
     : context_(context),
       receiver_(receiver),
       sender_(sender),
+      gathers_(gathers),
       ranges_(ranges),
       replier_(replier),
       origin_(origin),
@@ -45,13 +46,56 @@ bool BlockArrivals::is_write_here(const Carrier& carrier) const {
                             : std::holds_alternative<Stage>(carrier);
 }
 
+// A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
+Time BlockArrivals::deadline_of_answer(uint64_t number) const {
+  return std::max(origin_.deadline_of(number),
+                  origin_.is_lasting_wait(number) ? context_.now + kCallDeadline : Time::min());
+}
+
+void BlockArrivals::gather_answer(Reply&& reply) {
+  const uint64_t number = reply.path.number;
+  const std::optional<Head> head = head_in(reply.outcome.value);
+  if (!head || context_.now >= origin_.deadline_of(number) || gatherings_.contains(number)) return;
+  origin_.on_offered(number);
+  gatherings_[number] = {std::move(reply), gathers_.begin(*head, Gather::Purpose::kReader,
+                                                          deadline_of_answer(number))};
+}
+
+// After a failure the call is sent again at once, for the primary to gather. A keeper that denies
+// having its fragment only shows that the key was overwritten.
+Reply BlockArrivals::ending_of(Gathering&& gathering) const {
+  auto& [reply, gather] = gathering;
+  const uint32_t size = gather->head().size;
+  if (gather->state() == Gather::State::kWhole) {
+    reply.outcome.value = gather->block();
+  } else if (gather->state() == Gather::State::kTooLate &&
+             !origin_.is_lasting_wait(reply.path.number)) {
+    reply.outcome = late_answer(size);
+  } else {
+    if (gather->denied().size() == 0) context_.keepers_missed_at = context_.now;
+    reply.verdict = Verdict::kOversize;
+    reply.outcome = {.number = size};
+  }
+  return std::move(reply);
+}
+
+Time BlockArrivals::tick() {
+  std::vector<Reply> ended;
+  for (auto each = gatherings_.begin(); each != gatherings_.end();) {
+    const bool has_ended = each->second.gather->state() != Gather::State::kUnderWay;
+    if (has_ended) ended.push_back(ending_of(std::move(each->second)));
+    const bool is_over = has_ended || origin_.deadline_of(each->first) == Time::min();
+    each = is_over ? gatherings_.erase(each) : std::next(each);
+  }
+  for (Reply& reply : ended) on_reply_(std::move(reply));
+  return kNever;
+}
+
 void BlockArrivals::pull_answer(Reply&& reply) {
   const BlockHandle block = *std::exchange(reply.block, {});
   const uint64_t number = reply.path.number;
-  // A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
   const bool is_lasting = origin_.is_lasting_wait(number);
-  const Time deadline = std::max(origin_.deadline_of(number),
-                                 is_lasting ? context_.now + kCallDeadline : Time::min());
+  const Time deadline = deadline_of_answer(number);
   const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
     if (how == Arrival::kBegun) return;
     Reply whole = reply;
@@ -115,8 +159,18 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
   if (!context_.view->is_current(from)) return;  // Nothing is sent to a replaced process.
   const Time deadline = offer.time_left.from(context_.now);
-  std::function<bool()> has_room = ask_for_room(offer);
+  const std::function<bool()> has_room = ask_for_room(offer);
   const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
+  const std::function<void()> pull = [=, this, handle = offer.handle] {
+    fetch_carried(from, epoch, handle, carrier, deadline, has_room);
+  };
+  const auto* request = std::get_if<Request>(carrier.get());
+  if (request == nullptr || !ranges_.leave_at_origin(*request, offer.handle, pull)) pull();
+}
+
+void BlockArrivals::fetch_carried(Member from, Epoch epoch, const BlockHandle& handle,
+                                  const std::shared_ptr<const Carrier>& carrier, Time deadline,
+                                  std::function<bool()> has_room) {
   const auto on_arrival = [=, this](const Value& value, Arrival how) {
     Carrier filled = *carrier;
     *payload_of(filled) = value;
@@ -124,13 +178,13 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
       stage->time_left = TimeLeft::until(deadline, context_.now);
     on_carried(from, epoch, std::move(filled), how);
   };
-  receiver_.fetch(offer.handle, {.priority = priority_of(*carrier, deadline),
-                                 .deadline = deadline,
-                                 .is_write = is_write_here(*carrier),
-                                 .is_wanted = [=, this] { return ranges_.wants(*carrier); },
-                                 .has_room = std::move(has_room),
-                                 .on_arrival = on_arrival,
-                                 .on_slow = [=, this] { report_arriving(*carrier); }});
+  receiver_.fetch(handle, {.priority = priority_of(*carrier, deadline),
+                           .deadline = deadline,
+                           .is_write = is_write_here(*carrier),
+                           .is_wanted = [=, this] { return ranges_.wants(*carrier); },
+                           .has_room = std::move(has_room),
+                           .on_arrival = on_arrival,
+                           .on_slow = [=, this] { report_arriving(*carrier); }});
 }
 
 // Without this word the primary would take the link that the value comes over for cut.

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "coding/policy.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -255,6 +257,9 @@ void Origin::send(uint64_t number, Pending& pending) {
       .began = pending.seniority()};
   if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
   request.path.by_hops = !is_write(call.op) && doubts_link_to_target(pending);
+  if (view.codes_blocks() && pending.detours == 0) {
+    request.path.coder = coder_for(context_, request.path, pending.waited_before > Duration{});
+  }
   if (call.op != Op::kWait && call.op != Op::kSettle) request.expires = give_up_at(pending);
   if (is_write(call.op)) {
     request.epoch = view.epoch();

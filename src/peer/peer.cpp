@@ -29,7 +29,8 @@ class Peer::Parts final : private RouterHost {
         sender(transfer_host),
         receiver(transfer_host, sender, context.ranks_per_node(), context.lateness, seed),
         replier(context, sender),
-        ranges(context, membership, replier, sender, context.congestion),
+        coding(context, sender, receiver),
+        ranges(context, membership, replier, sender, coding, context.congestion),
         origin_(context, router, sender, seed),
         relay_(context, router, replier, sender, origin_) {}
 
@@ -90,12 +91,12 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next = std::min({router.tick(), receiver.tick(), relay_.tick(), origin_.tick(),
-                       context.stranded ? kNever : ranges.flush(), sender.tick()});
+      next = std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(),
+                       origin_.tick(), context.stranded ? kNever : ranges.flush(), sender.tick()});
       context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
-    } while (view_changed_ || !origin_.own.empty() || !replier.own.empty());
+    } while (view_changed_ || coding.has_news() || !origin_.own.empty() || !replier.own.empty());
     while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
     return due_ = parked_.empty() ? next : std::min(next, parked_.front().expires);
   }
@@ -118,6 +119,7 @@ class Peer::Parts final : private RouterHost {
   BlockSender sender;
   BlockReceiver receiver;
   Replier replier;
+  Coding coding;
   Ranges ranges;
 
  private:
@@ -154,6 +156,7 @@ class Peer::Parts final : private RouterHost {
   }
 
   void deliver_own() {
+    for (CodingMessage& message : coding.take_own()) ranges.on(context.self, std::move(message));
     while (!origin_.own.empty() || !replier.own.empty()) {
       for (Request& request : std::exchange(origin_.own, {})) serve(std::move(request));
       for (Reply& reply : std::exchange(replier.own, {})) handle({}, {}, std::move(reply));
@@ -199,6 +202,7 @@ class Peer::Parts final : private RouterHost {
       if (is_own) return arrivals_.pull_answer(std::move(reply));
       return arrivals_.pull_for_reader(std::move(reply));
     }
+    if (is_own && reply.outcome.value.is_head()) return arrivals_.gather_answer(std::move(reply));
     if (reply.outcome.value.is_refused()) {
       context.count("answer_without_memory");
       reply.outcome = {Status::kUnavailable};
@@ -206,9 +210,20 @@ class Peer::Parts final : private RouterHost {
     relay_.on(std::move(reply));
   }
 
+  // A keeper frees nothing on the word of a view that it lacks, so a recovery learns of that view.
+  void handle(Member from, Epoch epoch, CodingMessage&& message) {
+    if (is_stranger(from) ||
+        (epoch > context.view->epoch() && std::holds_alternative<Drop>(message))) {
+      return park(from, epoch, std::move(message));
+    }
+    ranges.on(from, std::move(message));
+  }
+
   void handle(Member from, Epoch epoch, TransferMessage&& message) {
     if (from.incarnation > context.view->state(from.rank).incarnation) {
       park(from, epoch, std::move(message));
+    } else if (coding.take(from, message)) {
+      return;
     } else if (auto* offer = std::get_if<Offer>(&message)) {
       if (auto* request = std::get_if<Request>(&offer->carrier)) {
         // The primary of a later view could not pass the value on while it arrives.
@@ -330,6 +345,7 @@ class Peer::Parts final : private RouterHost {
       context,
       receiver,
       sender,
+      coding.gathers,
       ranges,
       replier,
       origin_,
@@ -376,6 +392,7 @@ uint64_t Peer::free_budget() const {
   return budget - std::min(budget, parts_->ranges.memory_bytes());
 }
 std::vector<Rank> Peer::neighbours() const { return parts_->router.neighbours(); }
+const Keeper& Peer::keeper() const { return parts_->coding.keeper; }
 const Replica* Peer::replica(RangeId range) const { return parts_->ranges.replica(range); }
 const Table* Peer::table(RangeId range) const {
   const Replica* found = replica(range);

@@ -8,6 +8,7 @@
 
 namespace holdfast::core {
 
+class Keeper;
 class Replica;
 class Table;
 
@@ -57,6 +58,7 @@ class Peer {
   [[nodiscard]] const Table* table(RangeId range) const;
   // The same, with the tail.
   [[nodiscard]] const Replica* replica(RangeId range) const;
+  [[nodiscard]] const Keeper& keeper() const;
 
  private:
   class Parts;

@@ -85,7 +85,7 @@ void CopySource::add_rows(PageBuilder& builder, const CopyAsk& ask) {
   const auto drop_before = [&](std::string_view key) {
     for (; known != ask.manifest.end() && known->key != key; ++known) {
       if (!key.empty() && Cursor::at(known->key) > Cursor::at(key)) return;
-      page.drop.push_back(*known);
+      page.drop.push_back({known->key, known->version});
     }
   };
   const Cursor end = Cursor::at(ask.to);
@@ -97,9 +97,9 @@ void CopySource::add_rows(PageBuilder& builder, const CopyAsk& ask) {
     }
     drop_before(row.key());
     if (known != ask.manifest.end() && known->key == row.key()) {
-      const Fingerprint& same_key = *known++;
-      if (same_key.version == row.version()) return true;
-      page.drop.push_back(same_key);
+      const ManifestRow& same_key = *known++;
+      if (same_key.version == row.version() && same_key.stripe == row.stripe()) return true;
+      page.drop.push_back({same_key.key, same_key.version});
     }
     if (!comes_by_log(row)) builder.add(row);
     return true;

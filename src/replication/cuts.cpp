@@ -63,7 +63,7 @@ bool Cuts::allow_commits(Time now) {
 }
 
 void Cuts::before_commit(const Entry& entry, const Table& table) {
-  if (cuts_.empty()) return;
+  if (cuts_.empty() || is_rewrite(entry.id)) return;
   for_each_key(entry, [&](const std::string& key) {
     const std::optional<Row> row = table.find(key);
     for (Cut& cut : cuts_) {
@@ -74,6 +74,11 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
       }
     }
   });
+}
+
+bool Cuts::needs(StripeName name) const {
+  return std::ranges::any_of(
+      cuts_, [&](const Cut& cut) { return cut.replaced.heads().keys().contains(name); });
 }
 
 void Cuts::Cut::forget_read_rows() {

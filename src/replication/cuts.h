@@ -28,6 +28,8 @@ class Cuts {
 
   [[nodiscard]] bool allow_commits(Time now);
   void before_commit(const Entry& entry, const Table& table);
+  // Whether a cut has a head of this name that the table no longer has.
+  [[nodiscard]] bool needs(StripeName name) const;
   [[nodiscard]] bool is_idle() const { return cuts_.empty() && hold_ends_ == kNever; }
   Time tick(Time now, bool is_short_of_memory);
 

@@ -8,9 +8,9 @@ constexpr size_t kManifestKeyBytes = size_t{256} << 10;
 // A manifest that covers more bytes than this is likely to be cut short, and sent again.
 constexpr size_t kManifestCoversBytes = size_t{64} << 20;
 
-uint64_t manifest_bytes(const std::vector<Fingerprint>& fingerprints) {
+uint64_t manifest_bytes(const auto& rows) {
   uint64_t bytes = 0;
-  for (const Fingerprint& each : fingerprints) bytes += each.key.size() + sizeof each.version;
+  for (const auto& each : rows) bytes += each.key.size() + sizeof each.version;
   return bytes;
 }
 
@@ -71,7 +71,7 @@ void Learner::prepare_ask(std::string from) {
       ask_.to = row.key();
       return false;
     }
-    manifest.push_back({std::string(row.key()), row.version()});
+    manifest.push_back({std::string(row.key()), row.version(), row.stripe()});
     key_bytes += row.key().size();
     covered += row.value_size();
     return true;

@@ -24,9 +24,14 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       replica_(replica),
       serves_(services.context.view->serves(term.range)),
       pipeline_(services, replica, term),
-      writes_(services, replica, pipeline_, term.generation),
+      stripes_(services, replica, pipeline_, term),
+      coded_writes_(services, replica, stripes_, term),
+      rewrites_(services, replica, stripes_, coded_writes_, term,
+                [this](const Request& each) { return ask_for_room(each, each.value.size()); }),
+      held_answers_(services, replica, stripes_, rewrites_),
+      writes_(services, replica, pipeline_, term.generation, &held_answers_),
       staging_(services, replica, pipeline_, term),
-      reads_(services, replica, term.generation),
+      reads_(services, replica, stripes_, term.generation),
       repair_(services, replica, pipeline_, term, awaited),
       block_room_(block_room) {}
 
@@ -43,7 +48,7 @@ void Primary::charge(Request& request) {
   uint64_t bytes = request.value.size() * pipeline_.links().size();
   if (request.op == Op::kGet) {
     const std::optional<Row> row = replica_.table.find(request.key);
-    bytes = row ? row->value_size() : 0;
+    bytes = row ? row->whole_size() : 0;
     if (const auto part = Excerpt::asked_by(request.value))
       bytes = part->bytes_before(bytes, bytes);
   }
@@ -65,15 +70,61 @@ void Primary::on(Request&& request) {
     add_to_backlog(std::move(request));
   } else if (request.is_block() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
-    const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
-    staging_.add(std::move(request), ticket, /*is_whole=*/true);
+    const bool is_coded = codes(id, request.value.size());
+    take_block(std::move(request), is_coded);
   } else {
     if (request.is_block()) staging_.on_missed(id);
     order(std::move(request));
   }
 }
 
+// A write that has begun in one way goes on in that way.
+bool Primary::codes(WriteId id, size_t bytes) {
+  return coded_writes_.has(id) ||
+         (bytes > kMostLoggedBytes && !staging_.has(id) && coded_writes_.code() != nullptr);
+}
+
+void Primary::take_block(Request&& request, bool is_coded) {
+  const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
+  if (is_coded) return coded_writes_.add({std::move(request), ticket});
+  staging_.add(std::move(request), ticket, /*is_whole=*/true);
+}
+
+bool Primary::leave_at_origin(const Request& request, const BlockHandle& offer,
+                              const std::function<void()>& pull) {
+  const CodeChoice* choice = coded_writes_.code();
+  if (choice == nullptr || offer.size > kMaxValueBytes || !codes(request.write_id(), offer.size) ||
+      !suits_caller(services_.context, fragment_size(offer.size, choice->code.data)) ||
+      !writes_.is_new(request) || writes_.would_conflict(request)) {
+    return false;
+  }
+  // The origin keeps the block for as long as its call lasts.
+  services_.context.send(offer.source, Release{offer.block, offer.series, 1});
+  coded_writes_.add({request, ask_for_room(request, offer.size), offer, pull});
+  return true;
+}
+
+void Primary::take_coded_writes() {
+  for (Request& request : coded_writes_.take_ready()) {
+    if (!writes_.admit(request)) continue;
+    const bool is_whole = request.is_block() && !request.value.is_refused();
+    is_whole ? take_block(std::move(request), /*is_coded=*/false) : order(std::move(request));
+  }
+}
+
+// A keeper may have failed, or been told that it can leave, while the head waited for its turn.
+void Primary::cancel_if_unsafe(Request& request) const {
+  const std::optional<Head> head = head_in(request.value);
+  if (head && !stripes_.is_safe(*head)) request.cancel();
+}
+
+void Primary::on(Member from, const Inventory& inventory) {
+  if (inventory.lacks_room) coded_writes_.forget_failed_tries();
+  stripes_.on(from, inventory);
+}
+
 void Primary::on_filling(Request&& request) {
+  if (codes(request.write_id(), request.value.size())) return;
   if (is_write(request.op) && !pipeline_.links().empty() && writes_.is_new(request) &&
       !writes_.lacks_memory_for(request) && !writes_.would_conflict(request)) {
     const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
@@ -82,6 +133,7 @@ void Primary::on_filling(Request&& request) {
 }
 
 std::vector<Request> Primary::take_gets() {
+  reads_.refuse_gathering();
   std::vector<Request> gets;
   for (Unconfirmed& each : std::exchange(unconfirmed_, {})) {
     if (each.request.op == Op::kGet) gets.push_back(std::move(each.request));
@@ -120,6 +172,7 @@ void Primary::order(Request&& request) {
     request.cancel();
     if (request.path.hops.empty()) services_.replier.pass_back({request.path, Verdict::kDropped});
   }
+  cancel_if_unsafe(request);
   if (writes_.needs_missing_key(request) && !services_.missing_keys_are_lost(request.range)) {
     request.expires = std::min(request.expires, services_.context.now + kAwaitMissingKey);
     services_.context.count("write_of_missing_key");
@@ -162,6 +215,7 @@ void Primary::advance() {
   for (const Sequence matched = committable(); replica_.committed() < matched;) {
     reads_.on_commit(replica_.at(replica_.committed() + 1));
     repair_.on_commit(replica_.at(replica_.committed() + 1));
+    rewrites_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
   }
   for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
@@ -181,6 +235,7 @@ void Primary::advance() {
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
        short_of_room_.pop_front()) {
     Request& request = short_of_room_.front().request;
+    cancel_if_unsafe(request);
     if (!writes_.admit(request) || writes_.order(request, /*room_is_fresh=*/true)) continue;
     services_.context.count("write_awaited_room");
     postpone(std::move(request));
@@ -204,7 +259,8 @@ Time Primary::flush(Time leases_end) {
   if (services_.context.now < leases_end) return std::min(leases_end, pipeline_.flush());
   if (services_.context.now >= retry_at_) retry_postponed();
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
-  const Time repair_at = repair_.tick();
+  Time repair_at = std::min({repair_.tick(), rewrites_.tick()});
+  take_coded_writes();
   for (Request& request : staging_.take_ready()) {
     if (writes_.admit(request)) order(std::move(request));
   }
@@ -217,9 +273,11 @@ Time Primary::flush(Time leases_end) {
     advance();
     pipeline_at = pipeline_.flush();
   }
+  if (rewrites_.is_between_blocks()) repair_at = services_.context.now;
   // The receiver begins a block that has got its room in the next turn.
   const bool made_room = !block_room_.is_idle() && block_room_.review(block_limit());
   return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
+                   coded_writes_.due(), held_answers_.tick(), stripes_.tick(),
                    made_room ? services_.context.now : kNever});
 }
 

@@ -20,6 +20,7 @@ class Primary {
   [[nodiscard]] bool serves() const { return serves_; }
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
+  [[nodiscard]] const Stripes& stripes() const { return stripes_; }
 
   void on(Request&& request);  // Only if serves().
   // For a write of a block, which is not pulled or passed on until the ticket is granted.
@@ -31,6 +32,11 @@ class Primary {
   void on_missed(const Request& request) { staging_.on_missed(request.write_id()); }
   void on(Member from, const Appended& appended);
   void on(Member from, const Staged& staged);
+  // As in Ranges.
+  bool leave_at_origin(const Request& request, const BlockHandle& offer,
+                       const std::function<void()>& pull);
+  void on(Member from, Scattered&& scattered) { coded_writes_.on(from, std::move(scattered)); }
+  void on(Member from, const Inventory& inventory);
   void on_link_lost(Member peer);
   // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
   Time flush(Time leases_end);
@@ -44,6 +50,10 @@ class Primary {
   };
 
   void charge(Request& request);
+  [[nodiscard]] bool codes(WriteId id, size_t bytes);
+  void take_block(Request&& request, bool is_coded);
+  void take_coded_writes();
+  void cancel_if_unsafe(Request& request) const;
   void order(Request&& request);
   void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
   void shed(Request&& request);
@@ -59,6 +69,10 @@ class Primary {
   Replica& replica_;
   bool serves_;
   Pipeline pipeline_;
+  Stripes stripes_;
+  CodedWrites coded_writes_;
+  Rewrites rewrites_;
+  HeldAnswers held_answers_;
   Writes writes_;
   Staging staging_;
   Reads reads_;

@@ -15,19 +15,23 @@ Term term_of(const Carrier& carrier) {
 }  // namespace
 
 Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
-               BlockSender& blocks, Congestion& congestion)
+               BlockSender& blocks, Coding& coding, Congestion& congestion)
     : repair_{Window(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now,
                      std::make_shared<BaseDelays>(context.least_round_trip))},
       services_{context,
                 membership,
                 replier,
                 blocks,
+                coding,
                 congestion,
                 repair_,
                 [this] { return memory_bytes(); },
                 [this] { return freeing_bytes(); },
                 [this] { return largest_value(); }} {
   repair_.last_exit.on_view(*context.view, context.now);
+  coding.set_room([this](bool with_repair_room) {
+    return with_repair_room ? services_.room_for_repair() : services_.room().later;
+  });
   add_listed();
 }
 
@@ -50,12 +54,13 @@ Range* Ranges::find(RangeId id) const {
 
 void Ranges::on_view(const ViewNews& news) {
   repair_.last_exit.on_view(*services_.context.view, services_.context.now);
+  services_.coding.on_view();
   for (const auto& range : ranges_) range->on_view();
   if (news.reset) add_listed();
 }
 
-void Ranges::on(Request&& request) {
-  Range* range = find(request.range);
+Primary* Ranges::primary_for(const Request& request) const {
+  const Range* range = find(request.range);
   Primary* primary = range != nullptr ? range->primary() : nullptr;
   // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
   const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
@@ -64,16 +69,47 @@ void Ranges::on(Request&& request) {
   const View& view = *services_.context.view;
   const bool late = is_write(request.op) && request.op != Op::kSettle && primary != nullptr &&
                     (view.is_sealed() || view.awaits_copy(request.range));
-  if (primary == nullptr || !primary->serves() || early || late) {
+  return primary == nullptr || !primary->serves() || early || late ? nullptr : primary;
+}
+
+void Ranges::on(Request&& request) {
+  Primary* primary = primary_for(request);
+  if (request.value.is_head()) {
+    services_.replier.answer(std::move(request.path), {Status::kInvalid});
+  } else if (primary == nullptr) {
     services_.context.count("request_refused");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else if (request.op == Op::kSnapshot) {
-    range->cuts().keep(request.key, services_.context.now);
+    find(request.range)->cuts().keep(request.key, services_.context.now);
     services_.replier.answer(std::move(request.path),
                              services_.context.host.snapshot(request.range, request.key));
   } else {
     primary->on(std::move(request));
   }
+}
+
+bool Ranges::leave_at_origin(const Request& request, const BlockHandle& offer,
+                             const std::function<void()>& pull) {
+  const ReturnPath& path = request.path;
+  if (path.coder == Coder::kPrimary || !path.hops.empty() || offer.source != path.origin ||
+      request.target != services_.context.self.rank || !is_write(request.op)) {
+    return false;
+  }
+  services_.replier.note_epoch(request.epoch);
+  Primary* primary = primary_for(request);
+  return primary != nullptr && primary->leave_at_origin(request, offer, pull);
+}
+
+void Ranges::on(Member from, CodingMessage&& message) {
+  const auto deliver = [&](auto& each) {
+    if constexpr (requires { services_.coding.on(from, std::move(each)); }) {
+      services_.coding.on(from, std::move(each));
+    } else if (const Range* range = find_current(each.term);
+               range != nullptr && range->primary() != nullptr) {
+      range->primary()->on(from, std::move(each));
+    }
+  };
+  std::visit(deliver, message);
 }
 
 Range* Ranges::find_current(Term term) const {
@@ -130,6 +166,7 @@ void Ranges::on_missed(const Carrier& carrier, bool is_lost) {
 }
 
 void Ranges::on_link_lost(Member peer) {
+  services_.coding.on_link_lost(peer);
   for (const auto& range : ranges_) range->on_link_lost(peer);
 }
 
@@ -153,7 +190,7 @@ const Replica* Ranges::replica(RangeId id) const {
 }
 
 uint64_t Ranges::memory_bytes() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = services_.coding.keeper.memory_bytes();
   for (const auto& range : ranges_) bytes += range->replica().memory_bytes();
   return bytes;
 }
@@ -182,7 +219,7 @@ void Ranges::add_to(Stats& stats) const {
     stats.data_bytes += table.data_bytes();
     if (const Primary* primary = range->primary()) {
       stats.primary_keys += table.size();
-      stats.primary_bytes += table.data_bytes();
+      stats.primary_bytes += table.whole_bytes();
       stats.learners += primary->repair().learners();
     }
   }

@@ -12,10 +12,15 @@ namespace holdfast::core {
 class Ranges {
  public:
   Ranges(const Context& context, Membership& membership, Replier& replier, BlockSender& blocks,
-         Congestion& congestion);
+         Coding& coding, Congestion& congestion);
 
   void on_view(const ViewNews& news);
   void on(Request&& request);
+  // A write whose block is only offered. Returns false, and takes nothing, if that must be pulled.
+  bool leave_at_origin(const Request& request, const BlockHandle& offer,
+                       const std::function<void()>& pull);
+  // For this rank's keeper, one of its scatters, or one of its primaries.
+  void on(Member from, CodingMessage&& message);
   // A message between a primary and a follower, of the range's current generation.
   template <class RangeMessage>
   void on(Member from, RangeMessage message) {
@@ -40,6 +45,7 @@ class Ranges {
  private:
   [[nodiscard]] Range* find(RangeId id) const;
   [[nodiscard]] Range* find_current(Term term) const;
+  [[nodiscard]] Primary* primary_for(const Request& request) const;  // Null if it is refused.
   [[nodiscard]] uint64_t freeing_bytes() const;
   [[nodiscard]] uint64_t largest_value() const;
   Range& add(RangeId id);

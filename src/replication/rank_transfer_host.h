@@ -27,6 +27,9 @@ class RankTransferHost final : public TransferHost {
     return context_.host.last_heard(sender);
   }
   void send(Member to, Message&& message) override {
+    // The source of a fragment keeps nothing for those who pull it.
+    const auto* release = std::get_if<Release>(std::get_if<TransferMessage>(&message));
+    if (release != nullptr && is_fragment(release->block)) return;
     if (to.rank.value < context_.layout().size()) context_.send(to, std::move(message));
   }
   void count(std::string_view name) override { context_.count(name); }

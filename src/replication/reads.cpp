@@ -15,6 +15,12 @@ constexpr uint64_t kRoomPerReplacedByte = 4;
 constexpr uint64_t kLeastReplacedBytes = uint64_t{8} << 20;
 constexpr Duration kSweepInterval = kWaitHold;
 
+Outcome outcome_with(const auto& page, Version version) {
+  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
+  if (value.is_refused()) return {Status::kUnavailable};
+  return {.version = version, .value = std::move(value)};
+}
+
 }  // namespace
 
 // A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole
@@ -41,6 +47,7 @@ void Reads::answer(Request&& request) {
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
     outcome = page(request);
+    if (request.op == Op::kExport) return answer_export(std::move(request), std::move(outcome));
   } else if (request.op == Op::kUsage) {
     const Cursor from{request.argument, request.value.bytes()};
     outcome.value = encode_value(usage_of(replica_.table, request.key, from));
@@ -52,8 +59,8 @@ void Reads::answer(Request&& request) {
     outcome = replica_.cuts.check(request);
   } else if (const auto row = replica_.table.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
-    return cutter_.answer(std::move(request.path), request.value,
-                          {.version = row->version(), .value = row->value()});
+    return answer_with_value(std::move(request.path), request.value,
+                             {.version = row->version(), .value = row->value()}, request.expires);
   } else if (request.op == Op::kGet) {
     outcome.status = Status::kNotFound;
   } else if (request.hold == 0) {
@@ -72,6 +79,45 @@ void Reads::answer(Request&& request) {
   services_.replier.answer(std::move(request.path), std::move(outcome));
 }
 
+void Reads::answer_with_value(ReturnPath path, const Value& excerpt, Outcome outcome,
+                              Time expires) {
+  if (!outcome.value.is_head()) return cutter_.answer(std::move(path), excerpt, std::move(outcome));
+  if (excerpt.size() > 0) path.coder = Coder::kPrimary;
+  const auto finish = [this, excerpt, version = outcome.version](ReturnPath back,
+                                                                 std::vector<Value> blocks) {
+    cutter_.answer(std::move(back), excerpt, {.version = version, .value = std::move(blocks[0])});
+  };
+  coded_.answer({std::move(path), expires, finish}, std::move(outcome));
+}
+
+// A snapshot has whole values, whatever the store had.
+void Reads::answer_export(Request&& request, Outcome outcome) {
+  std::optional<Page> page;
+  if (services_.context.view->codes_blocks()) page = decode_value<Page>(outcome.value);
+  std::vector<Value> heads;
+  for (const Item& item : page ? page->items : std::span<const Item>()) {
+    if (item.value.is_head()) heads.push_back(item.value);
+  }
+  if (!page || heads.empty())
+    return services_.replier.answer(std::move(request.path), std::move(outcome));
+  // Nothing rebuilds a block that only a cut has. A new cut does not need it.
+  for (const Value& each : heads) {
+    const std::optional<Head> head = head_in(each);
+    if (head && !stripes_.find(head->name) && !stripes_.is_within_reach(*head)) {
+      return services_.replier.answer(std::move(request.path), {Status::kConflict});
+    }
+  }
+  const auto finish = [this, page = std::move(*page), version = outcome.version](
+                          ReturnPath back, std::vector<Value> blocks) mutable {
+    auto block = blocks.begin();
+    for (Item& item : page.items) {
+      if (item.value.is_head()) item.value = std::move(*block++);
+    }
+    services_.replier.answer(std::move(back), outcome_with(page, version));
+  };
+  coded_.gather({std::move(request.path), request.expires, finish}, heads);
+}
+
 Outcome Reads::page(const Request& request) {
   const bool exports = request.op == Op::kExport;
   PageView page{.last = true};
@@ -87,23 +133,21 @@ Outcome Reads::page(const Request& request) {
     ++rows;
     if (exports || row.key().starts_with(request.key)) {
       Value value = exports ? row.value() : Value{};
-      bytes += row.key().size() + value.size();
+      bytes += row.key().size() + whole_size_of(value);
       page.items.push_back({row.key(), row.version(), std::move(value)});
     }
     return true;
   };
-  Outcome outcome;
+  Version cut = 0;
   if (!exports || request.key.empty()) {
     replica_.table.walk(from, add);
   } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
-    outcome.version = *version;
+    cut = *version;
     replica_.cuts.keep(request.key, services_.context.now);
   } else {
     return {Status::kConflict};
   }
-  outcome.value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
-  if (outcome.value.is_refused()) return {Status::kUnavailable};
-  return outcome;
+  return outcome_with(page, cut);
 }
 
 void Reads::note_replaced(const Entry& entry) {
@@ -120,6 +164,7 @@ void Reads::note_replaced(const Entry& entry) {
 // this value was the newest at some later moment of it.
 void Reads::on_commit(const Entry& entry) {
   replica_.cuts.before_commit(entry, replica_.table);
+  stripes_.on_commit(entry);
   if (entry.replaced_bytes >= kLargeValueBytes && !services_.blocks.is_idle()) {
     note_replaced(entry);
   }
@@ -133,14 +178,15 @@ void Reads::on_commit(const Entry& entry) {
   waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
     const Waiter& waiter = each.second;
     if (entry.result.version <= waiter.newer_than) return false;
-    cutter_.answer(waiter.path, waiter.excerpt, {.version = entry.result.version, .value = value});
+    answer_with_value(waiter.path, waiter.excerpt,
+                      {.version = entry.result.version, .value = value}, kNever);
     return true;
   });
   if (found->second.empty()) waiters_.erase(found);
 }
 
 Time Reads::tick() {
-  const Time due = std::min(cutter_.tick(), expire_waiters());
+  const Time due = std::min({coded_.tick(), cutter_.tick(), expire_waiters()});
   if (replica_.cuts.is_idle()) return due;
   const Time cuts_at = replica_.cuts.tick(services_.context.now, services_.spare_memory().critical);
   return std::min(cuts_at, due);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/coded_reads.h"
 #include "replication/excerpt_cutter.h"
 #include "replication/replica.h"
 #include "replication/services.h"
@@ -14,12 +15,13 @@ namespace holdfast::core {
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
  public:
-  Reads(const Services& services, Replica& replica, Generation generation)
-      : services_(services), replica_(replica), generation_(generation) {}
+  Reads(const Services& services, Replica& replica, Stripes& stripes, Generation generation)
+      : services_(services), replica_(replica), stripes_(stripes), generation_(generation) {}
 
   // Every follower has confirmed the generation since `request` arrived.
   void answer(Request&& request);
   void on_commit(const Entry& entry);  // Before it is applied.
+  void refuse_gathering() { coded_.refuse_all(); }
   Time tick();
 
  private:
@@ -36,11 +38,15 @@ class Reads {
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
   void turn_away(Request&& request);
   [[nodiscard]] Outcome page(const Request& request);
+  void answer_with_value(ReturnPath path, const Value& excerpt, Outcome outcome, Time expires);
+  void answer_export(Request&& request, Outcome outcome);
   void note_replaced(const Entry& entry);
   Time expire_waiters();
 
   const Services& services_;
   Replica& replica_;
+  Stripes& stripes_;
+  CodedReads coded_{services_, stripes_};
   Generation generation_;
   ExcerptCutter cutter_{services_};
   absl::btree_map<std::string, Waiters> waiters_;

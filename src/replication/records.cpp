@@ -24,6 +24,7 @@ void Records::add(const Entry& entry) {
   if (entry.id.origin.incarnation > origin.incarnation) origin = {entry.id.origin.incarnation};
   origin.released = std::max(origin.released, entry.released);
   origin.results.erase(origin.results.begin(), origin.lower_bound(origin.released));
+  if (is_rewrite(entry.id)) return;  // It has released itself.
   origin.results.emplace(origin.lower_bound(entry.id.number), entry.id.number, entry.result);
   if (origin.results.size() == 1) origin.results.shrink_to_fit();
 }

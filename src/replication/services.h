@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "coding/coding.h"
 #include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "membership/membership.h"
@@ -56,6 +57,8 @@ struct RepairShare {
   std::vector<const Learner*> learners;
   std::vector<Table> discarded;  // Each flush frees a part.
   LastExit last_exit;
+  // The view that suspended each, and when this rank first missed its fragments.
+  std::map<Rank, std::pair<Epoch, Time>> silent_keepers;
 };
 
 // What all the ranges of one rank share. Ranges owns it, and the roles hold it as const.
@@ -64,6 +67,7 @@ struct Services {
   Membership& membership;
   Replier& replier;
   BlockSender& blocks;
+  Coding& coding;
   Congestion& congestion;
   RepairShare& repair;
   std::function<uint64_t()> memory_bytes;
@@ -87,6 +91,13 @@ struct Services {
   // it would give is left for the application, and for calls under way.
   [[nodiscard]] uint64_t obtainable(uint64_t budget, uint64_t used) const {
     return std::min(budget, (used / 8 + spare_memory().bytes / 8) * 7);
+  }
+
+  // With the part of the budget that is kept for repair.
+  [[nodiscard]] uint64_t room_for_repair() const {
+    const uint64_t used = memory_bytes();
+    const uint64_t limit = obtainable(context.settings.memory_budget, used);
+    return std::max(limit - std::min(limit, used), room().now);
   }
 
   [[nodiscard]] Room room() const {

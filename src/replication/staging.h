@@ -21,6 +21,7 @@ class Staging {
 
   // The followers get the block once `room` is granted.
   void add(Request&& request, const BlockRoom::Ticket& room, bool is_whole);
+  [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
   // The write's value will not arrive whole.
   void on_missed(WriteId id);
   // The follower cannot take its next entry, for want of the value.

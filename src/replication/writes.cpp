@@ -32,8 +32,12 @@ Outcome outcome_of(const WriteResult& result) {
 }  // namespace
 
 Writes::Writes(const Services& services, Replica& replica, Pipeline& pipeline,
-               Generation generation)
-    : services_(services), replica_(replica), pipeline_(pipeline), generation_(generation) {
+               Generation generation, HeldAnswers* held)
+    : services_(services),
+      replica_(replica),
+      pipeline_(pipeline),
+      generation_(generation),
+      held_(held) {
   for (Sequence sequence = replica.committed() + 1; sequence <= replica.last(); ++sequence) {
     services_.context.count("tail_inherited");
     index(sequence);
@@ -65,12 +69,21 @@ void Writes::unindex_key(std::string_view key, Sequence sequence) {
   if (newest != newest_by_key_.end() && newest->second == sequence) newest_by_key_.erase(newest);
 }
 
+void Writes::answer(ReturnPath path, const WriteResult& result, bool may_be_head, bool is_settle) {
+  if (may_be_head && held_ != nullptr) {
+    return held_->answer(std::move(path), outcome_of(result), is_settle);
+  }
+  services_.replier.answer(std::move(path), outcome_of(result));
+}
+
 bool Writes::admit(Request& request) {
   const Context& context = services_.context;
   const WriteId id = request.write_id();
   if (const WriteResult* result = replica_.records.find(id)) {
     context.count("write_repeated_after_commit");
-    services_.replier.answer(std::move(request.path), outcome_of(*result));
+    // A write that was cancelled on its way keeps its deadline, and its caller still waits.
+    const bool is_settle = request.op == Op::kSettle && request.expires == kNever;
+    answer(std::move(request.path), *result, /*may_be_head=*/true, is_settle);
   } else if (const auto ordered = by_id_.find(id); ordered != by_id_.end()) {
     context.count("write_repeated_in_tail");
     askers_[ordered->second - replica_.committed() - 1].path = std::move(request.path);
@@ -200,6 +213,11 @@ bool Writes::lacks_memory_for(const Request& request) const {
 
 bool Writes::is_backed_up() const { return inline_bytes_ > kMaxInlineBytes; }
 
+Version Writes::version_of(const Entry& next, const KeyState& current) const {
+  if (is_rewrite(next.id)) return current.version;
+  return services_.context.view->version_at(generation_, replica_.last() + 1);
+}
+
 bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
   KeyState current = state_of(request);
@@ -213,9 +231,9 @@ bool Writes::order(Request& request, bool room_is_fresh) {
     const bool is_lost = services_.missing_keys_are_lost(request.range);
     entry.result = {is_lost ? Status::kUnavailable : Status::kCancelled};
   } else if (erases_many(request)) {
-    decide_erase_all(request, services_.context.view->version_at(generation_, sequence), entry);
+    decide_erase_all(request, version_of(entry, current), entry);
   } else {
-    decide_one(request, services_.context.view->version_at(generation_, sequence), current, entry);
+    decide_one(request, version_of(entry, current), current, entry);
   }
 
   // A write that takes no more memory needs no room, so a full job can still count and hand over.
@@ -226,6 +244,8 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   } else if (stores(entry.effect) && !services_.context.view->stores_values(request.range)) {
     services_.context.count("write_on_thin_list");
     entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
+  } else if (entry.value.is_head() && current.version != 0) {
+    services_.context.count("head_overwrote_key");  // Its keepers have judged the block's growth.
   } else if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
     const size_t growth = entry.value.size() + row_bytes - current.size;
     if (const Room room = pipeline_.room(); growth <= room.now) {
@@ -261,14 +281,16 @@ void Writes::commit_next() {
     unindex_key(entry.key, sequence);
   }
   if (entry.effect == Effect::kStoreRecord) unindex_key(length_key_of(entry.key), sequence);
-  if (auto& asker = askers_.front().path) {
-    asker->ask_for_rest(pipeline_.rest());
-    services_.replier.answer(std::move(*asker), outcome_of(entry.result));
-  }
-  askers_.pop_front();
   // Followers free the old row once they hear of the commit, and the room may be needed now.
   if (erases(entry.effect) || entry.replaced_bytes >= kLargeValueBytes) pipeline_.want_round();
+  const WriteResult result = entry.result;
+  const bool is_head = entry.value.is_head() && !is_rewrite(entry.id);
   replica_.commit_next();
+  if (auto& asker = askers_.front().path) {
+    asker->ask_for_rest(pipeline_.rest());
+    answer(std::move(*asker), result, is_head, /*is_settle=*/false);
+  }
+  askers_.pop_front();
 }
 
 }  // namespace holdfast::core

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "replication/decide.h"
+#include "replication/held_answers.h"
 #include "replication/pipeline.h"
 
 namespace holdfast::core {
@@ -15,7 +16,8 @@ namespace holdfast::core {
 // goes through the log, so a conflict never rests on a write that might be lost.
 class Writes {
  public:
-  Writes(const Services& services, Replica& replica, Pipeline& pipeline, Generation generation);
+  Writes(const Services& services, Replica& replica, Pipeline& pipeline, Generation generation,
+         HeldAnswers* held = nullptr);
 
   // Whether the write is new. If not, it is answered now, or when it commits, or never.
   bool admit(Request& request);
@@ -47,7 +49,9 @@ class Writes {
     return state_of(request.key, request.op);
   }
   void decide_one(const Request& request, Version version, KeyState& current, Entry& entry) const;
+  [[nodiscard]] Version version_of(const Entry& next, const KeyState& current) const;
   void decide_erase_all(const Request& request, Version version, Entry& entry) const;
+  void answer(ReturnPath path, const WriteResult& result, bool may_be_head, bool is_settle);
   void index(Sequence sequence);
   void index_key(std::string_view key, Sequence sequence);
   void unindex_key(std::string_view key, Sequence sequence);
@@ -56,6 +60,7 @@ class Writes {
   Replica& replica_;
   Pipeline& pipeline_;
   Generation generation_;
+  HeldAnswers* held_;
   size_t inline_bytes_ = 0;  // Of the tail.
   // Indexes of the tail. The keys point into it.
   absl::flat_hash_map<std::string_view, Sequence> newest_by_key_;

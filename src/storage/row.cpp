@@ -30,7 +30,8 @@ uint64_t position_of(std::string_view key) {
 
 Row::Record Row::record_of(std::string_view key, Version version, const Value& value) {
   const Generation generation = generation_of(version);
-  const std::array<uint64_t, 4> numbers{key.size(), value.size(), generation.value,
+  const std::array<uint64_t, 4> numbers{key.size() + (value.is_head() ? kHeadFlag : 0),
+                                        value.size(), generation.value,
                                         version - make_version(generation, 0)};
   const std::string_view packed = value.size() <= kMaxPackedBytes ? value.bytes() : "";
   const uint32_t word = value.checksum();
@@ -54,13 +55,20 @@ Row::Row(const char* record, const Value* shared_values)
   value_size_ = read_varint(next);
   const Generation generation{static_cast<uint32_t>(read_varint(next))};
   version_ = make_version(generation, read_varint(next));
-  key_ = {next, key_size};
+  is_head_ = key_size >= kHeadFlag;
+  key_ = {next, key_size % kHeadFlag};
+}
+
+std::optional<StripeName> Row::stripe() const {
+  const std::optional<Head> found = head();
+  return found ? std::optional(found->name) : std::nullopt;
 }
 
 Value Row::value() const {
   if (!packed()) return shared_values_[word_];
   Value value = Value::uninitialized(value_size_, word_);
   std::copy_n(key_.data() + key_.size(), value_size_, value.writable().data());
+  if (is_head_) value.mark_as_head();
   return value;
 }
 

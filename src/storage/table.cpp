@@ -41,6 +41,8 @@ struct Table::State {
 
   Leaves leaves;
   std::set<std::string, std::less<>> upload_keys;
+  std::unique_ptr<HeadIndex> heads;  // Null until there is one.
+  bool has_had_block = false;
   size_t size = 0;
   size_t data_bytes = 0;
   size_t memory_bytes = sizeof(State);
@@ -70,7 +72,15 @@ struct Table::State {
     }
   }
 
+  void unindex_head(std::string_view key) {
+    if (!heads || heads->empty()) return;
+    const Cursor at{position_of(key), key};
+    const std::optional<Row> row = leaf_of(at)->second->find(at.position, key);
+    if (row && row->is_head()) heads->remove(key, row->version(), row->value());
+  }
+
   void unindex(std::string_view key) {
+    unindex_head(key);
     if (upload_keys.empty() || !is_upload_key(key)) return;
     if (const auto found = upload_keys.find(key); found != upload_keys.end()) {
       memory_bytes -= kIndexEntryBytes + key.size();
@@ -195,6 +205,12 @@ std::optional<Row> Table::find(std::string_view key) const {
 void Table::store(std::string_view key, Version version, const Value& value) {
   if (!state_) state_ = std::make_unique<State>();
   state_->index(key);
+  state_->unindex_head(key);
+  if (value.is_head()) {
+    if (!state_->heads) state_->heads = std::make_unique<HeadIndex>();
+    state_->heads->add(key, version, value);
+  }
+  if (value.is_block()) state_->has_had_block = true;
   value.note_stored();
   const uint64_t position = position_of(key);
   std::string key_copy;
@@ -265,6 +281,16 @@ bool Table::free_some() {
 
 size_t Table::size() const { return state_ ? state_->size : 0; }
 size_t Table::data_bytes() const { return state_ ? state_->data_bytes : 0; }
-size_t Table::memory_bytes() const { return state_ ? state_->memory_bytes : 0; }
+size_t Table::memory_bytes() const {
+  if (!state_) return 0;
+  return state_->memory_bytes + (state_->heads ? state_->heads->memory_bytes() : 0);
+}
+
+const HeadIndex& Table::heads() const {
+  static const HeadIndex& none = *new HeadIndex();  // Ranks may run while statics are destroyed.
+  return state_ && state_->heads ? *state_->heads : none;
+}
+
+bool Table::may_have_whole_blocks() const { return state_ && state_->has_had_block; }
 
 }  // namespace holdfast::core

@@ -10,6 +10,7 @@
 
 #include "base/types.h"
 #include "base/value.h"
+#include "storage/head_index.h"
 #include "storage/row.h"
 
 namespace holdfast::core {
@@ -34,6 +35,8 @@ class Table {
   void walk(uint64_t position, Visitor visit) const { walk(Cursor{position}, visit); }
   // Visits the keys for which is_upload_key holds, without a look at any other.
   void walk_upload_keys(absl::FunctionRef<void(const std::string&)> visit) const;
+  [[nodiscard]] const HeadIndex& heads() const;
+  [[nodiscard]] bool may_have_whole_blocks() const;
 
   // Frees a few thousand rows, and returns whether any are left. The table is then good for nothing
   // else. Freeing gigabytes at once would silence the rank.
@@ -42,6 +45,10 @@ class Table {
   [[nodiscard]] size_t size() const;
   [[nodiscard]] size_t data_bytes() const;    // Keys and values.
   [[nodiscard]] size_t memory_bytes() const;  // With all overhead.
+  // As data_bytes, with coded blocks in place of their heads.
+  [[nodiscard]] size_t whole_bytes() const {
+    return data_bytes() - heads().head_bytes() + heads().coded_bytes();
+  }
 
  private:
   struct State;

@@ -25,7 +25,7 @@ UsagePage usage_of(const Table& table, std::string_view prefix, Cursor from) {
     const auto [group, is_new] =
         groups.try_emplace(slash == std::string_view::npos ? prefix : key.substr(0, slash + 1));
     if (is_new) name_bytes += group->first.size() + kBytesPerGroup;
-    group->second.add({.keys = 1, .bytes = key.size() + row.value_size()});
+    group->second.add({.keys = 1, .bytes = key.size() + row.whole_size()});
     return true;
   });
   for (const auto& [name, usage] : groups) {

@@ -135,6 +135,12 @@ void BlockReceiver::review(BlockId id) {
   if (!is_any_wanted(found->second.claims)) end(found->second, Arrival::kTooLate);
 }
 
+std::optional<Duration> BlockReceiver::awaited_for(BlockId id) const {
+  const auto found = blocks_.find(id);
+  if (found == blocks_.end() || found->second.pulled_since == kNever) return std::nullopt;
+  return host_.now() - found->second.pulled_since;
+}
+
 void BlockReceiver::on(Member from, const Ready& ready) {
   if (ready.supply != Supply::kSteady) kept_.on_last_piece(from, ready.block);
   if (from == ready.block.first_sender && ready.supply == Supply::kInterrupted) {
@@ -161,7 +167,7 @@ Value BlockReceiver::room_for(Member from, const Piece& piece) {
   const uint32_t received = block.pieces.received();
   const bool is_next = from == block.handle.source && piece.offset == received &&
                        piece.bytes.size() <= block.asked - received;
-  if (!is_next || !block.pieces.allocate(block.handle)) return {};
+  if (!is_next || !allocate(block)) return {};
   return block.pieces.room_for(piece);
 }
 

@@ -52,6 +52,7 @@ class BlockReceiver {
     std::function<bool()> has_room;
     std::function<void(const Value&, Arrival)> on_arrival;
     std::function<void()> on_slow;  // If it is set, it is called once the block has taken a while.
+    std::function<Value()> place;   // If it is set, it may give a slice for the bytes to go into.
   };
 
   // `sharers` processes use this one's port, itself included.
@@ -64,6 +65,12 @@ class BlockReceiver {
   void fetch(const BlockHandle& handle, Claim claim);
   // Ends the block if none of its claims is wanted any more.
   void review(BlockId id);
+  // For how long the block's source has owed a piece. Nothing if it owes none.
+  [[nodiscard]] std::optional<Duration> awaited_for(BlockId id) const;
+  // How long pieces have lately taken, from this source and those that share its window.
+  [[nodiscard]] Duration usual_wait(Member source) const {
+    return windows_.of(source)->window.delay();
+  }
 
   void on(Member from, const Ready& ready);
   void on(Member from, const Piece& piece);
@@ -148,6 +155,7 @@ class BlockReceiver {
   void drop_pulls(Block& block);
   [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
+  static bool allocate(Block& block);
   bool start_filling(Block& block);
   void look_for_earlier_try(Block& block);
   [[nodiscard]] bool awaits_earlier_try(const Block& block) const;

@@ -26,7 +26,7 @@ bool BlockReceiver::has_room(const Block& block) const {
          (of_source == 0 || of_source + block.handle.size <= kMostFillingBytes / 2);
 }
 
-// These two return false if there is no memory for the block.
+// These three return false if there is no memory for the block.
 bool BlockReceiver::begin(Block& block) {
   block.has_begun = true;
   block.pieces = kept_.take(block.handle);
@@ -43,8 +43,14 @@ bool BlockReceiver::begin(Block& block) {
   return (is_answer && block.asked == 0) || start_filling(block);
 }
 
+bool BlockReceiver::allocate(Block& block) {
+  if (block.pieces.value().size() > 0) return true;
+  const Claim& claim = block.claims.front();
+  return block.pieces.allocate(block.handle, claim.place ? claim.place() : Value{});
+}
+
 bool BlockReceiver::start_filling(Block& block) {
-  if (!block.pieces.allocate(block.handle)) return false;
+  if (!allocate(block)) return false;
   block.is_filling = true;
   const BlockId id = block.handle.block;
   sender_.on_filling(id, block.pieces.value());

@@ -200,13 +200,21 @@ void BlockSender::on(Member from, const Pull& pull) {
   }
 }
 
-void BlockSender::answer(Member to, Block& block, const Pull& pull) {
-  block.sent = std::max(block.sent, pull.offset + pull.bytes);
-  if (block.sent == block.value.size()) {
-    for (const auto& watcher : std::exchange(block.watchers, {})) {
-      if (const std::shared_ptr<bool> has_left = watcher.lock()) *has_left = true;
-    }
+void BlockSender::note_left(BlockId id) {
+  const auto block = blocks_.find(id);
+  if (block != blocks_.end()) note_sent(block->second, block->second.ready);
+}
+
+void BlockSender::note_sent(Block& block, uint32_t bytes) {
+  block.sent = std::max(block.sent, bytes);
+  if (block.sent < block.value.size()) return;
+  for (const auto& watcher : std::exchange(block.watchers, {})) {
+    if (const std::shared_ptr<bool> has_left = watcher.lock()) *has_left = true;
   }
+}
+
+void BlockSender::answer(Member to, Block& block, const Pull& pull) {
+  note_sent(block, pull.offset + pull.bytes);
   host_.send(to, Piece{pull.block, pull.offset, block.value.slice(pull.offset, pull.bytes)});
 }
 

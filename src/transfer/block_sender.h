@@ -31,6 +31,7 @@ class BlockSender {
   [[nodiscard]] std::shared_ptr<bool> make_watcher(const Value& value);
   // Sets the flag once the last byte of an offered value has been sent to anybody.
   void watch(const Value& value, const std::shared_ptr<bool>& has_left);
+  void note_left(BlockId id);  // Its bytes have been sent in another form.
   // The table has let go of a value. It stays on offer to its readers only if all such values but
   // the largest fit `limit`. Otherwise they ask again, and get the new one.
   void on_replaced(const Value& value, uint64_t limit);
@@ -84,6 +85,7 @@ class BlockSender {
   Blocks::iterator block_for(const Value& value);
   [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
   void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
+  static void note_sent(Block& block, uint32_t bytes);
   void answer(Member to, Block& block, const Pull& pull);
   void keep(BlockId id);
   void note_ended(BlockId id);

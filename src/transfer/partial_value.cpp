@@ -9,10 +9,15 @@ PartialValue PartialValue::all_but_last_byte(Value whole) {
   return partial;
 }
 
-bool PartialValue::allocate(const BlockHandle& handle) {
+bool PartialValue::allocate(const BlockHandle& handle, Value place) {
   if (value_.size() > 0) return true;
-  Value value = Value::or_refused(
-      handle.size, [&] { return Value::uninitialized(handle.size, handle.checksum, handle.kept); });
+  Value value = Value::or_refused(handle.size, [&] {
+    if (place.bytes().size() != handle.size) {
+      return Value::uninitialized(handle.size, handle.checksum, handle.kept);
+    }
+    place.set_digest(handle.checksum);
+    return std::move(place);
+  });
   if (value.is_refused()) return false;
   if (handle.digest != 0) value.set_digest(handle.digest);
   hash_ = std::make_unique<RunningHash>();

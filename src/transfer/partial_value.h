@@ -15,8 +15,8 @@ class PartialValue {
   // sends that byte tells its caller that the write has not happened.
   static PartialValue all_but_last_byte(Value whole);
 
-  // Returns false if there is no memory for the value.
-  bool allocate(const BlockHandle& handle);
+  // Returns false if there is no memory for the value. It uses `place` if that has the right size.
+  bool allocate(const BlockHandle& handle, Value place = {});
   // Whether the piece has the next byte. It may overlap earlier ones.
   [[nodiscard]] bool is_continued_by(const Piece& piece) const;
   // Where a driver may receive that piece in place; else no bytes.

@@ -98,12 +98,15 @@ class Decoder {
     uint32_t checksum = 0;
     if (!read(size)) return false;
     if (size == 0) return true;
+    const bool is_head = size > shapes::kHeadMark && size - shapes::kHeadMark <= kMostHeadBytes;
+    if (is_head) size -= shapes::kHeadMark;
     if (!read_raw(&checksum, sizeof checksum)) return false;
     const bool attached = attachments_ != nullptr && size >= kLargeValueBytes;
     if (size > (attached ? attachment_room_ : rest_.size())) return false;
     if (cannot_refuse_ && size > kMostLoggedBytes) return false;
     const auto make = [&] { return Value::uninitialized(size, checksum); };
     value = attached && !cannot_refuse_ ? Value::or_refused(size, make) : make();
+    if (is_head) value.mark_as_head();
     if (!attached) return read_raw(value.writable().data(), size) && value.intact();
     attachment_room_ -= size;
     attachments_->push_back(value);

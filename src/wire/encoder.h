@@ -49,6 +49,10 @@ struct Writer {
   }
 };
 
+inline uint64_t marked_size(const Value& value) {
+  return value.size() + (value.is_head() ? shapes::kHeadMark : 0);
+}
+
 template <class Sink, class T>
 void put(Sink& sink, const T& item) {
   if constexpr (shapes::Byte<T>) {
@@ -67,7 +71,7 @@ void put(Sink& sink, const T& item) {
     sink.varint(item.size());
     sink.raw(item);
   } else if constexpr (std::is_same_v<T, Value>) {
-    sink.varint(item.size());
+    sink.varint(marked_size(item));
     if (item.size() == 0) return;
     const auto checksum = std::bit_cast<std::array<char, sizeof(uint32_t)>>(item.checksum());
     sink.raw({checksum.data(), checksum.size()});

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "wire/coding_messages.h"
 #include "wire/membership_messages.h"
 #include "wire/replication_messages.h"
 #include "wire/request_messages.h"
@@ -10,8 +11,9 @@
 
 namespace holdfast::core {
 
-using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
-                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage>;
+using Message =
+    std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
+                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, CodingMessage>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {
@@ -62,6 +64,9 @@ inline Lane lane_of(const Message& message) {
   }
   if (const auto* page = std::get_if<CopyPage>(&message)) {
     return is_short(*page) ? Lane::kSmall : Lane::kBulk;
+  }
+  if (const auto* coding = std::get_if<CodingMessage>(&message)) {
+    return is_between_primary_and_keeper(*coding) ? Lane::kSmall : Lane::kBulk;
   }
   const bool bulk =
       std::holds_alternative<Stage>(message) || std::holds_alternative<TransferMessage>(message);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "wire/head.h"
 #include "wire/request_messages.h"
 
 namespace holdfast::core {
@@ -139,6 +140,14 @@ struct CopyStop {
 // The table comes first; then the keys that were written meanwhile, and the records.
 enum class CopyStep : uint8_t { kRows, kChanges, kDone, kFull, kLast = kFull };
 
+// A row that a learner has. A block keeps its version when it is rewritten to another stripe.
+struct ManifestRow {
+  std::string key;
+  Version version = 0;
+  std::optional<StripeName> stripe;
+  HOLDFAST_FIELDS(key, version, stripe)
+};
+
 // Learner to primary. For rows: the manifest of what it has from the key `from` until before `to`,
 // in the table's order. No key stands for the table's start or end.
 struct CopyAsk {
@@ -147,7 +156,7 @@ struct CopyAsk {
   CopyStep step = CopyStep::kRows;
   std::string from;
   std::string to;
-  std::vector<Fingerprint> manifest;  // In that order.
+  std::vector<ManifestRow> manifest;  // In that order.
   uint64_t first = 0;                 // For changes: the place in their list.
   bool follows_loss = false;          // It is repeated as the page may have been lost.
   HOLDFAST_FIELDS(term, copy, step, from, to, manifest, first, follows_loss)

@@ -35,6 +35,14 @@ enum class Sharing : uint8_t {
   kLast = kAlone,
 };
 
+// Who may scatter or gather a call's block, if that is coded.
+enum class Coder : uint8_t {
+  kPrimary,
+  kOrigin,
+  kOriginAgain,  // It may have fragments from an earlier try.
+  kLast = kOriginAgain,
+};
+
 // Who asked, and the way back.
 struct ReturnPath {
   Member origin;
@@ -49,7 +57,8 @@ struct ReturnPath {
   uint16_t rest_ms = 0;
   // The origin's own link to the primary is in doubt, so a large answer is to take the hops too.
   bool by_hops = false;
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops)
+  Coder coder = Coder::kPrimary;
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder)
 
   // The same for two attempts only if one answer does for both. Each hop on the way may hold other
   // reads behind this one, until its answer passes there.
@@ -60,6 +69,11 @@ struct ReturnPath {
     rest_ms = std::clamp<int64_t>(rest / std::chrono::milliseconds(1), rest_ms, UINT16_MAX);
   }
 };
+
+// A primary rewrites a block to change its fragments, and the key keeps its version. Such writes
+// have this rank in their ID, which no origin or guest has.
+inline constexpr Rank kRewriter{UINT32_MAX};
+constexpr bool is_rewrite(const WriteId& id) { return id.origin.rank == kRewriter; }
 
 // One attempt at a call, on its way through the buckets to `target`.
 struct Request {

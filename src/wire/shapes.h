@@ -29,6 +29,9 @@ inline constexpr bool kIsArray = false;
 template <class T, size_t N>
 inline constexpr bool kIsArray<std::array<T, N>> = true;
 
+// Added to the size of a value that is a head.
+inline constexpr uint64_t kHeadMark = uint64_t{1} << 34;
+
 template <class T>
 concept Byte = std::is_integral_v<T> && sizeof(T) == 1;
 

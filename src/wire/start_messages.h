@@ -121,7 +121,8 @@ struct Roster {
   std::vector<Kernel> kernels;
   Outset outset;
   std::vector<Rank> absent;  // Sorted. They have died since they registered, and get no roster.
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent)
+  bool codes_blocks = false;
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent, codes_blocks)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

@@ -368,8 +368,10 @@ struct ViewImage {
   LastSave last_save;
   bool servers_stop = false;  // `holdfast serve --stop` has been run.
   Sequence version_offset = 0;
+  bool codes_blocks = false;
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends, capacity, only_kernel, plan, last_save, servers_stop, version_offset)
+                  era_ends, capacity, only_kernel, plan, last_save, servers_stop, version_offset,
+                  codes_blocks)
 };
 
 }  // namespace holdfast::core

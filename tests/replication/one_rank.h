@@ -26,10 +26,12 @@ class OneRank : public testing::Test, Host, RouterHost {
   Membership membership{context, router, [](const ViewNews&) {}};
   RankTransferHost transfer_host{context};
   BlockSender blocks{transfer_host};
+  BlockReceiver receiver{transfer_host, blocks, 1, context.lateness, 1};
+  Coding coding{context, blocks, receiver};
   Replier replier{context, blocks};
   RepairShare repair{Window(1, 2, context.lateness, {})};
-  Services services{
-      context, membership, replier, blocks, context.congestion, repair, [] { return uint64_t{0}; }};
+  Services services{context, membership,         replier, blocks,
+                    coding,  context.congestion, repair,  [] { return uint64_t{0}; }};
   Replica replica;
 
  private:

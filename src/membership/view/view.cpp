@@ -28,7 +28,7 @@ bool all_listed(const RangeState& range, const auto& predicate) {
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
-                     std::span<const Kernel> kernels, SavePlan plan) {
+                     std::span<const Kernel> kernels, SavePlan plan, bool codes_blocks) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -42,6 +42,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   }
   for (const Rank rank : seat_council(*layout, {}, everyone)) view->council_.push_back({rank});
   view->floor_ = full_floor(*layout);
+  view->codes_blocks_ = codes_blocks;
   if (restoring) view->version_offset_ = (plan.lineage.launch >> 1) % kVersionOffsets;
   if (budgets.size() == layout->size()) view->capacity_ = safe_capacity(*layout, budgets);
   if (kernels.size() == layout->size()) {
@@ -83,6 +84,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->ranges_ = std::move(image.ranges);
   view->council_ = std::move(image.council);
   view->floor_ = image.floor;
+  view->codes_blocks_ = image.codes_blocks;
   view->capacity_ = image.capacity;
   view->only_kernel_ = image.only_kernel;
   view->version_offset_ = image.version_offset % kVersionOffsets;
@@ -116,7 +118,7 @@ ViewImage View::image() const {
           era_ends_,        capacity_,
           only_kernel_,     *plan_,
           last_save_,       servers_stop_,
-          version_offset_};
+          version_offset_,  codes_blocks_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

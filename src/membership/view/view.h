@@ -34,7 +34,8 @@ class View {
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
                         std::span<const uint64_t> budgets = {},
-                        std::span<const Kernel> kernels = {}, SavePlan plan = {});
+                        std::span<const Kernel> kernels = {}, SavePlan plan = {},
+                        bool codes_blocks = false);
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -60,6 +61,8 @@ class View {
   [[nodiscard]] bool is_seated(Member who) const;
   [[nodiscard]] Floor floor() const { return floor_; }
   [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
+  // Whether blocks are erasure-coded, where enough keepers are up. It never changes.
+  [[nodiscard]] bool codes_blocks() const { return codes_blocks_; }
   // The version of the write at `sequence`. Each era and each restore has a random offset, as the
   // history that it has given up may have used the same generations and sequences.
   [[nodiscard]] Version version_at(Generation generation, Sequence sequence) const {
@@ -216,6 +219,7 @@ class View {
   bool wants_full_floor_ = false;   // Even if that takes more copies on the depleted.
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
+  bool codes_blocks_ = false;
   Sequence version_offset_ = 0;
   RestoreState restore_;
   std::shared_ptr<const SavePlan> plan_;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "coding/gathers.h"
+#include "coding/keeper.h"
+#include "coding/scatters.h"
+
+namespace holdfast::core {
+
+// All that a rank does with fragments. It moves and holds bytes, and primaries make every decision.
+class Coding {
+  CodingParts parts_;
+  uint64_t last_serial_ = 0;
+
+ public:
+  Coding(const Context& context, BlockSender& sender, BlockReceiver& receiver)
+      : parts_{context, receiver}, scatters(parts_, sender) {}
+
+  Keeper keeper{parts_};
+  Scatters scatters;
+  Gathers gathers{parts_, keeper};
+
+  [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
+  void set_room(std::function<uint64_t(bool)> room) { parts_.room = std::move(room); }
+  // Also to this rank itself. The peer picks those messages up.
+  void send(Member to, CodingMessage&& message) { parts_.send(to, std::move(message)); }
+  [[nodiscard]] std::vector<CodingMessage> take_own() { return std::exchange(parts_.own, {}); }
+
+  void on(Member from, Keep&& keep) { keeper.on(from, std::move(keep)); }
+  void on(Member /*from*/, const Drop& drop) { keeper.on(drop); }
+  void on(Member from, const Kept& kept) { scatters.on(from, kept); }
+  void on(Member from, ScatterOrder&& order) { scatters.on(from, std::move(order)); }
+  // Returns whether the message was for this object alone.
+  bool take(Member from, const TransferMessage& message);
+  void on_view();
+  void on_link_lost(Member peer);
+  // Runs the receiver's tick too, as scatters and gathers go before it and the keeper after.
+  Time tick();
+  [[nodiscard]] bool has_news() const { return parts_.has_news || !parts_.own.empty(); }
+
+ private:
+  void answer(Member from, const Pull& pull);
+};
+
+}  // namespace holdfast::core

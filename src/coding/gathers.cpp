@@ -1,0 +1,96 @@
+#include "coding/gathers.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kGatherTrimPeriod = milliseconds(10);
+// Kept gathers take this part of the free room. However full the store is, one may be kept.
+constexpr uint64_t kRoomPerGatheredByte = 4;
+
+}  // namespace
+
+std::shared_ptr<const Gather> Gathers::begin(const Head& head, Gather::Purpose purpose,
+                                             Time deadline, bool is_hot) {
+  const Time now = parts_.context.now;
+  wanted_.insert(kept_.extract(head.name));
+  Entry& entry = wanted_[head.name];
+  if (!entry.gather) entry = {std::make_shared<Gather>(parts_, keeper_, doubted_, head), now};
+  entry.is_hot = entry.is_hot || is_hot;
+  entry.is_for_others = entry.is_for_others || purpose == Gather::Purpose::kPrimary;
+  entry.gather->want(purpose, deadline);
+  parts_.has_news = true;
+  return entry.gather;
+}
+
+bool Gathers::has(StripeName name) const {
+  const auto kept = kept_.find(name);
+  return kept != kept_.end() ? kept->second.gather->state() == Gather::State::kWhole
+                             : wanted_.contains(name);
+}
+
+void Gathers::forget(StripeName name) { kept_.erase(name); }
+
+void Gathers::on_denied(Member from, FragmentName name) {
+  const auto found = wanted_.find(name.stripe);
+  if (found != wanted_.end()) found->second.gather->on_denied(from, name.row);
+}
+
+// A block that a reader is slow to pull from here is kept for that reader's next try.
+bool Gathers::is_worth_keeping(Entry& entry) const {
+  const Time now = parts_.context.now;
+  const Gather& gather = *entry.gather;
+  if (gather.state() != Gather::State::kWhole) return now < entry.used + kResumeWithin;
+  if (gather.block().is_refused() || !entry.is_for_others) return false;
+  if (entry.is_hot) return now < entry.used + kHotBlockLife;
+  if (gather.block().is_shared() && now < entry.began + kHotBlockLife) entry.used = now;
+  return now == entry.used ||
+         (entry.used >= entry.began + kHoldUp && now < entry.used + kResumeWithin);
+}
+
+uint64_t Gathers::limit() const {
+  return parts_.room(/*with_repair_room=*/false) / kRoomPerGatheredByte;
+}
+
+void Gathers::trim() {
+  const Time now = parts_.context.now;
+  trim_at_ = now + kGatherTrimPeriod;
+  std::erase_if(doubted_, [&](const auto& each) { return now >= each.second; });
+  kept_bytes_ = 0;
+  for (auto entry = kept_.begin(); entry != kept_.end();) {
+    const bool stays = is_worth_keeping(entry->second);
+    if (stays) kept_bytes_ += entry->second.gather->head().size;
+    entry = stays ? std::next(entry) : kept_.erase(entry);
+  }
+  const uint64_t most = limit();
+  if (kept_bytes_ <= most) return;
+  std::vector<std::pair<Time, StripeName>> by_use;
+  by_use.reserve(kept_.size());
+  for (const auto& [name, entry] : kept_) by_use.emplace_back(entry.used, name);
+  std::ranges::sort(by_use);
+  for (auto oldest = by_use.begin(); kept_bytes_ > most && kept_.size() > 1; ++oldest) {
+    kept_bytes_ -= kept_.extract(oldest->second).mapped().gather->head().size;
+  }
+}
+
+Time Gathers::tick() {
+  if (wanted_.empty() && kept_.empty()) return kNever;
+  const Time now = parts_.context.now;
+  Time next = now + kHeartbeatPeriod;  // Owners drop their gathers without a word.
+  int64_t work = kCodedBytesPerTurn;
+  for (auto each = wanted_.begin(); each != wanted_.end();) {
+    Entry& entry = each->second;
+    if (entry.gather.use_count() > 1) {
+      next = std::min(next, entry.gather->tick(work));
+      ++each;
+      continue;
+    }
+    entry.gather->stop(Gather::State::kTooLate);
+    entry.used = now;
+    auto unwanted = wanted_.extract(each++);
+    if (is_worth_keeping(unwanted.mapped())) kept_.insert(std::move(unwanted));
+  }
+  if (now >= trim_at_) trim();
+  return next;
+}
+
+}  // namespace holdfast::core

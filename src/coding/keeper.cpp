@@ -1,0 +1,148 @@
+// How a keeper takes fragments in.
+#include "coding/keeper.h"
+
+#include "coding/policy.h"
+
+namespace holdfast::core {
+namespace {
+
+// A primary that does not answer a request for room by then is not waited for.
+constexpr Duration kAwaitRoom = kHoldUp / 2;
+constexpr Duration kRoomReviewPeriod = milliseconds(5);
+
+}  // namespace
+
+const Value* Keeper::find(FragmentName name) const {
+  const auto found = fragments_.find(name.stripe);
+  return found != fragments_.end() && found->second.row == name.row ? &found->second.bytes
+                                                                    : nullptr;
+}
+
+void Keeper::on(Member from, Keep&& keep) {
+  const Context& context = parts_.context;
+  if (keep.terms.range.value >= context.layout().size() || keep.size == 0 ||
+      keep.size > kMaxValueBytes || keep.kept > keep.size) {
+    return;
+  }
+  const FragmentName name = keep.name;
+  if (find(name) != nullptr) return parts_.send(from, Kept{name});
+  const auto [entry, is_new] = arrivals_.try_emplace(name.stripe);
+  Arrival& arrival = entry->second;
+  arrival.coder = from;
+  arrival.deadline = keep.time_left.from(context.now);
+  if (is_new) {
+    arrival.keep = std::move(keep);
+    arrival.review_at = context.now + kAwaitRoom;
+  } else if (keep.bytes.size() > 0) {
+    arrival.keep.bytes = std::move(keep.bytes);
+  }
+  if (arrival.has_room || fits(arrival.keep)) return take(entry);
+  context.count("fragment_awaited_room");
+  parts_.send(from, Kept{name, KeepResult::kWaiting});
+  review_at_ = context.now;
+}
+
+// A write that takes no more memory needs no room, so a full store can still be overwritten.
+bool Keeper::fits(const Keep& keep) const {
+  if (parts_.context.host.spare_memory().critical) return false;
+  const KeepTerms& terms = keep.terms;
+  return keep.size <= terms.replaced_bytes ||
+         memory_of_fragment(keep.size - terms.replaced_bytes) <=
+             parts_.room(terms.may_use_repair_room);
+}
+
+void Keeper::take(Arrivals::iterator arrival) {
+  auto& [coder, keep, deadline, review_at, has_room, room_asked] = arrival->second;
+  const StripeName name = arrival->first;
+  if (!std::exchange(has_room, true)) {
+    bytes_ += memory_of_fragment(keep.size);
+    const uint64_t freed = memory_of_fragment(std::min(keep.size, keep.terms.replaced_bytes));
+    shelf_of(keep.terms.range).replaced_bytes += freed;
+    replaced_bytes_ += freed;
+  }
+  if (keep.bytes.size() == keep.size) {
+    return on_pulled(name, keep.bytes, BlockReceiver::Arrival::kWhole);
+  }
+  review_at = review_at_ = parts_.context.now;
+  using enum BlockReceiver::Priority;
+  parts_.receiver.fetch(
+      {.block = block_of(keep.name),
+       .size = keep.size,
+       .kept = keep.kept,
+       .checksum = keep.checksum,
+       .source = coder,
+       .ready = keep.size},
+      {.priority = keep.terms.is_rewrite ? kCopy : kUnderWay,
+       .deadline = deadline,
+       .is_wanted = [this, name] { return arrivals_.contains(name); },
+       .has_room = [] { return true; },
+       .on_arrival = [this, name](const Value& bytes, auto how) { on_pulled(name, bytes, how); }});
+}
+
+// The coder offers a fragment again if it hears nothing.
+void Keeper::on_pulled(StripeName name, const Value& bytes, BlockReceiver::Arrival how) {
+  const auto arrival = arrivals_.find(name);
+  if (how == BlockReceiver::Arrival::kBegun || arrival == arrivals_.end() ||
+      !arrival->second.has_room) {
+    return;
+  }
+  if (how != BlockReceiver::Arrival::kWhole) return end(arrival, std::nullopt);
+  if (bytes.is_refused()) return end(arrival, KeepResult::kFull);
+  store(arrival->second.keep, bytes);
+  end(arrival, KeepResult::kKept);
+}
+
+void Keeper::end(Arrivals::iterator arrival, std::optional<KeepResult> result) {
+  const Keep& keep = arrival->second.keep;
+  if (result == KeepResult::kFull) parts_.context.count("fragment_refused");
+  if (result) parts_.send(arrival->second.coder, Kept{keep.name, *result});
+  if (arrival->second.has_room && result != KeepResult::kKept) {
+    bytes_ -= memory_of_fragment(keep.size);
+    expect_less_freed(shelf_of(keep.terms.range),
+                      memory_of_fragment(std::min(keep.size, keep.terms.replaced_bytes)));
+  }
+  arrivals_.erase(arrival);
+}
+
+void Keeper::review(Arrivals::iterator arrival) {
+  const Time now = parts_.context.now;
+  auto& [coder, keep, deadline, review_at, has_room, room_asked] = arrival->second;
+  if (!has_room) {
+    if (now >= deadline) return end(arrival, std::nullopt);
+    if (fits(keep)) return take(arrival);
+    if (now >= review_at || have_all_answered(room_asked)) return end(arrival, KeepResult::kFull);
+    if (room_asked == 0 && now >= may_ask_at_) ask_for_room();
+    review_at_ = std::min(review_at_, now + kRoomReviewPeriod);
+    return;
+  }
+  // The coder hears of a fragment that waits for its turn here, but not of one that is stuck.
+  if (now >= review_at) {
+    review_at = now + kWaitingReportPeriod;
+    if (!parts_.receiver.awaited_for(block_of(keep.name))) {
+      parts_.send(coder, Kept{keep.name, KeepResult::kWaiting});
+    }
+  }
+  review_at_ = std::min(review_at_, review_at);
+}
+
+Time Keeper::tick() {
+  const Time now = parts_.context.now;
+  if (now >= review_at_) {
+    review_at_ = kNever;
+    for (auto next = arrivals_.begin(); next != arrivals_.end();) review(next++);
+  }
+  if (now >= list_at_) {
+    list_at_ = kNever;
+    std::erase_if(shelves_, [](const auto& each) {
+      const Shelf& shelf = each.second;
+      return shelf.stored.empty() && shelf.doubtful.empty() && shelf.replaced_bytes == 0;
+    });
+    for (auto& [range, shelf] : shelves_) {
+      if (now >= std::min(shelf.list_at, shelf.list_all_at)) list(range, shelf);
+      list_at_ = std::min({list_at_, shelf.list_at, shelf.list_all_at});
+    }
+  }
+  return std::min(review_at_, list_at_);
+}
+
+}  // namespace holdfast::core

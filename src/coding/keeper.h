@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "coding/parts.h"
+
+namespace holdfast::core {
+
+// Holds this rank's fragments, for all the ranges of its crew. It knows nothing of keys or heads,
+// and frees a fragment only when a primary says so. It lists each fragment to the range's primary
+// until that has either committed its head or dropped it, so none is left behind by a failed write.
+class Keeper {
+ public:
+  struct Stored {
+    Value bytes;
+    RangeId range;
+    Epoch made_in;
+    uint8_t row = 0;
+  };
+  using Fragments = absl::btree_map<StripeName, Stored>;
+
+  explicit Keeper(CodingParts& parts) : parts_(parts) {}
+
+  [[nodiscard]] const Fragments& fragments() const { return fragments_; }
+  [[nodiscard]] const Value* find(FragmentName name) const;
+  // What the fragments will take once the writes under way have replaced older ones.
+  [[nodiscard]] uint64_t memory_bytes() const { return bytes_ - std::min(bytes_, replaced_bytes_); }
+
+  void on(Member from, Keep&& keep);
+  void on(const Drop& drop);  // Only once this rank has its sender's view.
+  void on_view();
+  void on_link_lost(Member peer);
+  Time tick();
+
+ private:
+  // The fragments of one range.
+  struct Shelf {
+    absl::btree_set<StripeName> stored;    // The primary has said that their heads are committed.
+    absl::btree_set<StripeName> doubtful;  // All others.
+    Generation generation;
+    uint64_t replaced_bytes = 0;  // That Drops are expected to free.
+    StripeName page_from;
+    std::optional<StripeName> next_page;
+    uint64_t page_number = 0;  // Of the Inventory that has that page.
+    uint64_t answered = 0;     // The highest number so far.
+    Time list_at = kNever;
+    Time list_all_at = kNever;
+  };
+  // A fragment that waits for room, or is being pulled.
+  struct Arrival {
+    Member coder;
+    Keep keep;
+    Time deadline;
+    Time review_at;
+    bool has_room = false;
+    uint64_t room_asked = 0;  // The number of the Inventories that asked for it.
+  };
+  using Arrivals = std::map<StripeName, Arrival>;
+
+  [[nodiscard]] bool fits(const Keep& keep) const;
+  void take(Arrivals::iterator arrival);
+  void on_pulled(StripeName name, const Value& bytes, BlockReceiver::Arrival how);
+  void store(const Keep& keep, const Value& bytes);
+  void end(Arrivals::iterator arrival, std::optional<KeepResult> result);
+  void review(Arrivals::iterator arrival);
+  void ask_for_room();
+  [[nodiscard]] bool have_all_answered(uint64_t number) const;
+
+  Shelf& shelf_of(RangeId range);
+  void expect_less_freed(Shelf& shelf, uint64_t bytes);
+  void list_all_soon(Shelf& shelf);
+  void list(RangeId range, Shelf& shelf);
+  void send(RangeId range, Inventory&& inventory);
+
+  CodingParts& parts_;
+  Fragments fragments_;
+  std::map<RangeId, Shelf> shelves_;
+  Arrivals arrivals_;
+  uint64_t bytes_ = 0;           // With the arrivals that have room.
+  uint64_t replaced_bytes_ = 0;  // Of all shelves.
+  uint64_t last_inventory_ = 0;
+  Epoch up_since_;
+  Time may_ask_at_ = Time::min();
+  Time review_at_ = kNever;  // The earliest of the arrivals'.
+  Time list_at_ = kNever;    // And of the shelves'.
+};
+
+}  // namespace holdfast::core

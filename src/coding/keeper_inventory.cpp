@@ -1,0 +1,139 @@
+// How a keeper lists its fragments to the primaries, and frees those that they drop.
+#include "coding/keeper.h"
+#include "coding/policy.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kInventoryNames = 1024;
+constexpr Duration kInventoryPageGap = milliseconds(10);
+// Most writes have ended by then, and a failover is over.
+constexpr Duration kInventoryDelay = seconds(1);
+// All fragments are listed again so often, in case a Drop was lost without a sign.
+constexpr Duration kWholeInventoryPeriod = seconds(60);
+// A request for room goes to every primary of the crew.
+constexpr Duration kRoomRequestGap = milliseconds(50);
+
+}  // namespace
+
+Keeper::Shelf& Keeper::shelf_of(RangeId range) {
+  const Context& context = parts_.context;
+  const auto [entry, is_new] = shelves_.try_emplace(range);
+  Shelf& shelf = entry->second;
+  if (is_new) {
+    shelf.generation = context.view->range(range).generation;
+    shelf.list_all_at = context.now + kWholeInventoryPeriod;
+  }
+  shelf.list_at = std::min(shelf.list_at, context.now + kInventoryDelay);
+  list_at_ = std::min(list_at_, shelf.list_at);
+  return shelf;
+}
+
+void Keeper::store(const Keep& keep, const Value& bytes) {
+  bytes.note_stored();
+  fragments_[keep.name.stripe] = {bytes, keep.terms.range, keep.terms.made_in, keep.name.row};
+  shelf_of(keep.terms.range).doubtful.insert(keep.name.stripe);
+}
+
+void Keeper::expect_less_freed(Shelf& shelf, uint64_t bytes) {
+  bytes = std::min(bytes, shelf.replaced_bytes);
+  shelf.replaced_bytes -= bytes;
+  replaced_bytes_ -= bytes;
+}
+
+void Keeper::on(const Drop& drop) {
+  for (const StripeName name : drop.names) {
+    const auto arrival = arrivals_.find(name);
+    if (arrival != arrivals_.end()) end(arrival, std::nullopt);
+  }
+  const auto found = shelves_.find(drop.range);
+  if (found == shelves_.end()) return;
+  Shelf& shelf = found->second;
+  for (const StripeName name : drop.names) {
+    if (shelf.stored.erase(name) + shelf.doubtful.erase(name) == 0) continue;
+    const uint64_t bytes = memory_of_fragment(fragments_.extract(name).mapped().bytes.size());
+    bytes_ -= bytes;
+    expect_less_freed(shelf, bytes);
+  }
+  shelf.answered = std::max(shelf.answered, drop.inventory);
+  if (drop.inventory == 0 || drop.inventory != shelf.page_number) return;
+  for (const StripeName name : drop.stored) {
+    if (shelf.doubtful.erase(name) > 0) shelf.stored.insert(name);
+  }
+  shelf.page_from = shelf.next_page.value_or(StripeName{});
+  if (shelf.next_page) shelf.list_at = parts_.context.now + kInventoryPageGap;
+  list_at_ = std::min(list_at_, shelf.list_at);
+}
+
+void Keeper::list_all_soon(Shelf& shelf) {
+  const Context& context = parts_.context;
+  const Duration spread(context.random() % kInventoryDelay.count());
+  shelf.list_all_at = std::min(shelf.list_all_at, context.now + kInventoryDelay + spread);
+  list_at_ = std::min(list_at_, shelf.list_all_at);
+}
+
+// A primary's Drops end with its generation, and may not reach a rank that is suspended.
+void Keeper::on_view() {
+  const View& view = *parts_.context.view;
+  const Epoch since = view.state(parts_.context.self.rank).since;
+  const bool was_away = std::exchange(up_since_, since) != since;
+  for (auto& [range, shelf] : shelves_) {
+    const Generation generation = view.range(range).generation;
+    if (std::exchange(shelf.generation, generation) != generation || was_away) list_all_soon(shelf);
+  }
+}
+
+void Keeper::on_link_lost(Member peer) {
+  for (auto& [range, shelf] : shelves_) {
+    if (parts_.context.view->primary(range) == peer) list_all_soon(shelf);
+  }
+}
+
+void Keeper::list(RangeId range, Shelf& shelf) {
+  const Context& context = parts_.context;
+  if (context.now >= shelf.list_all_at) {
+    shelf.list_all_at = context.now + kWholeInventoryPeriod;
+    if (shelf.stored.size() > shelf.doubtful.size()) shelf.stored.swap(shelf.doubtful);
+    shelf.doubtful.merge(shelf.stored);
+  }
+  expect_less_freed(shelf, shelf.replaced_bytes);
+  shelf.list_at = shelf.doubtful.empty() ? kNever : context.now + kInventoryDelay;
+  if (shelf.doubtful.empty()) return;
+
+  Inventory page{.number = shelf.page_number = ++last_inventory_,
+                 .lacks_room = parts_.room(/*with_repair_room=*/false) == 0};
+  auto next = shelf.doubtful.lower_bound(shelf.page_from);
+  for (; next != shelf.doubtful.end() && page.names.size() < kInventoryNames; ++next) {
+    // The primary that this rank knows of would take a later one's stripe for an orphan.
+    const Stored& fragment = fragments_.at(*next);
+    if (fragment.made_in <= context.view->epoch()) page.names.push_back({*next, fragment.row});
+  }
+  shelf.next_page = next == shelf.doubtful.end() ? std::nullopt : std::optional(*next);
+  send(range, std::move(page));
+}
+
+void Keeper::send(RangeId range, Inventory&& inventory) {
+  const View& view = *parts_.context.view;
+  const std::optional<Member> primary = view.primary(range);
+  if (!primary || !view.serves(range)) return;
+  inventory.term = {range, view.range(range).generation};
+  parts_.send(*primary, std::move(inventory));
+}
+
+// Each answer follows the Drops for all that its primary had erased by then.
+void Keeper::ask_for_room() {
+  may_ask_at_ = parts_.context.now + kRoomRequestGap;
+  const uint64_t number = ++last_inventory_;
+  for (const auto& [range, shelf] : shelves_) send(range, {.number = number, .lacks_room = true});
+  for (auto& [name, arrival] : arrivals_) {
+    if (arrival.room_asked == 0) arrival.room_asked = number;
+  }
+}
+
+bool Keeper::have_all_answered(uint64_t number) const {
+  return number != 0 && std::ranges::all_of(shelves_, [&](const auto& each) {
+           return each.second.answered >= number;
+         });
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "base/block_pool.h"
+#include "kademlia/codes.h"
+#include "membership/context.h"
+
+// The rules and figures that primaries, coders and keepers share.
+namespace holdfast::core {
+
+// A rank codes or decodes so much, and then looks at its sockets again.
+inline constexpr int64_t kCodedBytesPerTurn = 4 * kCacheStepBytes;
+// Runs an encoder or a decoder while some of that `work` is left. Returns whether it is done.
+bool run_steps(auto& coder, int64_t& work) {
+  while (work > 0) {
+    work -= kCacheStepBytes;
+    if (coder.step()) return true;
+  }
+  return false;
+}
+
+// A keeper tells the coder so often that a fragment still waits for its turn.
+inline constexpr Duration kWaitingReportPeriod = kHoldUp;
+// A block that many read stays whole at its primary for so long after its last read.
+inline constexpr Duration kHotBlockLife = seconds(10);
+
+constexpr uint64_t memory_of_fragment(uint64_t size) {
+  constexpr uint64_t kOverheadBytes = 192;
+  return size == 0 ? 0 : kOverheadBytes + round_up(size, BlockPool::kGranuleBytes);
+}
+
+// How a new block of the range is coded. Nothing if it is kept in whole copies.
+inline std::optional<CodeChoice> code_in(const View& view, RangeId range) {
+  if (!view.codes_blocks()) return std::nullopt;
+  return choose_code(view.layout(), range, [&](Rank rank) { return view.takes_roles(rank); });
+}
+
+// Whether those rows would still give the block after the loss of any two nodes or one domain.
+inline bool survives_faults(const Layout& layout, const Head& head, RowSet rows) {
+  Keepers keepers;
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    if (rows.has(row)) keepers.push_back(head.rows[row].keeper.rank);
+  }
+  return survives_faults(layout, head.data_rows, keepers);
+}
+
+// Those of the rows whose keepers are up and staying.
+inline RowSet rows_that_count(const View& view, const Head& head, RowSet rows) {
+  return head.rows_where([&](uint32_t row) {
+    const Member keeper = head.rows[row].keeper;
+    return rows.has(row) && view.is_current(keeper) && view.takes_roles(keeper.rank);
+  });
+}
+
+inline bool is_safe(const View& view, const Head& head, RowSet confirmed) {
+  return survives_faults(view.layout(), head, rows_that_count(view, head, confirmed));
+}
+
+// An origin offers to scatter or gather, unless it has lately failed to reach enough keepers,
+// doubts its links, or has been told to ask alone for a block that many want.
+inline Coder coder_for(const Context& context, const ReturnPath& path, bool is_repeat) {
+  if (context.now < context.keepers_missed_at + 2 * kPromisedBound || path.by_hops ||
+      path.sharing == Sharing::kAlone || !context.view->is_up(context.self)) {
+    return Coder::kPrimary;
+  }
+  return is_repeat ? Coder::kOriginAgain : Coder::kOrigin;
+}
+
+// Whether a caller should move fragments of this size to or from their keepers by itself. In a
+// small job it can keep a link to every rank. In a large one each fragment may cost it a dial.
+inline bool suits_caller(const Context& context, size_t fragment_bytes) {
+  constexpr size_t kBytesWorthADial = size_t{256} << 10;
+  return 2 * context.layout().size() <= context.settings.link_budget ||
+         fragment_bytes >= kBytesWorthADial;
+}
+
+}  // namespace holdfast::core

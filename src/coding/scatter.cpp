@@ -1,0 +1,189 @@
+#include "coding/scatter.h"
+
+namespace holdfast::core {
+namespace {
+
+// A larger fragment is pulled, as a block of that size would be.
+constexpr size_t kMostPushedBytes = kMostLoggedBytes;
+// After this the rest are only offered, as silent keepers may be what holds the window.
+constexpr Duration kAwaitPushWindow = 2 * kMostQueueDelay;
+// A safe stripe does without the keepers that have been silent for so long.
+constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
+// It waits for the last keeper for this part of the time that the others took, and at least for
+// the queue that the windows aim for.
+constexpr int kLastKeeperShare = 8;
+constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
+
+}  // namespace
+
+Scatter::Scatter(CodingParts& parts, Window& window, Task task)
+    : parts_(parts),
+      window_(window),
+      task_(std::move(task)),
+      began_(parts.context.now),
+      due_(began_) {
+  task_.head.sure = {};
+}
+
+Scatter::~Scatter() {
+  for (Row& row : rows_) window_.abandon(row.ticket);
+}
+
+bool Scatter::serves_stragglers() const {
+  return result_ == ScatterResult::kSafe && task_.head.sure.size() < rows_.size() &&
+         parts_.context.now < ended_ + kPromisedBound;
+}
+
+void Scatter::encode(int64_t& work) {
+  if (work <= 0) return;
+  Head& head = task_.head;
+  try {
+    const ReserveAccess access(Need::kOptional);
+    if (!encoder_) encoder_.emplace(task_.block, head.code());
+  } catch (const std::bad_alloc&) {
+    return end(ScatterResult::kFull);
+  }
+  if (!run_steps(*encoder_, work)) return;
+  for (Value& fragment : encoder_->finish()) {
+    head.kept = static_cast<uint32_t>(fragment.bytes().size());
+    head.rows[rows_.size()].checksum = fragment.checksum();
+    rows_.push_back({std::move(fragment)});
+  }
+  encoder_.reset();
+  task_.block = {};
+}
+
+void Scatter::note_word(Row& row) {
+  const Context& context = parts_.context;
+  if (!std::exchange(row.was_heard, true)) {
+    slowest_word_ = std::max(slowest_word_, context.now - row.first_sent);
+  }
+  row.quiet_from = context.now + kWaitingReportPeriod;
+  row.send_at = context.now + context.backstop();
+}
+
+void Scatter::on(Member from, const Kept& kept) {
+  if (!is_from_keeper(from, kept.name.row) || task_.head.sure.has(kept.name.row)) return;
+  Row& row = rows_[kept.name.row];
+  due_ = parts_.context.now;
+  window_.on_answer(row.ticket, due_);
+  note_word(row);
+  if (kept.result == KeepResult::kFull) end(ScatterResult::kFull);
+  if (kept.result != KeepResult::kKept) return;
+  task_.head.sure.add(kept.name.row);
+  row.fragment = {};
+  last_kept_ = due_;
+}
+
+// A keeper whose pieces are stuck on their way still sends empty pulls.
+const Value* Scatter::on_pull(Member from, uint32_t row, bool wants_bytes) {
+  if (row >= rows_.size() || task_.head.sure.has(row)) return nullptr;
+  if (wants_bytes && is_from_keeper(from, row)) note_word(rows_[row]);
+  return &rows_[row].fragment;
+}
+
+void Scatter::on_link_lost(Member peer) {
+  for (uint32_t number = 0; number < rows_.size(); ++number) {
+    if (keeper_of(number) != peer) continue;
+    Row& row = rows_[number];
+    window_.abandon(row.ticket);
+    row.send_at = std::min(row.send_at, parts_.context.now + kSetbackPause);
+    due_ = std::min(due_, row.send_at);
+  }
+}
+
+// Returns when to send it again, or to try again. A fragment that its keeper may have already is
+// only offered.
+Time Scatter::send(uint32_t number) {
+  const Context& context = parts_.context;
+  const Member keeper = keeper_of(number);
+  Row& row = rows_[number];
+  const Value& bytes = row.fragment;
+  const bool is_first = row.first_sent == kNever;
+  Value pushed;
+  if (keeper == context.self) {
+    pushed = Value::or_refused(bytes.size(), [&] { return bytes.compact(); });
+  } else if (is_first && !task_.is_repeat && bytes.size() <= kMostPushedBytes &&
+             context.now < began_ + kAwaitPushWindow && !window_.is_stuck(keeper.rank.value)) {
+    if (const Time room_at = window_.room_at(Track::kBulk, bytes.size()); room_at > context.now) {
+      awaits_window_ = true;
+      return std::min(room_at, began_ + kAwaitPushWindow);
+    }
+    row.ticket = window_.take({.bulk = bytes.size()}, keeper.rank.value, context.now,
+                              context.path_to(keeper.rank));
+    pushed = bytes;
+  }
+  if (is_first) row.first_sent = row.quiet_from = context.now;
+  parts_.send(keeper, Keep{.name = {task_.head.name, static_cast<uint8_t>(number)},
+                           .terms = task_.terms,
+                           .size = static_cast<uint32_t>(bytes.size()),
+                           .kept = static_cast<uint32_t>(bytes.bytes().size()),
+                           .checksum = bytes.checksum(),
+                           .bytes = std::move(pushed),
+                           .time_left = TimeLeft::until(task_.deadline, context.now)});
+  return row.send_at = context.now + context.backstop();
+}
+
+void Scatter::end(ScatterResult result) {
+  if (result_) return;
+  result_ = result;
+  ended_ = parts_.context.now;
+}
+
+// Returns when to judge again, if nothing is heard.
+Time Scatter::judge() {
+  const Context& context = parts_.context;
+  const Head& head = task_.head;
+  const Duration slack = 4 * slowest_word_ + context.lateness.at(context.now);
+  Time next = kNever;
+  const auto kept_or_heard_within = [&](Duration patience) {
+    return head.rows_where([&](uint32_t row) {
+      if (head.sure.has(row)) return true;
+      if (!context.view->is_up(keeper_of(row))) return false;
+      if (rows_[row].quiet_from == kNever) return true;
+      const Time silent_at = rows_[row].quiet_from + patience + slack;
+      if (context.now < silent_at) next = std::min(next, silent_at);
+      return context.now < silent_at;
+    });
+  };
+  if (!is_safe(*context.view, head, head.sure)) {
+    if (!is_safe(*context.view, head, kept_or_heard_within(kHoldUp + context.slack()))) {
+      context.count("scatter_failed");
+      end(ScatterResult::kFailed);
+    }
+    return next;
+  }
+  bool waits = kept_or_heard_within(kAwaitSilentKeeper) != head.sure;
+  if (waits && head.sure.size() + 1 == head.rows.size()) {
+    const Time until =
+        last_kept_ + std::max(kAwaitLastKeeper, (last_kept_ - began_) / kLastKeeperShare);
+    waits = context.now < until;
+    next = std::min(next, until);
+  }
+  if (waits) return next;
+  if (head.sure.size() < head.rows.size()) context.count("keeper_left_out");
+  end(ScatterResult::kSafe);
+  return kNever;
+}
+
+Time Scatter::tick(int64_t& work) {
+  const Context& context = parts_.context;
+  if (result_ && !serves_stragglers()) return kNever;
+  if (context.now < due_ && !awaits_window_) return due_;
+  if (rows_.empty()) encode(work);
+  if (rows_.empty()) return result_ ? kNever : context.now;
+  const Head& head = task_.head;
+  due_ = kNever;
+  awaits_window_ = false;
+  for (uint32_t row = 0; row < rows_.size(); ++row) {
+    if (head.sure.has(row) || !context.view->is_up(keeper_of(row))) {
+      window_.abandon(rows_[row].ticket);
+    } else {
+      due_ = std::min(due_, context.now >= rows_[row].send_at ? send(row) : rows_[row].send_at);
+    }
+  }
+  if (!result_) due_ = std::min(due_, judge());
+  return due_ = result_ ? std::min(due_, ended_ + kPromisedBound) : due_;
+}
+
+}  // namespace holdfast::core

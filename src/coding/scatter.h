@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+
+#include "coding/parts.h"
+#include "coding/policy.h"
+
+namespace holdfast::core {
+
+// Codes one block, and gets its fragments to the keepers that its primary has chosen. It runs at
+// the primary or at the write's origin. Small fragments are sent under a window, and keepers pull
+// the others.
+//
+// It ends once the stripe is safe and no keeper is worth waiting for, or when it cannot be made
+// safe. Timers decide only which of those it is.
+class Scatter {
+ public:
+  struct Task {
+    Head head;
+    KeepTerms terms;
+    Value block;
+    bool is_repeat = false;  // As in ScatterOrder.
+    Time deadline = kNever;
+  };
+
+  Scatter(CodingParts& parts, Window& window, Task task);
+  Scatter(const Scatter&) = delete;
+  Scatter& operator=(const Scatter&) = delete;
+  ~Scatter();
+
+  [[nodiscard]] std::optional<ScatterResult> result() const { return result_; }
+  // With the checksums, and the rows that have been confirmed.
+  [[nodiscard]] const Head& head() const { return task_.head; }
+  // Whether it has ended well, and a keeper that it left out may yet get its fragment.
+  [[nodiscard]] bool serves_stragglers() const;
+
+  void on(Member from, const Kept& kept);
+  // The fragment that a keeper is pulling, or null.
+  const Value* on_pull(Member from, uint32_t row, bool wants_bytes);
+  void on_view() { due_ = parts_.context.now; }
+  void on_link_lost(Member peer);
+  // `work` is how many more bytes this rank may code before it looks at its sockets again.
+  Time tick(int64_t& work);
+
+ private:
+  struct Row {
+    Value fragment;
+    Time first_sent = kNever;
+    Time send_at = Time::min();
+    Time quiet_from = kNever;  // A keeper that runs is heard again before this.
+    bool was_heard = false;
+    Window::Ticket ticket = Window::kNoTicket;
+  };
+
+  [[nodiscard]] Member keeper_of(uint32_t row) const { return task_.head.rows[row].keeper; }
+  [[nodiscard]] bool is_from_keeper(Member from, uint32_t row) const {
+    return row < rows_.size() && keeper_of(row) == from && rows_[row].first_sent != kNever;
+  }
+  void encode(int64_t& work);
+  void note_word(Row& row);
+  Time send(uint32_t number);
+  Time judge();
+  void end(ScatterResult result);
+
+  CodingParts& parts_;
+  Window& window_;
+  Task task_;
+  std::optional<FragmentEncoder> encoder_;
+  std::vector<Row> rows_;  // None until the block has been coded.
+  std::optional<ScatterResult> result_;
+  Time began_;
+  Time last_kept_;
+  Time ended_;
+  Duration slowest_word_{};  // From a fragment's sending to its keeper's first answer.
+  Time due_;
+  bool awaits_window_ = false;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,105 @@
+#include "coding/scatters.h"
+
+namespace holdfast::core {
+namespace {
+
+// Of the blocks that stay in memory only for keepers that were left out.
+constexpr uint64_t kMostStragglerBytes = uint64_t{32} << 20;
+
+}  // namespace
+
+Scatters::Scatters(CodingParts& parts, BlockSender& blocks)
+    : parts_(parts),
+      blocks_(blocks),
+      window_(parts.context.ranks_per_node(), /*crossings=*/2, parts.context.lateness,
+              parts.context.now, std::make_shared<BaseDelays>(parts.context.least_round_trip)) {}
+
+std::shared_ptr<const Scatter> Scatters::begin(Scatter::Task task) {
+  Scatter*& named = by_name_[task.head.name];
+  std::erase_if(line_, [&](const auto& earlier) { return earlier.get() == named; });
+  named = line_.emplace_back(std::make_shared<Scatter>(parts_, window_, std::move(task))).get();
+  parts_.has_news = true;
+  return line_.back();
+}
+
+Scatter* Scatters::find(StripeName name) const {
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() ? found->second : nullptr;
+}
+
+void Scatters::on(Member from, ScatterOrder&& order) {
+  const Value block = blocks_.find_whole(order.block);
+  if (!order.head.is_well_formed() || block.size() != order.head.size) {
+    return parts_.send(from, Scattered{order.term, order.id, order.head, ScatterResult::kFailed});
+  }
+  Order& known = orders_[order.id];
+  if (known.scatter && known.scatter->head().name == order.head.name) return;
+  const Time deadline = order.time_left.from(parts_.context.now);
+  known = {from, order.term, order.block, deadline,
+           begin({std::move(order.head), order.terms, block, order.is_repeat, deadline})};
+}
+
+void Scatters::on(Member from, const Kept& kept) {
+  if (Scatter* scatter = find(kept.name.stripe)) scatter->on(from, kept);
+}
+
+const Value* Scatters::on(Member from, const Pull& pull) {
+  const FragmentName name = fragment_of(pull.block);
+  Scatter* scatter = find(name.stripe);
+  return scatter != nullptr ? scatter->on_pull(from, name.row, pull.bytes > 0) : nullptr;
+}
+
+void Scatters::on_view() {
+  for (const auto& scatter : line_) scatter->on_view();
+  std::erase_if(orders_, [&](const auto& each) {
+    const Term term = each.second.term;
+    return parts_.context.view->range(term.range).generation != term.generation;
+  });
+}
+
+void Scatters::on_link_lost(Member peer) {
+  for (const auto& scatter : line_) scatter->on_link_lost(peer);
+}
+
+// Returns whether the order is over. A write cannot be ordered without this report. So an origin
+// that has withdrawn its block, and told its caller that the write did not happen, sends none.
+bool Scatters::report(WriteId id, const Order& order) {
+  const Time now = parts_.context.now;
+  if (now >= order.deadline || blocks_.find_whole(order.block).size() == 0) return true;
+  const std::optional<ScatterResult> result = order.scatter->result();
+  if (!result) return false;
+  if (result == ScatterResult::kSafe) blocks_.note_left(order.block);
+  if (result == ScatterResult::kFailed &&
+      is_safe(*parts_.context.view, order.scatter->head(), RowSet::all())) {
+    parts_.context.keepers_missed_at = now;
+  }
+  parts_.send(order.primary, Scattered{order.term, id, order.scatter->head(), *result});
+  return true;
+}
+
+void Scatters::forget_unwanted() {
+  uint64_t straggler_bytes = 0;
+  std::erase_if(line_, [&](const std::shared_ptr<Scatter>& scatter) {
+    if (scatter.use_count() > 1) return false;
+    if (scatter->serves_stragglers() && straggler_bytes < kMostStragglerBytes) {
+      straggler_bytes += scatter->head().size;
+      return false;
+    }
+    by_name_.erase(scatter->head().name);
+    return true;
+  });
+}
+
+Time Scatters::tick() {
+  if (line_.empty() && orders_.empty()) return kNever;
+  forget_unwanted();
+  window_.review(parts_.context.now);
+  Time next = kNever;
+  int64_t work = kCodedBytesPerTurn;
+  for (const auto& scatter : line_) next = std::min(next, scatter->tick(work));
+  std::erase_if(orders_, [&](const auto& each) { return report(each.first, each.second); });
+  // Owners drop their scatters without a word, so look again even if nothing is due.
+  return std::min({next, window_.review(parts_.context.now), parts_.context.now + kSetbackPause});
+}
+
+}  // namespace holdfast::core

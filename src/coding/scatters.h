@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "coding/scatter.h"
+
+namespace holdfast::core {
+
+// Runs a rank's scatters, oldest first: those of its own primaries, and those that other primaries
+// have ordered for the blocks that this rank is writing.
+class Scatters {
+ public:
+  Scatters(CodingParts& parts, BlockSender& blocks);
+
+  // It is given up when the result is dropped, which must not outlive this object.
+  [[nodiscard]] std::shared_ptr<const Scatter> begin(Scatter::Task task);
+
+  void on(Member from, ScatterOrder&& order);
+  void on(Member from, const Kept& kept);
+  // The fragment that is pulled, or null.
+  const Value* on(Member from, const Pull& pull);
+  void on_view();
+  void on_link_lost(Member peer);
+  Time tick();
+
+ private:
+  struct Order {
+    Member primary;
+    Term term;
+    BlockId block;
+    Time deadline;
+    std::shared_ptr<const Scatter> scatter;
+  };
+
+  [[nodiscard]] Scatter* find(StripeName name) const;
+  bool report(WriteId id, const Order& order);
+  void forget_unwanted();
+
+  CodingParts& parts_;
+  BlockSender& blocks_;
+  Window window_;  // For the fragments that are not pulled.
+  std::vector<std::shared_ptr<Scatter>> line_;
+  std::map<StripeName, Scatter*> by_name_;
+  std::map<WriteId, Order> orders_;
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,128 @@
+#include "replication/coded_reads.h"
+
+#include "wire/late_answer.h"
+
+namespace holdfast::core {
+namespace {
+
+// A gather at the primary costs one more crossing of the network, which two readers do not repay.
+constexpr uint32_t kReadsOfHotBlock = 3;
+constexpr size_t kMostCodedReads = size_t{1} << 16;
+
+}  // namespace
+
+bool CodedReads::is_hot_after_read(StripeName name, bool is_repeat) {
+  const Time now = services_.context.now;
+  if (now >= forget_readers_at_) {
+    std::erase_if(readers_,
+                  [&](const auto& each) { return now >= each.second.last + kHotBlockLife; });
+    forget_readers_at_ = now + kHotBlockLife / 4;
+  }
+  Readers& readers = readers_[name];
+  readers = {readers.count + (is_repeat ? 0 : 1), now};
+  return readers.count >= kReadsOfHotBlock;
+}
+
+void CodedReads::say_lost(ReturnPath path) {
+  services_.context.count("read_of_lost_block");
+  services_.replier.answer(std::move(path), {.status = Status::kUnavailable, .is_lost = true});
+}
+
+void CodedReads::answer(Read&& read, Outcome outcome) {
+  const Context& context = services_.context;
+  ReturnPath& path = read.path;
+  const std::optional<Head> head = head_in(outcome.value);
+  if (!head || stripes_.is_lost(*head)) return say_lost(std::move(path));
+  if (path.sharing == Sharing::kMerged) {
+    return services_.replier.pass_back(
+        {std::move(path), Verdict::kOversize, {.number = head->size}});
+  }
+  const bool is_repeat = path.coder == Coder::kOriginAgain;
+  const bool is_hot = is_hot_after_read(head->name, is_repeat);
+  Gathers& gathers = services_.coding.gathers;
+  const bool is_better_here =
+      gathers.has(head->name) || (is_hot && !is_repeat && gathers.has_room_for(head->size));
+  if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||
+      !suits_caller(context, head->fragment_bytes())) {
+    return gather(std::move(read), {outcome.value}, is_hot);
+  }
+  context.count("gather_by_reader");
+  stripes_.lend(*head);
+  path.credit = 0;  // A head is welcome whatever size the reader expected.
+  services_.replier.answer(std::move(path), std::move(outcome));
+}
+
+void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_hot) {
+  const Time now = services_.context.now;
+  if (pending_.size() >= kMostCodedReads) {
+    return services_.replier.pass_back({std::move(read.path), Verdict::kRefused});
+  }
+  Pending pending{std::move(read)};
+  // An origin that has longer asks again by then, and its next attempt shares the gather.
+  const Time latest = now + 2 * kCallDeadline;
+  pending.ends_call = pending.expires < latest;
+  pending.expires = std::min(pending.expires, latest) - kSetbackPause;
+  for (const Value& each : heads) {
+    const std::optional<Head> head = head_in(each);
+    if (!head || stripes_.is_lost(*head)) return say_lost(std::move(pending.path));
+    pending.gathers.emplace_back(
+        services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, pending.expires, is_hot),
+        stripes_.hold(*head));
+  }
+  if (try_to_finish(pending)) return;
+  services_.context.count("gather_by_primary");
+  // The origin and the hops must not take the gather's time for a queue in the network.
+  services_.replier.pass_back({pending.path, Verdict::kHeld});
+  pending_.push_back(std::move(pending));
+}
+
+// Only the next attempt can be told that a block is lost, as that needs a later round.
+bool CodedReads::try_to_finish(Pending& pending) {
+  using enum Gather::State;
+  const auto any_is = [&](Gather::State state) {
+    return std::ranges::any_of(pending.gathers,
+                               [&](const auto& each) { return each.first->state() == state; });
+  };
+  const bool is_late =
+      any_is(kTooLate) || (any_is(kUnderWay) && services_.context.now >= pending.expires);
+  if (is_late || any_is(kFailed)) {
+    for (const auto& [gather, hold] : pending.gathers) {
+      stripes_.on_denied(gather->head(), gather->denied());
+    }
+    if (is_late && pending.ends_call) {
+      services_.replier.answer(std::move(pending.path),
+                               late_answer(pending.gathers.front().first->head().size));
+    } else {
+      services_.replier.pass_back({std::move(pending.path), Verdict::kRefused});
+    }
+    return true;
+  }
+  if (any_is(kUnderWay)) return false;
+  std::vector<Value> blocks;
+  blocks.reserve(pending.gathers.size());
+  for (const auto& [gather, hold] : pending.gathers) blocks.push_back(gather->block());
+  if (std::ranges::any_of(blocks, &Value::is_refused)) {
+    services_.replier.answer(std::move(pending.path), {Status::kUnavailable});
+  } else {
+    pending.finish(std::move(pending.path), std::move(blocks));
+  }
+  return true;
+}
+
+void CodedReads::refuse_all() {
+  for (Pending& pending : std::exchange(pending_, {})) {
+    services_.replier.pass_back({std::move(pending.path), Verdict::kRefused});
+  }
+}
+
+Time CodedReads::tick() {
+  Time next = kNever;
+  pending_.remove_if([&](Pending& pending) {
+    if (try_to_finish(pending)) return true;
+    next = std::min(next, pending.expires);
+    return false;
+  });
+  return next;
+}
+
+}  // namespace holdfast::core

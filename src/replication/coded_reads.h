@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+
+#include "replication/stripes.h"
+
+namespace holdfast::core {
+
+// Finishes the confirmed reads that have found heads. A reader that can gather is sent the head.
+// For any other, and for a block that many read, this rank gathers and answers with the block.
+class CodedReads {
+ public:
+  // Sends the answer, given one block for each head.
+  using Finish = std::function<void(ReturnPath, std::vector<Value>)>;
+  struct Read {
+    ReturnPath path;
+    Time expires = kNever;
+    Finish finish;
+  };
+
+  CodedReads(const Services& services, Stripes& stripes) : services_(services), stripes_(stripes) {}
+
+  // For a get or a wait, whose outcome has a head for its value.
+  void answer(Read&& read, Outcome outcome);
+  void gather(Read&& read, const std::vector<Value>& heads, bool is_hot = false);
+  // For the end of a generation. Origins do not send their gets again by themselves if the same
+  // rank serves the next.
+  void refuse_all();
+  Time tick();
+
+ private:
+  struct Pending : Read {
+    std::vector<std::pair<std::shared_ptr<const Gather>, Stripes::Hold>> gathers;
+    bool ends_call = false;  // When it expires.
+  };
+  struct Readers {
+    uint32_t count = 0;
+    Time last;
+  };
+
+  [[nodiscard]] bool is_hot_after_read(StripeName name, bool is_repeat);
+  void say_lost(ReturnPath path);
+  bool try_to_finish(Pending& pending);
+
+  const Services& services_;
+  Stripes& stripes_;
+  std::list<Pending> pending_;
+  std::map<StripeName, Readers> readers_;
+  Time forget_readers_at_;
+};
+
+}  // namespace holdfast::core

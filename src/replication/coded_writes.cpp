@@ -1,0 +1,241 @@
+#include "replication/coded_writes.h"
+
+namespace holdfast::core {
+namespace {
+
+// An origin offers its block again more often than this, for as long as it waits.
+constexpr Duration kOriginSilence = 2 * kSilentBackstops * kResendBackstop;
+// The blocks of failed tries may add up to this part of the free room, and this much more.
+constexpr uint64_t kRoomPerFailedByte = 4;
+constexpr uint64_t kFailedBytesInAnyCase = uint64_t{8} << 20;
+
+// A head that describes only the block.
+Head head_for(const CodedWrites::Write& write) {
+  const Value& value = write.request.value;
+  const BlockHandle block =
+      write.offer.value_or(BlockHandle{.size = static_cast<uint32_t>(value.size()),
+                                       .checksum = value.checksum(),
+                                       .digest = value.digest()});
+  return {.size = block.size, .checksum = block.checksum, .digest = block.digest};
+}
+
+}  // namespace
+
+const CodeChoice* CodedWrites::code() {
+  const View& view = *services_.context.view;
+  if (std::exchange(chosen_in_, view.epoch()) != view.epoch()) {
+    choice_ = code_in(view, term_.range);
+    whole_until_ = Time::min();
+  }
+  return choice_ && services_.context.now >= whole_until_ ? &*choice_ : nullptr;
+}
+
+// A later attempt at the same write takes the place of the earlier one, and keeps its stripe.
+void CodedWrites::add(Write&& write) {
+  const auto [entry, is_new] = pending_.try_emplace(write.request.write_id());
+  Pending& pending = entry->second;
+  if (!is_new && !pending.offer) {
+    write.request.value = pending.request.value;
+    write.offer.reset();
+  } else if (pending.result != ScatterResult::kSafe) {
+    pending.began = kNever;
+    pending.result.reset();
+  }
+  static_cast<Write&>(pending) = std::move(write);
+}
+
+void CodedWrites::on(Member from, Scattered&& scattered) {
+  const auto found = pending_.find(scattered.id);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  if (!pending.offer || pending.offer->source != from || !pending.stripe.hold ||
+      pending.stripe.head.name != scattered.head.name || !scattered.head.is_well_formed()) {
+    return;
+  }
+  pending.stripe.head = std::move(scattered.head);
+  pending.result = scattered.result;
+}
+
+// The order or the report may have been lost.
+void CodedWrites::on_link_lost(Member peer) {
+  for (auto& [id, pending] : pending_) {
+    if (pending.offer && pending.offer->source == peer && !pending.result) {
+      pending.result = ScatterResult::kFailed;
+    }
+  }
+}
+
+CodedWrites::Stripe CodedWrites::take_failed_try(const std::string& key, const Head& block) {
+  const auto found = std::ranges::find_if(failed_, [&](const FailedTry& each) {
+    const Head& head = each.stripe.head;
+    return head.digest == block.digest && head.size == block.size && each.key == key &&
+           is_safe(*services_.context.view, head, RowSet::all());
+  });
+  if (found == failed_.end()) return {};
+  services_.context.count("stripe_resumed");
+  Stripe stripe = std::move(found->stripe);
+  failed_.erase(found);
+  return stripe;
+}
+
+// Calm reads use only the data rows, so each stripe begins at another keeper.
+CodedWrites::Stripe CodedWrites::new_stripe(Head block, const CodeChoice& choice) {
+  const Context& context = services_.context;
+  block.name = {context.self, services_.coding.draw_serial()};
+  block.data_rows = choice.code.data;
+  const size_t first = context.random();
+  for (size_t row = 0; row < choice.keepers.size(); ++row) {
+    const Rank keeper = choice.keepers[(first + row) % choice.keepers.size()];
+    block.rows.push_back({context.view->member(keeper)});
+  }
+  Stripes::Hold hold = stripes_.hold(block);
+  return {std::move(block), context.view->epoch(), std::move(hold)};
+}
+
+// A rewrite gets no credit for what it replaces, so it never takes a keeper past its budget.
+KeepTerms CodedWrites::terms_for(const Pending& pending) const {
+  const Head& head = pending.stripe.head;
+  KeepTerms terms{.range = term_.range,
+                  .made_in = pending.stripe.made_in,
+                  .is_rewrite = is_rewrite(pending.request.write_id())};
+  const std::optional<Row> row = replica_.table.find(pending.request.key);
+  if (!row) return terms;
+  const std::optional<Head> old = row->head();
+  const auto replaced = static_cast<uint32_t>(
+      fragment_size(row->whole_size(), old ? old->data_rows : head.data_rows));
+  if (terms.is_rewrite) {
+    terms.may_use_repair_room = !pending.is_optional || head.fragment_bytes() <= replaced;
+  } else {
+    terms.replaced_bytes = replaced;
+    terms.may_use_repair_room = head.size <= row->whole_size();
+  }
+  return terms;
+}
+
+void CodedWrites::begin(WriteId id, Pending& pending) {
+  const Context& context = services_.context;
+  const Request& request = pending.request;
+  Stripe& stripe = pending.stripe;
+  pending.began = context.now;
+  if (!stripe.hold) stripe = take_failed_try(request.key, head_for(pending));
+  const bool is_repeat = stripe.hold != nullptr;
+  if (!is_repeat) {
+    const CodeChoice* choice = code();
+    if (choice == nullptr) {
+      pending.result = ScatterResult::kFailed;
+      return;
+    }
+    stripe = new_stripe(head_for(pending), *choice);
+  }
+  if (pending.offer) {
+    context.count("scatter_by_origin");
+    services_.coding.send(
+        pending.offer->source,
+        ScatterOrder{term_, id, pending.offer->block, stripe.head, terms_for(pending), is_repeat,
+                     TimeLeft::until(request.expires, context.now)});
+  } else {
+    context.count("scatter_by_primary");
+    pending.scatter = services_.coding.scatters.begin(
+        {stripe.head, terms_for(pending), request.value, is_repeat, request.expires});
+  }
+}
+
+// Without a digest, a repeat cannot be told from a write of other bytes.
+void CodedWrites::keep_for_repeat(Pending& pending) {
+  if (!pending.stripe.hold || pending.stripe.head.digest == 0) return;
+  failed_.push_back(
+      {pending.request.key, std::move(pending.stripe), services_.context.now + kExpectedBack});
+  trim_failed_tries();
+}
+
+void CodedWrites::trim_failed_tries() {
+  const uint64_t limit = kFailedBytesInAnyCase + services_.room().now / kRoomPerFailedByte;
+  uint64_t bytes = 0;
+  for (const FailedTry& each : failed_) bytes += each.stripe.head.size;
+  for (; bytes > limit && failed_.size() > 1; failed_.pop_front()) {
+    bytes -= failed_.front().stripe.head.size;
+  }
+}
+
+// These two return whether the write has come to an end here.
+bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& ready) {
+  const Context& context = services_.context;
+  const bool has_stripe = pending.stripe.hold != nullptr;
+  if (has_stripe && !is_safe(*context.view, pending.stripe.head, RowSet::all())) {
+    context.count("stripe_begun_again");
+    pending.stripe = {};
+    pending.scatter.reset();
+    pending.result.reset();
+    pending.began = kNever;
+    return advance(id, pending, ready);
+  }
+  if (pending.offer) {
+    context.count("scatter_taken_over");
+    keep_for_repeat(pending);
+    pulls_.push_back(std::move(pending.pull));
+  } else if (!pending.is_optional) {
+    context.count("block_stored_whole");
+    if (has_stripe && pending.stripe.made_in == context.view->epoch()) {
+      whole_until_ = context.now + kPromisedBound;
+    }
+    ready.emplace_back(std::move(pending.request)).room = pending.room;
+  }
+  return true;
+}
+
+bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& ready) {
+  const Time now = services_.context.now;
+  Request& request = pending.request;
+  if (now >= request.expires || replica_.records.find(id) != nullptr ||
+      replica_.records.is_stale(id)) {
+    keep_for_repeat(pending);
+    request.cancel();
+  } else {
+    if (pending.began == kNever && !pending.result && pending.room->is_granted) begin(id, pending);
+    if (pending.scatter && pending.scatter->result()) {
+      pending.result = pending.scatter->result();
+      pending.stripe.head = pending.scatter->head();
+    }
+    if (!pending.result && pending.offer && pending.began != kNever) {
+      if (now >= pending.began + kOriginSilence) pending.result = ScatterResult::kFailed;
+      due_ = std::min(due_, pending.began + kOriginSilence);
+    }
+    if (!pending.result) {
+      due_ = std::min(due_, request.expires);
+      return false;
+    }
+    if (pending.result == ScatterResult::kFull) {
+      request.value = Value::refused(pending.stripe.head.size);
+    } else if (pending.result == ScatterResult::kSafe && stripes_.is_safe(pending.stripe.head)) {
+      request.value.note_stored();  // So that the receiver does not keep it for a repeat.
+      request.value = value_of(pending.stripe.head);
+      request.room = std::make_shared<std::pair<BlockRoom::Ticket, Stripes::Hold>>(
+          pending.room, pending.stripe.hold);
+    } else {
+      return on_failed(id, pending, ready);
+    }
+  }
+  request.was_block = true;
+  ready.push_back(std::move(request));
+  return true;
+}
+
+std::vector<Request> CodedWrites::take_ready() {
+  std::vector<Request> ready;
+  due_ = kNever;
+  if (pending_.empty() && failed_.empty()) return ready;
+  const Time now = services_.context.now;
+  for (auto each = pending_.begin(); each != pending_.end();) {
+    each = advance(each->first, each->second, ready) ? pending_.erase(each) : std::next(each);
+  }
+  // A block that this rank has already arrives at once, and is added here again.
+  for (const auto& pull : std::exchange(pulls_, {})) {
+    pull();
+    due_ = now;
+  }
+  while (!failed_.empty() && now >= failed_.front().until) failed_.pop_front();
+  if (!failed_.empty()) due_ = std::min(due_, failed_.front().until);
+  return ready;
+}
+
+}  // namespace holdfast::core

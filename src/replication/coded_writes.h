@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "replication/block_room.h"
+#include "replication/stripes.h"
+
+namespace holdfast::core {
+
+// Turns the writes of blocks into writes of heads, as Staging does for whole copies. It names each
+// stripe and chooses its keepers, and has the origin scatter the block or does so here.
+//
+// If the origin cannot reach enough keepers, the block is pulled and scattered from here. If this
+// rank cannot either, it is stored in whole copies.
+class CodedWrites {
+ public:
+  struct Write {
+    Request request;
+    BlockRoom::Ticket room;
+    // For a block that is still at its origin: the offer, and what pulls it here after all.
+    std::optional<BlockHandle> offer;
+    std::function<void()> pull;
+    bool is_optional = false;  // A rewrite of a block that is safe as it is.
+  };
+
+  CodedWrites(const Services& services, const Replica& replica, Stripes& stripes, Term term)
+      : services_(services), replica_(replica), stripes_(stripes), term_(term) {}
+
+  // How blocks are coded now. Null if they are stored whole.
+  [[nodiscard]] const CodeChoice* code();
+  [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
+  void add(Write&& write);
+  void on(Member from, Scattered&& scattered);
+  void on_link_lost(Member peer);
+  void forget_failed_tries() { failed_.clear(); }
+
+  // Takes out the writes that have come to an end here. The value of each is its head, or the block
+  // if it is to be stored whole, or refused. Those whose time is up are cancelled.
+  std::vector<Request> take_ready();
+  [[nodiscard]] Time due() const { return due_; }
+
+ private:
+  struct Stripe {
+    Head head;
+    Epoch made_in;
+    Stripes::Hold hold;
+  };
+  struct Pending : Write {
+    Stripe stripe;                           // Without a hold until the write has its room.
+    Time began = kNever;                     // When the scatter did, or was last ordered.
+    std::shared_ptr<const Scatter> scatter;  // If it runs here.
+    std::optional<ScatterResult> result;
+  };
+  // The stripe of a write that was never ordered. A repeat of the write goes on with it.
+  struct FailedTry {
+    std::string key;
+    Stripe stripe;
+    Time until;
+  };
+
+  [[nodiscard]] Stripe take_failed_try(const std::string& key, const Head& block);
+  [[nodiscard]] Stripe new_stripe(Head block, const CodeChoice& choice);
+  [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;
+  void begin(WriteId id, Pending& pending);
+  void keep_for_repeat(Pending& pending);
+  void trim_failed_tries();
+  bool advance(WriteId id, Pending& pending, std::vector<Request>& ready);
+  bool on_failed(WriteId id, Pending& pending, std::vector<Request>& ready);
+
+  const Services& services_;
+  const Replica& replica_;
+  Stripes& stripes_;
+  Term term_;
+  std::optional<Epoch> chosen_in_;
+  std::optional<CodeChoice> choice_;
+  Time whole_until_ = Time::min();  // This rank has failed to reach enough keepers.
+  std::map<WriteId, Pending> pending_;
+  std::deque<FailedTry> failed_;  // Oldest first.
+  std::vector<std::function<void()>> pulls_;
+  Time due_ = kNever;
+};
+
+}  // namespace holdfast::core

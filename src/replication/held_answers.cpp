@@ -1,0 +1,45 @@
+#include "replication/held_answers.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kHeldReviewPeriod = milliseconds(5);
+
+}  // namespace
+
+bool HeldAnswers::must_wait(const Outcome& outcome, bool is_settle) {
+  if (outcome.status != Status::kOk || replica_.table.heads().empty()) return false;
+  bool waits = false;
+  for (const StripeName name : replica_.table.heads().of_version(outcome.version)) {
+    const std::optional<Stripes::Stored> stored = stripes_.find(name);
+    if (!stored || stripes_.is_safe(stored->head)) continue;
+    if (is_settle && (stripes_.is_lost(stored->head) || rewrites_.has_failed(name))) continue;
+    rewrites_.hurry(name);
+    waits = true;
+  }
+  return waits;
+}
+
+void HeldAnswers::answer(ReturnPath path, Outcome outcome, bool is_settle) {
+  if (!must_wait(outcome, is_settle)) {
+    return services_.replier.answer(std::move(path), std::move(outcome));
+  }
+  services_.context.count("answer_held_for_rewrite");
+  held_.push_back({std::move(path), std::move(outcome), is_settle,
+                   services_.context.now + kSilentBackstops * kResendBackstop});
+}
+
+Time HeldAnswers::tick() {
+  const Time now = services_.context.now;
+  if (!held_.empty() && now >= review_at_) {
+    review_at_ = now + kHeldReviewPeriod;
+    std::erase_if(held_, [&](const Held& held) {
+      if (must_wait(held.outcome, held.is_settle)) return now >= held.until;
+      services_.replier.answer(held.path, held.outcome);
+      return true;
+    });
+  }
+  return held_.empty() ? kNever : review_at_;
+}
+
+}  // namespace holdfast::core

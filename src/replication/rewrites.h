@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/coded_writes.h"
+
+namespace holdfast::core {
+
+// Rebuilds a range's blocks, one at a time: it gathers each and writes it again, in the code that
+// suits the view, or in whole copies if none does. The key keeps its version, and the rewrite has
+// no effect if the key has been written meanwhile.
+class Rewrites {
+ public:
+  using AskForRoom = std::function<BlockRoom::Ticket(const Request&)>;
+
+  Rewrites(const Services& services, const Replica& replica, Stripes& stripes, CodedWrites& writes,
+           Term term, AskForRoom ask_for_room);
+
+  // Something waits for this block, so it goes first, whether or not it seems to need it.
+  void hurry(StripeName name);
+  // Whether its last rewrite has failed, for want of room or of fragments, or none can be made.
+  [[nodiscard]] bool has_failed(StripeName name) const {
+    return !takes_writes_ || failed_.contains(name);
+  }
+
+  void on_commit(const Entry& entry);
+  Time tick();
+  // Whether a rewrite has ended since then.
+  [[nodiscard]] bool is_between_blocks() const {
+    return takes_writes_ && job_ && !job_->gather && job_->write.expired();
+  }
+
+ private:
+  // The first two keep to no rate.
+  enum class Urgency : uint8_t {
+    kAwaited,
+    kCritical,    // It has no fragment to spare, or is unsafe without a keeper that is leaving.
+    kUnsafe,      // Even if its silent keepers return.
+    kImprovable,  // It is safe, but lacks two keepers, or is whole and could be coded.
+    kOutOfReach,  // It can be gathered only if suspended keepers answer.
+  };
+  struct Need {
+    Urgency urgency;
+    uint32_t spare_rows = 0;
+    std::string key;
+
+    auto operator<=>(const Need&) const = default;
+  };
+  struct Job {
+    Need need;
+    Version version = 0;
+    std::optional<StripeName> stripe;  // None for a whole block.
+    std::shared_ptr<const Gather> gather;
+    Stripes::Hold hold;
+    std::weak_ptr<const void> write;  // It lasts until the write has committed or been given up.
+  };
+
+  [[nodiscard]] RowSet hopeful_rows(const Head& head);
+  [[nodiscard]] std::optional<Need> need_of(const Row& row);
+  void consider(StripeName name);
+  void on_view();
+  void scan_heads();
+  void scan_whole_blocks();
+  Time begin_next();
+  void write(Job& job, const Value& block);
+  [[nodiscard]] bool advance(Job& job);
+  void end(const Job& job);
+
+  const Services& services_;
+  const Replica& replica_;
+  Stripes& stripes_;
+  CodedWrites& writes_;
+  Term term_;
+  AskForRoom ask_for_room_;
+
+  std::optional<Epoch> epoch_;
+  bool takes_writes_ = true;
+  std::vector<StripeName> committed_;  // Since the last tick.
+  // Until then keepers may yet confirm the rows that they had not: of any head, and of new ones.
+  Time listed_by_;
+  std::map<StripeName, Time> fresh_;
+  Time scan_at_ = kNever;
+  std::optional<StripeName> scan_from_;
+  Time walk_at_ = kNever;
+  std::optional<std::string> walk_from_;
+
+  std::set<Need> line_;
+  std::set<StripeName> hurried_;
+  std::set<StripeName> failed_;
+  std::optional<Job> job_;
+  uint64_t last_number_ = 0;
+  uint32_t failures_ = 0;  // In a row.
+  Time paused_until_ = Time::min();
+  Time paced_from_ = Time::min();
+};
+
+}  // namespace holdfast::core

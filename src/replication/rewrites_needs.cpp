@@ -1,0 +1,157 @@
+// Which of a range's blocks need rewriting, and how soon.
+#include "replication/rewrites.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr int kHeadsScannedAtOnce = 256;
+constexpr int kRowsWalkedAtOnce = 4096;
+// By then a keeper that runs has listed its fragments, even if it had to try a few times.
+constexpr Duration kAwaitInventories = seconds(10);
+// One missing keeper is within the odds that codes are chosen for, and is not worth the traffic.
+constexpr uint32_t kMissingKeepersWorthARewrite = 2;
+
+}  // namespace
+
+Rewrites::Rewrites(const Services& services, const Replica& replica, Stripes& stripes,
+                   CodedWrites& writes, Term term, AskForRoom ask_for_room)
+    : services_(services),
+      replica_(replica),
+      stripes_(stripes),
+      writes_(writes),
+      term_(term),
+      ask_for_room_(std::move(ask_for_room)),
+      listed_by_(services.context.now + kAwaitInventories) {}
+
+// The rows that count, or may soon. It has the heads scanned again when one of those hopes ends.
+RowSet Rewrites::hopeful_rows(const Head& head) {
+  const Context& context = services_.context;
+  const View& view = *context.view;
+  const RowSet confirmed = stripes_.confirmed(head);
+  const auto lasts_until = [&](Time end) {
+    if (context.now < end) scan_at_ = std::min(scan_at_, end);
+    return context.now < end;
+  };
+  return head.rows_where([&](uint32_t row) {
+    const Member keeper = head.rows[row].keeper;
+    if (!view.is_current(keeper) || view.is_leaving(keeper.rank)) return false;
+    if (!confirmed.has(row) && !fresh_.contains(head.name) && !lasts_until(listed_by_))
+      return false;
+    if (view.is_up(keeper)) return true;
+    const RankState& state = view.state(keeper.rank);
+    auto& [epoch, noticed] = services_.repair.silent_keepers[keeper.rank];
+    if (std::exchange(epoch, state.since) != state.since) noticed = context.now;
+    return state.keeps_its_places() && lasts_until(noticed + context.settings.repair_delay);
+  });
+}
+
+std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
+  const View& view = *services_.context.view;
+  const CodeChoice* choice = writes_.code();
+  const auto need = [&](Urgency urgency, uint32_t spare_rows) {
+    return Need{urgency, spare_rows, std::string(row.key())};
+  };
+  if (!replica_.knows(row.key(), services_.own_first(term_.range))) return std::nullopt;
+  const std::optional<Head> head = row.head();
+  if (!head) {
+    if (choice == nullptr || row.value_size() <= kMostLoggedBytes) return std::nullopt;
+    return need(Urgency::kImprovable, kMostRows);
+  }
+  if (stripes_.is_lost(*head)) return std::nullopt;
+  if (hurried_.contains(head->name)) return need(Urgency::kAwaited, 0);
+
+  const RowSet hopeful = hopeful_rows(*head);
+  const RowSet up =
+      head->rows_where([&](uint32_t each) { return view.is_up(head->rows[each].keeper); });
+  const uint32_t present = RowSet{up.bits & stripes_.confirmed(*head).bits}.size();
+  const uint32_t spare_rows = present - std::min(present, head->data_rows);
+  if (up.size() < head->data_rows) return need(Urgency::kOutOfReach, 0);
+  if (spare_rows == 0 || (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
+    return need(Urgency::kCritical, spare_rows);
+  }
+  if (!survives_faults(view.layout(), *head, hopeful)) return need(Urgency::kUnsafe, spare_rows);
+  if (choice == nullptr || std::max(head->rows.size(), choice->keepers.size()) <
+                               hopeful.size() + kMissingKeepersWorthARewrite) {
+    return std::nullopt;
+  }
+  return need(Urgency::kImprovable, spare_rows);
+}
+
+void Rewrites::consider(StripeName name) {
+  const HeadIndex::Keys& keys = replica_.table.heads().keys();
+  const auto key = keys.find(name);
+  const std::optional<Row> row =
+      key != keys.end() ? replica_.table.find(key->second) : std::nullopt;
+  if (std::optional<Need> need = row ? need_of(*row) : std::nullopt) line_.insert(std::move(*need));
+}
+
+void Rewrites::hurry(StripeName name) {
+  if (stripes_.find(name) && hurried_.insert(name).second) consider(name);
+}
+
+void Rewrites::on_commit(const Entry& entry) {
+  const Context& context = services_.context;
+  if (!stores(entry.effect) || !context.view->codes_blocks()) return;
+  if (entry.value.is_block()) walk_at_ = std::min(walk_at_, context.now + kExpectedBack);
+  const std::optional<Head> head = head_in(entry.value);
+  if (!head) return;
+  if (head->sure.size() < head->rows.size() && head->name.maker == context.self) {
+    fresh_[head->name] = context.now + kAwaitInventories;
+  }
+  committed_.push_back(head->name);
+}
+
+// Paced rewrites begin at a random moment, so that a crew's primaries do not all begin at once.
+void Rewrites::on_view() {
+  const Context& context = services_.context;
+  scan_at_ = context.now;
+  if (replica_.table.may_have_whole_blocks()) {
+    walk_at_ = std::min(walk_at_, context.now + context.settings.repair_delay);
+  }
+  failures_ = 0;
+  paused_until_ = Time::min();
+  if (line_.empty()) paced_from_ = context.now + Duration(context.random() % kHoldUp.count());
+}
+
+void Rewrites::scan_heads() {
+  const Time now = services_.context.now;
+  const HeadIndex::Keys& keys = replica_.table.heads().keys();
+  for (const StripeName name : std::exchange(committed_, {})) consider(name);
+  // This rank's names rise with time.
+  while (!fresh_.empty() && now >= fresh_.begin()->second)
+    consider(fresh_.extract(fresh_.begin()).key());
+  if (!scan_from_ && now >= scan_at_) {
+    scan_at_ = kNever;
+    scan_from_.emplace();
+    for (auto* names : {&hurried_, &failed_}) {
+      std::erase_if(*names, [&](StripeName name) { return !keys.contains(name); });
+    }
+  }
+  if (!scan_from_) return;
+  auto next = keys.lower_bound(*scan_from_);
+  for (int count = 0; next != keys.end() && count < kHeadsScannedAtOnce; ++next, ++count) {
+    consider(next->first);
+  }
+  scan_from_ = next == keys.end() ? std::nullopt : std::optional(next->first);
+}
+
+void Rewrites::scan_whole_blocks() {
+  if (!walk_from_ && services_.context.now >= walk_at_) {
+    walk_at_ = kNever;
+    if (writes_.code() != nullptr) walk_from_.emplace();
+  }
+  if (!walk_from_) return;
+  const std::string from = *std::exchange(walk_from_, std::nullopt);
+  int count = 0;
+  replica_.table.walk(Cursor::at(from), [&](uint64_t /*position*/, const Row& row) {
+    if (++count > kRowsWalkedAtOnce) {
+      walk_from_ = row.key();
+      return false;
+    }
+    if (row.value_size() <= kMostLoggedBytes) return true;
+    if (std::optional<Need> need = need_of(row)) line_.insert(std::move(*need));
+    return true;
+  });
+}
+
+}  // namespace holdfast::core

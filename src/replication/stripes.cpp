@@ -1,0 +1,180 @@
+#include "replication/stripes.h"
+
+#include "coding/policy.h"
+
+namespace holdfast::core {
+namespace {
+
+// The Drops of this period share their messages, unless the blocks that they free add up to so many
+// bytes, or to this part of the free room. Each message wakes a keeper.
+constexpr Duration kDropPeriod = milliseconds(100);
+constexpr uint64_t kMostUndroppedBytes = uint64_t{8} << 20;
+constexpr uint64_t kRoomPerUndroppedByte = 16;
+// Replaced blocks that readers may be gathering take this part of the free room, and one more.
+constexpr uint64_t kRoomPerLentByte = 8;
+
+}  // namespace
+
+Stripes::Watched& Stripes::watch(const Head& head) {
+  const auto [entry, is_new] = watched_.try_emplace(head.name);
+  if (is_new) entry->second.head = head;
+  return entry->second;
+}
+
+Stripes::Hold Stripes::hold(const Head& head) {
+  Watched& watched = watch(head);
+  Hold hold = watched.hold.lock();
+  if (!hold) watched.hold = hold = std::make_shared<char>();
+  return hold;
+}
+
+void Stripes::lend(const Head& head) {
+  watch(head).lent_until = services_.context.now + kHoldUp + services_.context.slack();
+}
+
+std::optional<Stripes::Stored> Stripes::find(StripeName name) const {
+  const HeadIndex::Keys& keys = replica_.table.heads().keys();
+  const auto key = keys.find(name);
+  if (key == keys.end() || !replica_.knows(key->second, services_.own_first(term_.range))) {
+    return std::nullopt;
+  }
+  const std::optional<Row> row = replica_.table.find(key->second);
+  std::optional<Head> head = row ? row->head() : std::nullopt;
+  if (!row || !head) return std::nullopt;
+  return Stored{key->second, row->version(), std::move(*head)};
+}
+
+RowSet Stripes::confirmed(const Head& head) const {
+  const auto found = reports_.find(head.name);
+  if (found == reports_.end()) return head.sure;
+  return {(head.sure.bits & ~found->second.denied.bits) | found->second.listed.bits};
+}
+
+bool Stripes::is_safe(const Head& head) const {
+  return core::is_safe(*services_.context.view, head, confirmed(head));
+}
+
+bool Stripes::is_within_reach(const Head& head) const {
+  const RowSet known = confirmed(head);
+  const auto is_there = [&](uint32_t row) {
+    return known.has(row) && services_.context.view->is_up(head.rows[row].keeper);
+  };
+  return head.rows_where(is_there).size() >= head.data_rows;
+}
+
+bool Stripes::is_lost(const Head& head) const {
+  RowSet missing;
+  if (const auto found = reports_.find(head.name);
+      found != reports_.end() && found->second.round <= pipeline_.confirmed()) {
+    missing = {found->second.denied.bits & ~found->second.listed.bits};
+  }
+  const RowSet left = head.rows_where([&](uint32_t row) {
+    return !missing.has(row) && !services_.context.view->is_gone(head.rows[row].keeper);
+  });
+  return left.size() < head.data_rows;
+}
+
+void Stripes::on_denied(const Head& head, RowSet rows) {
+  if (rows.size() == 0 || !is_in_table(head.name)) return;
+  Reports& reports = reports_[head.name];
+  if ((rows.bits & ~reports.denied.bits) == 0) return;
+  reports.denied.bits |= rows.bits;
+  reports.round = pipeline_.want_round();
+}
+
+void Stripes::on_commit(const Entry& entry) {
+  if (replica_.table.heads().empty()) return;
+  for_each_key(entry, [&](const std::string& key) {
+    const std::optional<Row> row = replica_.table.find(key);
+    const std::optional<Head> replaced = row ? row->head() : std::nullopt;
+    if (!replaced) return;
+    watch(*replaced);
+    reports_.erase(replaced->name);
+    undropped_bytes_ += replaced->size;
+    // The caller of an erase may want the room next.
+    if (!entry.value.is_head() ||
+        undropped_bytes_ >=
+            std::min(kMostUndroppedBytes, services_.room().now / kRoomPerUndroppedByte)) {
+      review_at_ = services_.context.now;
+    }
+  });
+}
+
+// Whether no follower can have an entry that this primary has neither committed nor made itself.
+bool Stripes::has_only_tail() {
+  if (pipeline_.round() == 0) pipeline_.want_round();
+  return services_.context.view->serves(term_.range) && pipeline_.confirmed() > 0 &&
+         replica_.committed() >= pipeline_.inherited();
+}
+
+void Stripes::note_listed(Member from, FragmentName name) {
+  const std::optional<Stored> stored = find(name.stripe);
+  if (!stored || name.row >= stored->head.rows.size() ||
+      stored->head.rows[name.row].keeper != from || confirmed(stored->head).has(name.row)) {
+    return;
+  }
+  services_.context.count("late_fragment_confirmed");
+  reports_[name.stripe].listed.add(name.row);
+}
+
+void Stripes::on(Member from, const Inventory& inventory) {
+  if (inventory.lacks_room) drop_unneeded(/*lacks_room=*/true);
+  // To a filler, an unknown name may be that of a head which it has yet to get.
+  const bool knows_all = has_only_tail() && services_.own_first(term_.range) == kWholeLog;
+  Drop answer{.range = term_.range, .inventory = inventory.number};
+  for (const FragmentName name : inventory.names) {
+    if (is_in_table(name.stripe)) {
+      answer.stored.push_back(name.stripe);
+      note_listed(from, name);
+    } else if (knows_all && !watched_.contains(name.stripe) && !replica_.cuts.needs(name.stripe)) {
+      services_.context.count("orphan_fragment_dropped");
+      answer.names.push_back(name.stripe);
+    }
+  }
+  services_.coding.send(from, std::move(answer));
+}
+
+// A watched stripe was named by this primary, or was in its table. If it is neither held nor there
+// now, it was never ordered, or a committed entry has replaced it.
+void Stripes::drop_unneeded(bool lacks_room) {
+  const Time now = services_.context.now;
+  const uint64_t lent_limit = lacks_room ? 0 : services_.room().now / kRoomPerLentByte + 1;
+  uint64_t lent_bytes = 0;
+  std::map<Member, Drop> drops;
+  due_ = kNever;
+  undropped_bytes_ = 0;
+  std::erase_if(watched_, [&](const auto& each) {
+    const auto& [name, watched] = each;
+    if (!watched.hold.expired()) return false;
+    const bool is_stored = is_in_table(name);
+    if (now < watched.lent_until && (is_stored || lent_bytes < lent_limit)) {
+      lent_bytes += is_stored ? 0 : watched.head.size;
+      due_ = std::min(due_, watched.lent_until);
+      return false;
+    }
+    if (is_stored) return true;
+    if (replica_.cuts.needs(name)) {
+      due_ = std::min(due_, now + kHoldUp);
+      return false;
+    }
+    for (const Head::Fragment& row : watched.head.rows) drops[row.keeper].names.push_back(name);
+    services_.coding.gathers.forget(name);
+    return true;
+  });
+  for (auto& [keeper, drop] : drops) {
+    drop.range = term_.range;
+    // A keeper that returns lists all that it has.
+    if (services_.context.view->is_up(keeper)) services_.coding.send(keeper, std::move(drop));
+  }
+}
+
+Time Stripes::tick() {
+  if (watched_.empty()) return kNever;
+  const Time now = services_.context.now;
+  if (now < review_at_) return review_at_;
+  review_at_ = now + kDropPeriod;
+  drop_unneeded(/*lacks_room=*/false);
+  return due_;
+}
+
+}  // namespace holdfast::core

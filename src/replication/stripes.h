@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replication/pipeline.h"
+
+namespace holdfast::core {
+
+// What a primary knows of its range's stripes, and the one place that frees them.
+//
+// A stripe is dropped once no table, cut, write or read needs it. Only the primary that named it
+// can order its head, and does so once. So a dropped name never becomes current again, and a Drop
+// stays true however late it comes. See journal/coding.md.
+class Stripes {
+ public:
+  using Hold = std::shared_ptr<const void>;
+  struct Stored {
+    std::string key;
+    Version version = 0;
+    Head head;
+  };
+
+  Stripes(const Services& services, const Replica& replica, Pipeline& pipeline, Term term)
+      : services_(services), replica_(replica), pipeline_(pipeline), term_(term) {}
+
+  // The stripe is not dropped while the result lasts. A new one must be held until its head has
+  // committed.
+  [[nodiscard]] Hold hold(const Head& head);
+  // A reader is about to gather it, so it outlasts an overwrite for a moment if there is room.
+  void lend(const Head& head);
+
+  // The committed row. Nothing if this rank is a filler, and does not know that row to be right.
+  [[nodiscard]] std::optional<Stored> find(StripeName name) const;
+  // The rows that their keepers have confirmed, to the coder or since. Those may be down now.
+  [[nodiscard]] RowSet confirmed(const Head& head) const;
+  [[nodiscard]] bool is_safe(const Head& head) const;
+  [[nodiscard]] bool is_within_reach(const Head& head) const;  // Enough of its keepers are up.
+  // Whether too few fragments of a committed head remain, on any process that might return.
+  [[nodiscard]] bool is_lost(const Head& head) const;
+  void on_denied(const Head& head, RowSet rows);  // As a gather found.
+
+  void on_commit(const Entry& entry);  // Before it is applied.
+  void on(Member from, const Inventory& inventory);
+  Time tick();
+
+ private:
+  // A stripe that may soon be needed no more.
+  struct Watched {
+    Head head;
+    std::weak_ptr<const void> hold;
+    Time lent_until = Time::min();
+  };
+  // What keepers have said in this generation, where it differs from the head.
+  struct Reports {
+    RowSet listed;
+    RowSet denied;
+    uint64_t round = 0;  // Until this is confirmed, a later primary may have dropped those rows.
+  };
+
+  Watched& watch(const Head& head);
+  [[nodiscard]] bool is_in_table(StripeName name) const {
+    return replica_.table.heads().keys().contains(name);
+  }
+  [[nodiscard]] bool has_only_tail();
+  void note_listed(Member from, FragmentName name);
+  void drop_unneeded(bool lacks_room);
+
+  const Services& services_;
+  const Replica& replica_;
+  Pipeline& pipeline_;
+  Term term_;
+  std::map<StripeName, Watched> watched_;
+  std::map<StripeName, Reports> reports_;
+  uint64_t undropped_bytes_ = 0;  // Of the blocks replaced since the last review.
+  Time review_at_;
+  Time due_ = kNever;
+};
+
+}  // namespace holdfast::core

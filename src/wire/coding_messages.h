@@ -1,0 +1,106 @@
+#pragma once
+
+#include <variant>
+
+#include "wire/head.h"
+#include "wire/replication_messages.h"
+
+namespace holdfast::core {
+
+struct FragmentName {
+  StripeName stripe;
+  uint8_t row = 0;
+
+  auto operator<=>(const FragmentName&) const = default;
+  HOLDFAST_FIELDS(stripe, row)
+};
+
+// A fragment is pulled as any block is. Its ID follows from its name, so it needs no offer.
+inline constexpr uint64_t kFragmentBit = uint64_t{1} << 63;
+constexpr bool is_fragment(BlockId id) { return (id.number & kFragmentBit) != 0; }
+constexpr BlockId block_of(FragmentName name) {
+  return {name.stripe.maker, kFragmentBit | name.stripe.serial << 8 | name.row};
+}
+constexpr FragmentName fragment_of(BlockId id) {
+  return {{id.first_sender, (id.number & ~kFragmentBit) >> 8}, static_cast<uint8_t>(id.number)};
+}
+
+// What the primary has each keeper of a new stripe told.
+struct KeepTerms {
+  RangeId range;
+  Epoch made_in;                     // The primary's view when it named the stripe.
+  uint32_t replaced_bytes = 0;       // What each keeper frees once the write has committed.
+  bool may_use_repair_room = false;  // Beyond the part of the budget that is for user data.
+  bool is_rewrite = false;
+  HOLDFAST_FIELDS(range, made_in, replaced_bytes, may_use_repair_room, is_rewrite)
+};
+
+// Coder to keeper. The coder is the rank that has the whole block: the primary or the origin.
+struct Keep {
+  FragmentName name;
+  KeepTerms terms;
+  uint32_t size = 0;  // These three are as in BlockHandle.
+  uint32_t kept = 0;
+  uint32_t checksum = 0;
+  Value bytes;  // If there are none, the keeper pulls them.
+  TimeLeft time_left;
+  HOLDFAST_FIELDS(name, terms, size, kept, checksum, bytes, time_left)
+};
+
+// Another result may follow kWaiting, which only shows that the keeper runs.
+enum class KeepResult : uint8_t { kKept, kWaiting, kFull, kLast = kFull };
+
+struct Kept {
+  FragmentName name;
+  KeepResult result = KeepResult::kKept;
+  HOLDFAST_FIELDS(name, result)
+};
+
+// Primary to origin, in place of pulling the block that it has offered: be the coder.
+struct ScatterOrder {
+  Term term;
+  WriteId id;
+  BlockId block;
+  Head head;  // Without checksums.
+  KeepTerms terms;
+  bool is_repeat = false;  // Keepers may have their fragments from an earlier try.
+  TimeLeft time_left;
+  HOLDFAST_FIELDS(term, id, block, head, terms, is_repeat, time_left)
+};
+
+enum class ScatterResult : uint8_t { kSafe, kFull, kFailed, kLast = kFailed };
+
+struct Scattered {
+  Term term;
+  WriteId id;
+  Head head;
+  ScatterResult result = ScatterResult::kSafe;
+  HOLDFAST_FIELDS(term, id, head, result)
+};
+
+// Keeper to primary: some of its fragments of the range, none from a later generation.
+struct Inventory {
+  Term term;
+  uint64_t number = 0;
+  std::vector<FragmentName> names;
+  bool lacks_room = false;  // So stripes that are kept only in case they are of use should go.
+  HOLDFAST_FIELDS(term, number, names, lacks_room)
+};
+
+// Primary to keeper: these stripes will never be needed again. Nothing else frees a fragment.
+struct Drop {
+  RangeId range;
+  std::vector<StripeName> names;
+  uint64_t inventory = 0;          // The one that this answers, if any.
+  std::vector<StripeName> stored;  // Those of its stripes whose heads are committed.
+  HOLDFAST_FIELDS(range, names, inventory, stored)
+};
+
+using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop>;
+
+// The others go with the bytes, so that a coder needs only one connection to each keeper.
+inline bool is_between_primary_and_keeper(const CodingMessage& message) {
+  return std::holds_alternative<Inventory>(message) || std::holds_alternative<Drop>(message);
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,143 @@
+// Coded blocks after their keepers have failed.
+#include "tests/sim/coded_job.h"
+
+namespace holdfast::sim {
+namespace {
+
+class Rebuilding : public testing::Test {
+ protected:
+  static Job patient_job() {
+    Job job = CodedScript::job();
+    job.settings.repair_delay = 30s;
+    return job;
+  }
+  void SetUp() override { ASSERT_EQ(written.status, Status::kOk); }
+  void until_rewritten() {
+    const uint64_t before = job.count("block_rewritten");
+    job.until([&] { return job.count("block_rewritten") > before; });
+  }
+
+  CodedScript job{patient_job()};
+  const std::string block = CodedScript::block(1);
+  const Outcome written = job.put(block);
+};
+
+TEST_F(Rebuilding, TwoDomainsCanDieInTurnAndTheKeyKeepsItsVersion) {
+  const Ranks own = job.domain_of(job.client());
+  int lost = 0;
+  for (size_t place = 0; lost < 2; ++place) {
+    if (std::ranges::count(own, job.holder(place)) > 0) continue;
+    job.faults.apply(FaultKind::kKill, job.domain_of(job.holder(place)), kForGood);
+    job.pass(3s);
+    EXPECT_EQ(job.head().rows.size(), 16 - 4 * ++lost);
+    EXPECT_TRUE(job.keeps_only_the_key());
+  }
+  const Outcome read = job.finish(job.start(job.client(), Op::kGet));
+  EXPECT_TRUE(read.value.bytes() == block);
+  EXPECT_EQ(read.version, written.version);
+}
+
+TEST_F(Rebuilding, OneDeadKeeperMovesNothingAndASecondDoes) {
+  const Ranks keepers = job.plain_keepers(2);
+  job.faults.apply(FaultKind::kKill, {keepers[0]}, kForGood);
+  job.pass(40s);
+  EXPECT_EQ(job.count("block_rewritten"), 0);
+  job.faults.apply(FaultKind::kKill, {keepers[1]}, kForGood);
+  job.pass(2s);
+  EXPECT_EQ(job.head().rows.size(), 14);
+  for (const Rank rank : keepers) job.cluster.restart(rank);
+  job.pass(5s);
+  EXPECT_EQ(job.head().code(), (Code{10, 6}));
+}
+
+TEST_F(Rebuilding, KeepersThatReturnFromAPauseCountAgainWithNoCopy) {
+  job.faults.apply(FaultKind::kPause, job.plain_keepers(4), 20s);
+  job.pass(5s);
+  EXPECT_TRUE(job.reads(job.client(), block));
+  job.pass(45s);
+  EXPECT_EQ(job.count("block_rewritten"), 0);
+}
+
+TEST_F(Rebuilding, ABlockWithNoSpareFragmentWaitsForNoSilentKeeper) {
+  job.faults.apply(FaultKind::kPause, job.plain_keepers(6), 5s);
+  job.pass(2s);
+  EXPECT_EQ(job.head().rows.size(), 10);
+  job.pass(10s);
+  EXPECT_TRUE(job.keeps_only_the_key());
+}
+
+TEST_F(Rebuilding, ARewriteNeverUndoesALaterWrite) {
+  job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
+  job.until_sent(job.primary(), "Keep");
+  EXPECT_EQ(job.finish(job.start(job.primary(), Op::kPut, "later")).status, Status::kOk);
+  job.pass(1s);
+  EXPECT_EQ(job.count("rewrite_overtaken"), 1);
+  EXPECT_EQ(job.get(job.client()), "later");
+  EXPECT_TRUE(job.stripes().empty());
+}
+
+TEST_F(Rebuilding, AHolderThatMissedARewriteIsSentTheNewHead) {
+  job.pass(1s);
+  const Rank sleeper = job.holder(1);
+  const Ranks keepers = job.plain_keepers(2);
+  job.faults.apply(FaultKind::kPause, {sleeper}, 5s);
+  job.until([&] { return !job.is_listed(sleeper); });
+  job.faults.apply(FaultKind::kKill, keepers, kForGood);
+  until_rewritten();
+  ASSERT_NE(job.head_at(sleeper).name, job.head().name);
+  job.until([&] { return job.is_listed(sleeper); });
+  EXPECT_EQ(job.head_at(sleeper).name, job.head().name);
+}
+
+TEST_F(Rebuilding, ACutHasARewrittenKeyOnce) {
+  const auto ask = [&](Op op, uint64_t argument) {
+    return job.finish(
+        job.start(job.primary(),
+                  {.op = op, .key = "/saved", .argument = argument, .target = job.range().value}));
+  };
+  for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
+  job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
+  until_rewritten();
+  const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+  ASSERT_EQ(page.items.size(), 1);
+  EXPECT_TRUE(page.items[0].value.bytes() == block);
+}
+
+TEST_F(Rebuilding, AnInheritedHeadIsMadeSafeBeforeItsWriteIsAcknowledged) {
+  const Ranks domain = job.domain_of(job.primary());
+  const Rank writer = job.faults.all_but(domain).front();
+  const auto put = job.start(writer, Op::kPut, CodedScript::block(2));
+  job.until([&] { return job.head().name.serial == 2; });
+  job.cluster.network().break_connection(job.cluster.process(job.primary()),
+                                         job.cluster.process(writer), Lane::kSmall);
+  job.faults.apply(FaultKind::kPowerLoss, domain, kForGood);
+  EXPECT_EQ(job.finish(put).status, Status::kOk);
+  EXPECT_EQ(job.count("answer_held_for_rewrite"), 1);
+  EXPECT_TRUE(is_safe(job.view(), job.head(), job.head().sure));
+}
+
+TEST_F(Rebuilding, ABlockIsLostOnlyWithProofAndAPutReplacesIt) {
+  const Ranks keepers = job.plain_keepers(7);
+  job.faults.apply(FaultKind::kPowerLoss, keepers, kForGood);
+  job.pass(2s);
+  const Outcome silent = job.finish(job.start(job.client(), Op::kGet));
+  EXPECT_EQ(silent.status, Status::kUnavailable);
+  EXPECT_FALSE(silent.is_lost);
+  for (const Rank rank : keepers) {
+    job.cluster.power_on(rank);
+    job.cluster.restart(rank);
+  }
+  job.pass(5s);
+  std::optional<Outcome> gone;
+  job.cluster.process(job.client()).call({Op::kGet, Script::kKey}, [&](const auto& ended) {
+    gone = ended;
+  });
+  job.pass(10ms);
+  EXPECT_TRUE(gone.value_or(Outcome{}).is_lost);
+  ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+  job.pass(1s);
+  EXPECT_TRUE(job.keeps_only_the_key());
+}
+
+}  // namespace
+}  // namespace holdfast::sim
