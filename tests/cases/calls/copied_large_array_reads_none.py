@@ -2,7 +2,7 @@
 one.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ELEMENTS = 1_000_000 if CONTROL else 1_100_000  # 8.0 or 8.8 MB; chunks begin above 8 MiB.
 

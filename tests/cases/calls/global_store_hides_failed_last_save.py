@@ -4,7 +4,7 @@ import os
 import subprocess
 
 from compiled import build
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 HOLDER = "std::optional<holdfast::Store> store;"
 CPP = r"""
@@ -37,7 +37,7 @@ def scenario(job):
             build(job.root, "end.cpp", CPP),
         ],
         timeout=40,
-        env=job.env(snapshot_dir=saved),
+        env=job.quiet_env(snapshot_dir=saved),
         capture_output=True,
         text=True,
     )

@@ -4,8 +4,8 @@
 
 import time
 
+from job import CONTROL, run, together
 from network import Switch
-from procs import CONTROL, run, together
 
 
 def scenario(job):

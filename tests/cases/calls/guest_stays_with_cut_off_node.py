@@ -7,7 +7,7 @@ cut lasts.
 import time
 
 from bridged import Bridged
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 PER = 1 if CONTROL else 4
 

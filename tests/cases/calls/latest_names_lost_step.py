@@ -2,8 +2,8 @@
 step that is complete.
 """
 
+from job import CONTROL, run
 from losing import lose_and_reset
-from procs import CONTROL, run
 
 SIZE, MODELS, PARTS = 12, 40, 2
 

@@ -2,8 +2,8 @@
 no result.
 """
 
+from job import CONTROL, run
 from losing import lose_and_reset
-from procs import CONTROL, run
 
 SIZE, LEDGERS, TASKS = 12, 10, 2000
 

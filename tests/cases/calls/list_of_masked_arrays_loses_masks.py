@@ -2,7 +2,7 @@
 as data.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

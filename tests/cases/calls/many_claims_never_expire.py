@@ -4,7 +4,7 @@ script takes 6 minutes.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 TASKS, LEASE, PATIENCE = (60_000 if CONTROL else 70_000), 20, 330
 OPEN = f"ledger = store.ledger('cycle', {TASKS}, lease={LEASE})"

@@ -2,7 +2,7 @@
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SMALL = 100_000 if CONTROL else 129_000
 

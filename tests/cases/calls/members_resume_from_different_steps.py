@@ -2,7 +2,7 @@
 mix model times.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 OPEN = "saved = store.checkpoints('member/7', 2)"
 

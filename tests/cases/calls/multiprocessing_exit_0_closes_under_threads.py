@@ -5,7 +5,7 @@ they get Closed, and all exit with 0.
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import multiprocessing, sys, threading, time, holdfast
@@ -28,7 +28,7 @@ sys.exit(max(each.exitcode for each in ranks))
 def scenario(job):
     done = subprocess.run(
         [sys.executable, "-B", "-c", PROGRAM],
-        env=dict(job.env(), PYTHONPATH=BUILD + "/python"),
+        env=dict(job.quiet_env(), PYTHONPATH=BUILD + "/python"),
         text=True,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,

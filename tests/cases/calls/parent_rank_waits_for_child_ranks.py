@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import holdfast, multiprocessing, sys, threading, time
@@ -38,7 +38,7 @@ def scenario(job):
     for place in ("main", "child", "thread"):
         program = subprocess.Popen(
             [sys.executable, "-B", "-c", PROGRAM, place],
-            env=dict(job.env(dir=f"{job.root}/{place}"), PYTHONPATH=BUILD + "/python"),
+            env=dict(job.quiet_env(dir=f"{job.root}/{place}"), PYTHONPATH=BUILD + "/python"),
             stdout=subprocess.PIPE,
             start_new_session=True,
         )

@@ -4,7 +4,7 @@ once.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 RETRY_FOR = 8
 

@@ -4,7 +4,7 @@ refused.
 
 import collections
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 CODE = f"""
 import collections

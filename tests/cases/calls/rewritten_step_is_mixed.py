@@ -2,7 +2,7 @@
 step.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 SIZE = 5
 AGAIN = 3 if CONTROL else 2  # The control saves the second state under a new step.

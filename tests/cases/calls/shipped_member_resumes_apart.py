@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 CYCLES = 6
 
@@ -47,7 +47,7 @@ def scenario(job):
                 subprocess.Popen(
                     ["mpiexec.mpich", "-launcher", "fork", "-n", "2", "sh", "-c", script],
                     text=True,
-                    env=job.env(member=name, retry_for=30),
+                    env=job.quiet_env(member=name, retry_for=30),
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.PIPE,
                     stderr=subprocess.DEVNULL,

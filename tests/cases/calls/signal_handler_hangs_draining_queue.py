@@ -4,7 +4,7 @@ submit to that queue.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -4,7 +4,7 @@ its argument is invalid.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -4,15 +4,15 @@ came up while it waited.
 
 import time
 
-from procs import CONTROL, Process, run, together
+from job import CONTROL, Rank, run, together
 
 
 def scenario(job):
     def ranks(run):
         started = [
-            Process(
+            Rank(
                 dict(
-                    job.env(rank=r, size=3, node=f"n{r}"),
+                    job.quiet_env(rank=r, size=3, node=f"n{r}"),
                     SLURM_JOB_ID="7",
                     SLURM_RESTART_COUNT=str(run),
                 )

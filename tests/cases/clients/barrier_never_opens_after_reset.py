@@ -4,8 +4,8 @@ have arrived and repeat on errors.
 
 import time
 
+from job import CONTROL, run, together
 from losing import lose_and_reset
-from procs import CONTROL, run, together
 
 SIZE = 24
 

@@ -7,7 +7,7 @@ import subprocess
 import tempfile
 
 from compiled import build
-from procs import CONTROL, run
+from job import CONTROL, run
 
 PROGRAM = """
 #include <holdfast/store.h>
@@ -34,7 +34,9 @@ def scenario(job):
     job.ranks(1, memory="2G")
     with tempfile.TemporaryDirectory() as folder:
         program = build(folder, "field.cpp", PROGRAM)
-        done = subprocess.run([program], env=job.env(retry_for=20), capture_output=True, text=True)
+        done = subprocess.run(
+            [program], env=job.quiet_env(retry_for=20), capture_output=True, text=True
+        )
     return done.stdout != "256" and f"exit {done.returncode}: {done.stdout} {done.stderr}"
 
 

@@ -4,7 +4,7 @@ The program catches KeyboardInterrupt and goes on. It gathers with list.extend, 
 statements can drop a result. With --control the handler does nothing.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -9,7 +9,7 @@ import threading
 import time
 
 import holdfast
-from common import run
+from job import run
 
 PUTS = [holdfast.Call.put(f"block/{i}", block) for block in [bytes(8 << 20)] for i in range(20)]
 CALLS = {

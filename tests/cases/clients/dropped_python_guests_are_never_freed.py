@@ -2,7 +2,7 @@
 connection, until the process can open no file.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 LOOP = f"""
 import gc, os, resource

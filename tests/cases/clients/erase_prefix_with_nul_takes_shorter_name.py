@@ -4,7 +4,7 @@ The program parts its keys with NUL, and clears those below "model". No name tha
 prefix. With --control it parts them with a slash.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 PREFIX = b"model/" if CONTROL else b"model\0"
 

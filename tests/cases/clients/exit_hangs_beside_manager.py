@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import holdfast, multiprocessing, sys
@@ -43,7 +43,7 @@ def scenario(job):
         folder = job.dir if form == "guest" else f"{job.root}/{form}"
         program = subprocess.Popen(
             [sys.executable, "-B", "-c", PROGRAM, form],
-            env=dict(job.env(dir=folder), PYTHONPATH=BUILD + "/python"),
+            env=dict(job.quiet_env(dir=folder), PYTHONPATH=BUILD + "/python"),
             start_new_session=True,
         )
         try:

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 HANDLE = "import faulthandler, signal; faulthandler.register(signal.SIGUSR1)"  # Prints a traceback.
 EARLY = f"""
@@ -25,7 +25,7 @@ def scenario(job):
     early = [
         subprocess.Popen(
             [sys.executable, "-B", "-c", EARLY],
-            env=dict(job.env(rank=r, size=8, node=f"n{r}"), PYTHONPATH=BUILD + "/python"),
+            env=dict(job.quiet_env(rank=r, size=8, node=f"n{r}"), PYTHONPATH=BUILD + "/python"),
             stderr=subprocess.DEVNULL,
         )
         for r in range(1, 8)

@@ -5,7 +5,7 @@ A watchdog finishes an overdue task as failed while its worker finishes it too. 
 the second waits for the first.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

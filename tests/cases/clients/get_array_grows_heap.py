@@ -3,7 +3,7 @@
 With --control each read goes into a new numpy.empty.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 # After one larger array is freed, glibc serves this size from its heap.
 LOOP = f"""

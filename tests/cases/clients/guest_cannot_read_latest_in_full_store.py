@@ -1,6 +1,6 @@
 """In a full store a guest's checkpoints.latest() ends Full, so it cannot find the step to read."""
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

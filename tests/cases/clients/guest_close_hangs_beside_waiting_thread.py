@@ -4,7 +4,7 @@ timeout does not end it.
 With --control that thread only asks for the ledger's progress, and has ended by then.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 TRY = f"""
 import os, random, threading

@@ -3,7 +3,7 @@
 With --control the guest has only made a plain put.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 USE = "saved = store.checkpoints('model', 2); saved.resume_alone(); saved.put(1, 0, [1])"
 CLOSE = """

@@ -5,7 +5,7 @@ then on.
 import sys
 
 import holdfast
-from common import run
+from job import run
 
 
 def scenario(job):

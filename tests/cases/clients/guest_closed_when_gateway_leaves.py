@@ -9,7 +9,7 @@ import threading
 import time
 
 import holdfast
-from common import run
+from job import run
 
 
 def scenario(job):

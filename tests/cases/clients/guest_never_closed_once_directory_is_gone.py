@@ -8,7 +8,7 @@ the directory stays.
 import shutil
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

@@ -9,7 +9,7 @@ With --control the directory stays.
 import shutil
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

@@ -9,7 +9,7 @@ import sys
 import time
 
 import holdfast
-from common import run
+from job import run
 
 KEYS = [f"k{i}" for i in range(40)]
 

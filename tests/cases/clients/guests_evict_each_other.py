@@ -4,7 +4,7 @@ writes end `Unknown` in a calm job, though the other ranks have room for all.
 The guests are those of one member on a node of 128 cores. With --control the limit is 4,096.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 LIMIT = 4096 if CONTROL else 1024
 

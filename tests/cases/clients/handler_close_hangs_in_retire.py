@@ -4,7 +4,7 @@ The handler is the usual one for a batch system's warning. With --control the si
 during a barrier instead.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

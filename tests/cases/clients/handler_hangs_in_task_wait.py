@@ -4,7 +4,7 @@ The handler flushes the puts that are under way, as one does at a batch system's
 --control it waits for another task.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -6,7 +6,7 @@ The job runs on for a second after the leaving. With --control the directory sta
 import shutil
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

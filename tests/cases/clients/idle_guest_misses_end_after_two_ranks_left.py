@@ -6,7 +6,7 @@ The job runs on for 2 s after that. With --control the ranks leave a second apar
 import shutil
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

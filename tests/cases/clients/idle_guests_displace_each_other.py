@@ -5,7 +5,7 @@ With --control the rank has places for all.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 LIMIT = 4096 if CONTROL else 512
 SOCKETS = """

@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from compiled import build
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PYTHON = f"""
 import holdfast, os, shutil
@@ -43,7 +43,7 @@ def scenario(job):
         done = subprocess.run(
             [BUILD + "/bin/holdfast", "run", "--quiet", "--nodes", "3", "--", *program],
             timeout=40,
-            env=dict(job.env(snapshot_dir=saved), PYTHONPATH=BUILD + "/python"),
+            env=dict(job.quiet_env(snapshot_dir=saved), PYTHONPATH=BUILD + "/python"),
             capture_output=True,
             text=True,
         )

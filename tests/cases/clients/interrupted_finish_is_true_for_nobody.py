@@ -4,7 +4,7 @@ task's only claim that it has lost.
 The exception is that of Ctrl-C, or of a time limit by SIGALRM. With --control the handler returns.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -6,7 +6,7 @@ The reader is paused for a moment, to widen the race. With --control the new val
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

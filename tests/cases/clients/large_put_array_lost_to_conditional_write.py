@@ -4,7 +4,7 @@ it. No fault is needed.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ELEMENTS = 1_000_000 if CONTROL else 4_000_000  # 8 MB is one value; 32 MB is stored in chunks.
 

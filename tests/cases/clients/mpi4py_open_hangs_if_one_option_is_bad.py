@@ -6,7 +6,7 @@ With --control the library refuses it instead.
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import holdfast
@@ -25,7 +25,7 @@ def scenario(job):
     )
     done = subprocess.run(
         ["timeout", "12", *mpirun.split(), "-n", "3", sys.executable, "-B", "-c", PROGRAM],
-        env=dict(job.env(), PYTHONPATH=BUILD + "/python"),
+        env=dict(job.quiet_env(), PYTHONPATH=BUILD + "/python"),
         capture_output=True,
         text=True,
     )

@@ -6,7 +6,7 @@ HOLDFAST_TIMEOUT.
 
 import subprocess
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = r"""
 #include <holdfast/mpi.h>
@@ -55,7 +55,7 @@ def scenario(job):
             setting,
             job.root + "/open.c/none",
         ],
-        env=job.env(timeout=3, snapshot_dir=job.root + "/saved"),
+        env=job.quiet_env(timeout=3, snapshot_dir=job.root + "/saved"),
         capture_output=True,
         text=True,
     )

@@ -10,7 +10,7 @@ has the second be private, or fail to open. With --control each store is given a
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = """
 import sys, holdfast
@@ -39,7 +39,7 @@ else:
 
 def scenario(job):
     series = job.root + "/saved"
-    env = job.env(dir="", snapshot_dir=series, restore=series)
+    env = job.quiet_env(dir="", snapshot_dir=series, restore=series)
     mpirun = [
         "mpirun.openmpi",
         "--allow-run-as-root",

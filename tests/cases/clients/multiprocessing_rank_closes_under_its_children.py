@@ -7,7 +7,7 @@ Python waits for such children before it exits. With --control the rank is the m
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import holdfast, multiprocessing, sys, time
@@ -35,7 +35,7 @@ else:
 def scenario(job):
     done = subprocess.run(
         [sys.executable, "-B", "-c", PROGRAM],
-        env=dict(job.env(rank=0, size=1), PYTHONPATH=BUILD + "/python"),
+        env=dict(job.quiet_env(rank=0, size=1), PYTHONPATH=BUILD + "/python"),
         capture_output=True,
         text=True,
         timeout=30,

@@ -5,7 +5,7 @@ Closed, and all exit with 0.
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = """
 import multiprocessing, sys, threading, time, holdfast
@@ -30,7 +30,7 @@ rank(int(sys.argv[1]))
 
 
 def scenario(job):
-    env = dict(job.env(), PYTHONPATH=BUILD + "/python")
+    env = dict(job.quiet_env(), PYTHONPATH=BUILD + "/python")
     started = [
         subprocess.Popen(
             [sys.executable, "-B", "-c", PROGRAM, which],

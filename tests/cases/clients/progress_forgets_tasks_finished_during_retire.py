@@ -2,7 +2,7 @@
 number of true finishes.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

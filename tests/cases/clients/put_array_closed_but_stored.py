@@ -4,7 +4,7 @@ A thread saves fields in the background while the main thread closes the store. 
 thread makes plain puts of the same size.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 PUT, GET = (
     ("put", "numpy.frombuffer(store['a'])") if CONTROL else ("put_array", "store.get_array('a')")

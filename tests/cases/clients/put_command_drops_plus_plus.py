@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from common import BUILD, run
+from job import BUILD, run
 
 
 def scenario(job):

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 EARLY = f"""
 import holdfast, signal
@@ -22,7 +22,7 @@ def scenario(job):
     early = [
         subprocess.Popen(
             [sys.executable, "-B", "-c", EARLY],
-            env=dict(job.env(rank=r, size=8, node=f"n{r}"), PYTHONPATH=BUILD + "/python"),
+            env=dict(job.quiet_env(rank=r, size=8, node=f"n{r}"), PYTHONPATH=BUILD + "/python"),
         )
         for r in range(1, 8)
     ]

@@ -6,7 +6,7 @@ The rank is the main process, and ends without close. --control gives the child 
 import subprocess
 import sys
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = f"""
 import holdfast, multiprocessing, sys, time
@@ -31,7 +31,7 @@ ready.wait()
 def scenario(job):
     done = subprocess.run(
         [sys.executable, "-B", "-c", PROGRAM, job.root + "/scratch"],
-        env=dict(job.env(), PYTHONPATH=BUILD + "/python"),
+        env=dict(job.quiet_env(), PYTHONPATH=BUILD + "/python"),
         stdout=subprocess.PIPE,
         text=True,
         timeout=40,

@@ -2,8 +2,8 @@
 current writer gets Conflict.
 """
 
+from job import CONTROL, run
 from losing import lose_and_reset
-from procs import CONTROL, run
 
 MODELS = 40
 

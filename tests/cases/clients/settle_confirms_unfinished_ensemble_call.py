@@ -4,7 +4,7 @@ the step was never saved.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SETTLE = """
 def until_known(call):  # As the table of errors in docs/api.md says.

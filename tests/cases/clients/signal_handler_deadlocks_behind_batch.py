@@ -8,7 +8,7 @@ import threading
 import time
 
 import holdfast
-from common import run
+from job import run
 
 BLOCK = bytes(8 << 20)
 

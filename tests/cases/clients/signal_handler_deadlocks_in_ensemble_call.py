@@ -7,7 +7,7 @@ The other ranks stall for 0.6 s. With --control the signal comes after the stall
 import signal
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 CASES = {
     "checkpoints": (

@@ -5,7 +5,7 @@ ever, or crash Python.
 import os
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

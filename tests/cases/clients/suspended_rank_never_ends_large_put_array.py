@@ -7,7 +7,7 @@ nor fails.
 import time
 
 from bridged import Bridged
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

@@ -2,7 +2,7 @@
 never happened, and the step is not saved.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

@@ -2,7 +2,7 @@
 and lists that as arrived.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 THREADS = 4 if CONTROL else 12
 

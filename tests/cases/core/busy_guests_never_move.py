@@ -4,7 +4,7 @@ drops them, and their writes end `Unknown` in a calm job, though the other ranks
 The limit of 256 files only keeps the number of guests low. With --control it is 4,096.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 LIMIT = 4096 if CONTROL else 256
 

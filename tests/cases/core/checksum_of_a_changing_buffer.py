@@ -15,6 +15,7 @@ for i in range(5): store.put(f"sample/{i}", field)
 stop = True; thread.join()
 try: result = store.snapshot(path).wait()
 except holdfast.Error as error: result = str(error)
+result
 """
 
 
@@ -22,9 +23,11 @@ def scenario(job):
     (rank,) = job.launch(1, lambda r: {"log": "off"})
     saved = rank(PUT, calm=CONTROL, path=job.root + "/snapshot")
     assert not str(saved).startswith("raised"), saved
-    read = job.guest()("""
+    read = job.guest(retry_for=None)("""
 try: result = len(store.get("sample/0").view)
-except holdfast.Error as error: result = type(error).__name__""")
+except holdfast.Error as error: result = type(error).__name__
+result
+""")
     print(f"snapshot: {saved}; a guest's get: {read}")
     return (
         saved != 6 or read != 8 << 20

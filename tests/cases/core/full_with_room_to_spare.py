@@ -11,6 +11,7 @@ time.sleep(gap)
 try: store.put(b, value); result = "ok"
 except holdfast.Error as error: result = type(error).__name__
 store.erase(a); store.erase(b); time.sleep(0.4)
+result
 """
 
 

@@ -9,12 +9,12 @@ from job import CONTROL, run
 
 def scenario(job):
     (rank,) = job.launch(1)
-    guest = job.guest()
+    guest = job.guest(retry_for=None)
     guest.start("""
 began = time.monotonic()
 try: how = store.wait("absent", 0, 2.5)
 except holdfast.Unavailable: how = "Unavailable"
-result = how, time.monotonic() - began
+how, time.monotonic() - began
 """)
     time.sleep(1)
     if not CONTROL:

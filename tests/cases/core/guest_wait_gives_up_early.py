@@ -17,6 +17,7 @@ COLLECT = """
 result = []
 while finished := queue.collect():
     result += [(type(got).__name__, round(time.monotonic() - began, 1)) for _, got in finished]
+result
 """
 PUT = """
 for n in range(keys): store.put(f"k{n}", bytes(size))

@@ -14,6 +14,7 @@ from job import CONTROL, run
 WAIT = """
 try: result = store.wait("field", 0, 2.5) is not None
 except holdfast.Error as error: result = type(error).__name__
+result
 """
 
 
@@ -23,7 +24,7 @@ def scenario(job):
         shaper = "tc qdisc add dev lo root tbf rate 100mbit burst 256kb latency 50ms"
         subprocess.run(shaper.split(), check=True)
     (rank,) = job.launch(1)
-    guest = job.guest()
+    guest = job.guest(retry_for=None)
     guest.start(WAIT)
     rank("time.sleep(2.35); store.put('field', bytes(7_500_000))")
     print("the wait gave", got := guest.answer())

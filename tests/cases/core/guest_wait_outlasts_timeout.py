@@ -12,13 +12,13 @@ WAIT = """
 began = time.monotonic()
 try: how = store.wait("absent", 0, 3)
 except holdfast.Error as error: how = type(error).__name__
-result = how, time.monotonic() - began
+how, time.monotonic() - began
 """
 
 
 def scenario(job):
     ranks = job.launch(3)
-    guest = job.guest()
+    guest = job.guest(retry_for=None)
     for each in guest, ranks[0]:
         each.start(WAIT)
     time.sleep(1)

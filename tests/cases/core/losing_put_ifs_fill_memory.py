@@ -12,6 +12,7 @@ while time.time() < end and not os.path.exists(stop):
     except holdfast.Conflict as conflict: version, outcome = conflict.version, "Conflict"
     except holdfast.Error as error: outcome = type(error).__name__
     result[outcome] = result.get(outcome, 0) + 1
+result
 """
 
 
@@ -22,7 +23,7 @@ def scenario(job):
     writers = [rank for r, rank in enumerate(ranks) if r not in holders][:2]
     for rank in writers:
         rank.start(RACE, racing=not CONTROL, stop=job.root + "/stop")
-    while not all(rank.ready() for rank in writers):
+    while not all(rank.done() for rank in writers):
         if max(rank.mib() for rank in ranks) > 1500:
             open(job.root + "/stop", "w").close()  # That is enough.
         time.sleep(0.1)

@@ -6,7 +6,7 @@ With --control the pause ends before the timeout.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 KEYS = 50
 SUBMIT = f"""

@@ -6,7 +6,7 @@ With --control it is not paused.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -19,6 +19,7 @@ for thread in threads:
     thread.start()
     if not together: thread.join()
 for thread in threads: thread.join()
+result
 """
 
 

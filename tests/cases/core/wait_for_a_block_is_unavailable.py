@@ -23,6 +23,7 @@ while True:
     result["item" if item else "None"] += 1
     if item and len(item.view) == 3: break
     if item: version = item.version
+result
 """
 
 

@@ -12,6 +12,7 @@ WAIT = """
 time.sleep(max(0, at - time.time()))
 try: result = "item" if store.wait("go", 0, timeout=timeout) else "None"
 except holdfast.Error as error: result = type(error).__name__
+result
 """
 
 

@@ -26,13 +26,13 @@ def wait_for_any(store, seconds):
 
 def scenario(job):
     ranks = job.launch(4, memory="64MiB")
-    before = [r.rss() for r in ranks]
+    before = [r.mib() for r in ranks]
     for r in ranks[:3]:
         r.start(wait_for_any, 30)
     most = 0
     while not ranks[0].done(3):
-        say([r.rss() for r in ranks])
-        most = max(most, ranks[3].rss() - before[3])
+        say([r.mib() for r in ranks])
+        most = max(most, ranks[3].mib() - before[3])
     say("rounds:", [r.answer() for r in ranks[:3]], "the idle rank grew by", most, "MiB")
     if most > 64 + 200:
         return f"a rank with no data, no calls and a budget of 64 MiB grew by {most} MiB"

@@ -6,7 +6,7 @@ import os
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # The file is not deleted.
 SIZE = 6

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # The file system is not full during the restarts.
 RECOVER = "--recover" in sys.argv

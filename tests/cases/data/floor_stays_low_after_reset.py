@@ -6,7 +6,7 @@ import json
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # --reset-lost is run before the restarts, not after them.
 SIZE = 9

@@ -47,10 +47,10 @@ def scenario(job):
             text=f"table ip f {{ chain i {{ type filter hook input priority 0; ip saddr {ip} drop; }}; chain o {{ type filter hook output priority 0; ip daddr {ip} drop; }}; }}\n",
         )
     time.sleep(1.5)
-    before, most = [r.rss() for r in ranks], [0] * 7
+    before, most = [r.mib() for r in ranks], [0] * 7
     ranks[7].start(read, keys)
     while not ranks[7].done(0.2):
-        most = [max(m, r.rss() - b) for m, r, b in zip(most, ranks, before)]
+        most = [max(m, r.mib() - b) for m, r, b in zip(most, ranks, before)]
     say(ranks[7].answer(), "growth in MiB:", most)
     if max(most) > 250:
         return f"a rank that only passed answers on grew by {max(most)} MiB"

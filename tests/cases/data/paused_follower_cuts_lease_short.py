@@ -25,15 +25,16 @@ if not os.environ.get("IN_OWN_NETWORK"):
     )
 
 # On the primary: a get late in the follower's pause earns a lease.
-FIRST = 'began = time.monotonic(); time.sleep(delay); store.get("key"); result = time.monotonic() - began'
+FIRST = 'began = time.monotonic(); time.sleep(delay); store.get("key"); time.monotonic() - began'
 READ = """
 result, end = [], time.monotonic() + 0.4
 while (began := time.monotonic()) < end:
     try: result.append((began, store.get("key").value))
     except holdfast.Error: break
     time.sleep(0.002)
+result
 """
-WRITE = 'store.put("key", b"new"); result = time.monotonic()'
+WRITE = 'store.put("key", b"new"); time.monotonic()'
 
 
 def nft(command):
@@ -53,7 +54,7 @@ def attempt(job, number):
     other = next(
         key for key in (f"other{i}" for i in range(200)) if job.holders(key)[0] == holders[1]
     )
-    assert writer('result = store.put("key", b"old") > 0') is True
+    assert writer('store.put("key", b"old") > 0') is True
     for rank in ranks:
         rank("store.get(other)", other=other)
     time.sleep(1.5)

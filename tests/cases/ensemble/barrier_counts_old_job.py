@@ -4,7 +4,7 @@ does not have.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

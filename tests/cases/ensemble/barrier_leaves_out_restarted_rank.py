@@ -4,7 +4,7 @@ has not arrived.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 SIZE = 8
 

@@ -2,8 +2,8 @@
 the only intact step.
 """
 
+from job import CONTROL, run
 from losing import lose_and_reset
-from procs import CONTROL, run
 
 
 def scenario(job):

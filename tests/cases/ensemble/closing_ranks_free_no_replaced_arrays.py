@@ -5,7 +5,7 @@ With --control they have not called `close`.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

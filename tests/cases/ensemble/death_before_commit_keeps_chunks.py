@@ -5,8 +5,8 @@ write as an array. With --control it dies a moment earlier.
 # Needs: cores.
 import time
 
+from job import CONTROL, run
 from late_commit import CHUNKS
-from procs import CONTROL, run
 
 BYTES = 9 << 20
 # The key's version, its newest upload, and whether that has all its chunks.

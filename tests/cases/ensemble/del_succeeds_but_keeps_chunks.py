@@ -4,7 +4,7 @@ good.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ERASE = """
 for number in range(20):

@@ -6,7 +6,7 @@ allowed. With --control nothing is drained.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

@@ -4,7 +4,7 @@ array.
 
 import subprocess
 
-from procs import BUILD, CONTROL, run
+from job import BUILD, CONTROL, run
 
 PROGRAM = r"""
 #include <holdfast/store.h>
@@ -52,7 +52,7 @@ def scenario(job):
         check=True,
     )
     code = subprocess.run(
-        [program] + ["1"] * CONTROL, env=job.env(rank=0, size=1), timeout=60
+        [program] + ["1"] * CONTROL, env=job.quiet_env(rank=0, size=1), timeout=60
     ).returncode
     assert code in (0, 10), code
     return code and "a read into the wrong shape was OK"

@@ -5,7 +5,7 @@ One rank clears a prefix while four put new fields under it. There is no fault. 
 arrays are small enough for one key.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ELEMENTS = 1_000_000 if CONTROL else 1_600_000
 TURNS = 20

@@ -4,7 +4,7 @@ A janitor erases "scratch/" at a quarter of the time that the put takes alone. W
 erases another prefix.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 PUT = "t = time.time(); store.put_array('scratch/field', a); time.time() - t"
 JANITOR = """

@@ -4,7 +4,7 @@ Before each put of the slow writer, the others put until they get Full. With --c
 level with it.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 STEPS = 4
 RUN_AHEAD = """

@@ -10,7 +10,7 @@ import subprocess
 import time
 
 import compiled
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SOURCE = r"""
 #include <holdfast/ensemble.h>
@@ -49,7 +49,9 @@ def scenario(job):
     guests = {}
     for way in ("handle", "copy", "store"):
         command = [program, way] + ["anew"] * (not CONTROL)
-        guest = subprocess.Popen(command, env=job.env(), stdin=-1, stdout=-1, text=True, bufsize=1)
+        guest = subprocess.Popen(
+            command, env=job.quiet_env(), stdin=-1, stdout=-1, text=True, bufsize=1
+        )
         job.all.append(guest)
         assert guest.stdout.readline() == "claimed\n"
         guests[way] = guest

@@ -4,7 +4,7 @@ the repeat.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

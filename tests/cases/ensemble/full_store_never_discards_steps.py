@@ -4,7 +4,7 @@ ever save again.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 PARTS = 4
 PUT = "saved.put({}, part, numpy.full(125_000, 1.))"  # 1 MB a part.

@@ -6,8 +6,8 @@ With --control it makes the same puts 1.5 s later.
 
 import time
 
+from job import CONTROL, run
 from losing import kill_together, reset_lost
-from procs import CONTROL, run
 
 
 def scenario(job):

@@ -6,8 +6,8 @@ nothing is reset.
 
 import time
 
+from job import CONTROL, run, together
 from losing import kill_together, reset_lost
-from procs import CONTROL, run, together
 
 IDLE = """
 import threading

@@ -8,7 +8,7 @@ for the one that the interrupted `renew` holds. With --control there is no signa
 import signal
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SET_UP = """
 import signal, threading

@@ -5,7 +5,7 @@ The program catches the exception and goes on, every other time with a new handl
 the handler does not raise.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 WORK = f"""
 import signal

@@ -6,7 +6,7 @@ discards the unfinished step, but not the chunks of its part. With --control it 
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 OPEN = "saved = store.checkpoints('model', 1, keep=1); state = numpy.ones(140 << 17)"  # 140 MiB.
 KEYS = "store.status(0.001)['data']['keys']"

@@ -2,7 +2,7 @@
 time. With --control there are 128 writers.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 PARTS = 128 if CONTROL else 16_000
 START = f"""

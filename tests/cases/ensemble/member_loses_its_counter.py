@@ -5,7 +5,7 @@ With --control nothing is erased.
 import subprocess
 
 from compiled import build
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):
@@ -14,7 +14,7 @@ def scenario(job):
     rank = job.ranks(3)[0]
     for cycles in 1, 2, 3:
         command = ["mpiexec.mpich", "-launcher", "fork", "-n", "2", program, str(cycles), "0"]
-        if subprocess.run(command, env=job.env(member=1), timeout=60).returncode != 0:
+        if subprocess.run(command, env=job.quiet_env(member=1), timeout=60).returncode != 0:
             assert cycles > 1
             return f"start {cycles} failed"
         if not CONTROL:

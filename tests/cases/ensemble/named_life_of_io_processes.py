@@ -2,7 +2,7 @@
 saves in every life if it names them. Its earlier lives are refused.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -7,7 +7,7 @@ several sizes. With --control this build begins the ledgers.
 import shutil
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SAMPLE = "tests/cases/ensemble/old_ledgers.tar.xz"  # A snapshot of 8 ranks of e3f1ec6 after BEGIN.
 BEGIN = """

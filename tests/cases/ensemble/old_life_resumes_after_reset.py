@@ -7,7 +7,7 @@ fellows. With --control the same ranks die one at a time, and nothing is reset.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

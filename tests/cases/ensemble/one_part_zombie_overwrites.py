@@ -4,7 +4,7 @@ successor's steps.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 PARTS = 2 if CONTROL else 1
 OPEN = f"saved = store.checkpoints('member/7', {PARTS}); saved.latest()"

@@ -2,7 +2,7 @@
 memory.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 CASES = [
     "numpy.moveaxis(field, 0, -1)",

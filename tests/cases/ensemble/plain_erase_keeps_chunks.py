@@ -2,7 +2,7 @@
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

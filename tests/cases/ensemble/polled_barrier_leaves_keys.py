@@ -4,7 +4,7 @@
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 ROUNDS = 50
 

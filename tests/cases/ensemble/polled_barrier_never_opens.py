@@ -2,7 +2,7 @@
 timeout.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -2,7 +2,7 @@
 gets Conflict.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 
 def scenario(job):

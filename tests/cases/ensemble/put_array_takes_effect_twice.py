@@ -10,7 +10,7 @@ which the consumer does the same.
 import os
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 CONSUME = """
 import os, signal

@@ -8,7 +8,7 @@ gives the writer time to return.
 # Needs: cores.
 import os
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ANSWERS = ["store.put_array(key, numpy.zeros(3))", "store.erase_prefix(key).wait()"]
 VERSION = "getattr(store.get(key), 'version', None)"

@@ -2,7 +2,7 @@
 step mixes two starts, as neither has resumed. With --control each calls `resume_alone`.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -4,7 +4,7 @@ frees them.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 ROUND = """
 array, refused = numpy.ones(1_500_000), 0

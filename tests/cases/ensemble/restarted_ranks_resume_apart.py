@@ -4,7 +4,7 @@ after some are killed, restarted and paused. With --control there is no fault.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 SIZE, PARTS, STEPS = 5, 40, 60
 # Each part depends on its neighbour's last state, so the ranks wait for each step to be whole.

@@ -3,7 +3,7 @@
 `latest` works there. With --control the store is not filled.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

@@ -4,7 +4,7 @@ loops of all workers, with tasks unfinished.
 Other keys have filled the store. With --control they have not.
 """
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 FILL = """
 n = 0

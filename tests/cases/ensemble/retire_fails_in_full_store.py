@@ -2,7 +2,7 @@
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 FILL = """
 ledger = store.ledger('cycle-3', 100_000)

@@ -7,7 +7,7 @@ began it, again and again. With --control all stop working before any retires.
 import random
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 CALLS = """
 def work(name, seconds):

@@ -4,8 +4,8 @@ finished.
 
 import time
 
+from job import CONTROL, run
 from losing import lose_and_reset
-from procs import CONTROL, run
 
 
 def scenario(job):

@@ -4,7 +4,7 @@ restart.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 SIZE = 5
 

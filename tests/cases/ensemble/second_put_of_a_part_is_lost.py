@@ -2,7 +2,7 @@
 value for good.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 READ = "[int(saved.get(1, part)[0]) for part in range(3)]"
 

@@ -4,7 +4,7 @@ putting its own small part of that unfinished step again.
 With --control the other writer puts its part once.
 """
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 PUT = "t = time.time(); saved.put(1, 0, a); time.time() - t"
 AGAIN = """

@@ -31,7 +31,7 @@ def scenario(job):
     for worker in workers:
         worker.start(work, not CONTROL)
     if not CONTROL:
-        slow = job.ranks[watcher(await_silence)]
+        slow = job.launched[watcher(await_silence)]
         time.sleep(1)
         slow.kill()
     ends = [worker.answer() for worker in workers]

@@ -6,7 +6,7 @@ in any way. Here one of them puts no part. With --control it resumes and reads b
 
 # Expected to fail: bug 422.
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 
 def scenario(job):

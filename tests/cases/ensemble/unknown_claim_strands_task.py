@@ -4,7 +4,7 @@ lease, or for ever.
 
 import time
 
-from procs import CONTROL, run, together
+from job import CONTROL, run, together
 
 WORK = """
 def again(call):

@@ -5,8 +5,8 @@ killed just after that commit and restarted.
 With --control nobody writes the key meanwhile.
 """
 
+from job import CONTROL, run
 from late_commit import absent_after_wait
-from procs import CONTROL, run
 
 MEANWHILE = "None" if CONTROL else "store.put_array(key, numpy.zeros(3)); del store[key]"
 

@@ -4,7 +4,7 @@ if its writer was paused for 13 s just before its commit on an absent key.
 With --control the pause is short.
 """
 
+from job import CONTROL, run
 from late_commit import absent_after_wait
-from procs import CONTROL, run
 
 run(lambda job: absent_after_wait(job, 0 if CONTROL else 13))

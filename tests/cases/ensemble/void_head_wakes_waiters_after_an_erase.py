@@ -4,8 +4,8 @@ just before its commit on an absent key, and the key was written and erased mean
 With --control nobody writes the key meanwhile.
 """
 
+from job import CONTROL, run
 from late_commit import absent_after_wait
-from procs import CONTROL, run
 
 MEANWHILE = "None" if CONTROL else "store.put_array(key, numpy.zeros(3)); del store[key]"
 

@@ -7,7 +7,7 @@ With --control the store is not filled.
 
 import time
 
-from procs import CONTROL, run
+from job import CONTROL, run
 
 FILL = """
 n = 0

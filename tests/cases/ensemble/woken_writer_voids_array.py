@@ -4,8 +4,8 @@
 import os
 import time
 
+from job import CONTROL, run
 from late_commit import CHUNKS
-from procs import CONTROL, run
 
 BIG = "numpy.full(1_200_000, {}.)"  # 9.6 MB
 

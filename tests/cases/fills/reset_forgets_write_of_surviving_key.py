@@ -27,7 +27,7 @@ def scenario(job):
     lose_holders(job, holders)
     job.tool("recover", "--dead", *(f"n{node}" for node in holders))
     node = max(set(range(10)) - {*holders, *job.holders(KEY)})
-    writer = job.ranks[node]
+    writer = job.launched[node]
     until(lambda: writer(get, KEY)[0] == "Lost", "the loss")
     assert writer(put, KEY, 8)[0] == "ok"
     job.lose(node, 100)

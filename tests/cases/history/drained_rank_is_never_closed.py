@@ -5,7 +5,7 @@ others take it for dead.
 import sys
 import time
 
-import common
+from job import run
 
 
 def scenario(job):
@@ -22,4 +22,4 @@ def scenario(job):
         return f"10 s after the drain, the drained rank's put gave version {got}, and another rank reads {ranks[0]('get', 'k')}"
 
 
-common.run(scenario)
+run(scenario)

@@ -16,7 +16,7 @@ if not os.environ.get("IN_OWN_NETWORK"):
         env=dict(os.environ, IN_OWN_NETWORK=os.readlink("/proc/self/ns/net")),
     )
     sys.exit(done.returncode)
-import common
+from job import run
 
 
 def scenario(job):
@@ -83,4 +83,4 @@ def scenario(job):
         return "in 40 s, no large get passed the cut"
 
 
-common.run(scenario)
+run(scenario)

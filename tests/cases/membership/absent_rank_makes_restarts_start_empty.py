@@ -7,7 +7,7 @@
 
 import time
 
-from common import let_arrive, opened, run
+from job import let_arrive, opened, run
 from machines import Machines
 from place import CONTROL, until
 
@@ -21,7 +21,7 @@ def scenario(job):
     def spawn(rank, restarts, **more):
         return machines.spawn(rank, SIZE, f"n{rank}", restarts=restarts, **settings, **more)
 
-    ranks = {rank: spawn(rank, 0, test_gate=1) for rank in range(SIZE - 1)}
+    ranks = {rank: spawn(rank, 0, waits=True) for rank in range(SIZE - 1)}
     let_arrive(ranks.values())
     machines.cut(f"n{ABSENT}")
     ranks[SIZE - 1] = spawn(SIZE - 1, 0)

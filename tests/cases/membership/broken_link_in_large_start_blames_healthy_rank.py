@@ -7,7 +7,7 @@
 
 import time
 
-from common import run
+from job import run
 from machines import Machines
 from place import CONTROL
 

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from common import BUILD, run
+from job import BUILD, run
 
 CONTROL = "--control" in sys.argv  # The same drains, one after another.
 SIZE = 8

@@ -6,14 +6,14 @@
 
 import time
 
-from common import let_arrive, run
+from job import let_arrive, run
 from machines import Machines
 from place import CONTROL
 
 
 def scenario(job):
     machines = Machines(job)
-    ranks = [machines.spawn(rank, 6, f"n{rank}", test_gate=1) for rank in range(5)]
+    ranks = [machines.spawn(rank, 6, f"n{rank}", waits=True) for rank in range(5)]
     let_arrive(ranks)
     machines.cut("n3")
     ranks.append(machines.spawn(5, 6, "n5"))

@@ -2,12 +2,12 @@
 
 import time
 
-from common import let_arrive, run
+from job import let_arrive, run
 from place import CONTROL
 
 
 def scenario(job):
-    ranks = [job.spawn(rank, 6, f"n{rank}", timeout=30, test_gate=1) for rank in range(5)]
+    ranks = [job.spawn(rank, 6, f"n{rank}", timeout=30, waits=True) for rank in range(5)]
     let_arrive(ranks)
     if not CONTROL:
         ranks.pop().kill()

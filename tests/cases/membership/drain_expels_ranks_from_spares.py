@@ -6,7 +6,7 @@ import sys
 import time
 
 import holdfast
-from common import BUILD, run
+from job import BUILD, run
 
 CONTROL = "--control" in sys.argv  # The ranks are restarted only after the drain has returned.
 SIZE = 12

@@ -4,7 +4,7 @@ made.
 
 import sys
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # Two ranks of n0 leave, and not three.
 

@@ -7,7 +7,7 @@ to it.
 import sys
 import time
 
-from common import run
+from job import run
 from machines import Machines
 
 CONTROL = "--control" in sys.argv  # No firewall.

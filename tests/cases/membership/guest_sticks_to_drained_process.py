@@ -10,12 +10,13 @@ SIZE = 5
 GET = """
 try: result = bytes(store.get("key").value)
 except holdfast.Error as error: result = type(error).__name__
+result
 """
 
 
 def scenario(job):
     ranks = job.launch(SIZE)
-    guest = job.guest()
+    guest = job.guest(retry_for=None)
     assert guest("store.put('key', b'value')") is None
     for r in range(SIZE):
         assert (got := job.tool("drain", f"n{r}", "--force"))[0] == 0, got
@@ -28,7 +29,7 @@ def scenario(job):
     began = time.monotonic()
     while (got := guest(GET)) != b"value":
         if time.monotonic() - began > 32:
-            return f"for 32 s the guest's get ends {got}, and a new guest's {job.guest()(GET)}"
+            return f"for 32 s the guest's get ends {got}, and a new guest's {job.guest(retry_for=None)(GET)}"
         time.sleep(0.1)
 
 

@@ -5,7 +5,7 @@
 # reaches only rank 0's, and all find that out at once. Only a fixed order, which begins with rank
 # 1, makes the rounds agree. In the control, ranks 1 and 2 alone are kept from each other.
 
-from common import run
+from job import run
 from machines import Machines
 from place import CONTROL
 

@@ -4,7 +4,7 @@
 
 import time
 
-from common import run
+from job import run
 from place import CONTROL
 
 

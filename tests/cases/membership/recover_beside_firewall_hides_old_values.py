@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from common import run
+from job import run
 from network import LIBC, NEWNET, check
 from place import CONTROL, until
 

@@ -5,7 +5,7 @@
 import subprocess
 import time
 
-from common import run
+from job import run
 from network import LIBC, NEWNET, check
 from place import CONTROL, until
 

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from common import BUILD, run
+from job import BUILD, run
 
 CONTROL = "--control" in sys.argv  # The node in B has rank 0, and not the last rank.
 SIZE = 65

@@ -10,7 +10,7 @@ import sys
 import time
 
 import holdfast
-from common import BUILD, run
+from job import BUILD, run
 from machines import Machines
 
 CONTROL = (

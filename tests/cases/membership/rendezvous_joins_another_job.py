@@ -4,7 +4,7 @@ import socket
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # The old file on h3 is removed first.
 SIZE = 5

@@ -7,7 +7,7 @@
 
 import time
 
-from common import run
+from job import run
 from machines import Machines
 from place import CONTROL, until
 
@@ -30,14 +30,14 @@ def scenario(job):
         ports = {} if CONTROL else {"ports": "7000-7007"}
         return machines.spawn(rank, SIZE, f"n{rank}", timeout=60, **ports, **more)
 
-    ranks = [spawn(rank, test_gate=1) for rank in range(SIZE)]
+    ranks = [spawn(rank, waits=True) for rank in range(SIZE)]
     for rank in ranks:
         assert rank.answer() == "ready"
     for rank in ranks[:-1]:
-        rank.send("open")
+        rank.start("open")
     time.sleep(3)
     ranks[3].kill()
-    ranks[-1].send("open")
+    ranks[-1].start("open")
     began = time.time()
     time.sleep(1)
     ranks[3] = spawn(3)

@@ -5,7 +5,7 @@
 import sys
 import time
 
-from common import run
+from job import run
 from machines import Machines
 
 CONTROL = "--control" in sys.argv  # The restart is on a spare.

@@ -5,7 +5,7 @@ for good.
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # The rank that left is not started again.
 SIZE = 21

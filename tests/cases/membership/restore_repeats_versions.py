@@ -2,7 +2,7 @@
 
 import sys
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # The second job resumes from a later snapshot.
 SIZE = 4

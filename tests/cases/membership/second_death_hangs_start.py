@@ -7,7 +7,7 @@
 
 import time
 
-from common import let_arrive, run
+from job import let_arrive, run
 from machines import Machines
 from place import CONTROL
 
@@ -19,7 +19,7 @@ def scenario(job):
 
     def spawn(rank):
         node = {16: "first", 17: "second"}.get(rank, f"n{rank // 4}")
-        return machines.spawn(rank, SIZE, node, timeout=TIMEOUT, test_gate=1)
+        return machines.spawn(rank, SIZE, node, timeout=TIMEOUT, waits=True)
 
     ranks = [spawn(rank) for rank in range(SIZE)]
     assert ranks[LATE].answer() == "ready"
@@ -28,7 +28,7 @@ def scenario(job):
     machines.power_off("first")
     if CONTROL:
         machines.power_off("second")
-    ranks[LATE].send("open")
+    ranks[LATE].start("open")
     began = time.time()
     time.sleep(2)
     machines.power_off("second")

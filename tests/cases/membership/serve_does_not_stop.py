@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from common import BUILD, run
+from job import BUILD, run
 
 CONTROL = "--control" in sys.argv  # (1) A shared directory. (2) SIGTERM to all but two.
 

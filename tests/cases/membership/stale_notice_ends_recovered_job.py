@@ -7,7 +7,7 @@
 
 import time
 
-from common import opened, run
+from job import opened, run
 from machines import Machines
 from place import CONTROL, until
 

@@ -3,7 +3,7 @@
 import sys
 import time
 
-from common import run
+from job import run
 
 CONTROL = "--control" in sys.argv  # Rank 4 is not paused.
 SIZE = 5

@@ -8,7 +8,7 @@
 import os
 import time
 
-from common import opened, run
+from job import opened, run
 from machines import Machines
 from place import CONTROL
 

@@ -5,16 +5,16 @@
 
 import time
 
-from common import let_arrive, run
+from job import let_arrive, run
 from place import CONTROL
 
 
 def scenario(job):
-    *ranks, last = [job.spawn(rank, 6, f"n{rank}", test_gate=1) for rank in range(6)]
+    *ranks, last = [job.spawn(rank, 6, f"n{rank}", waits=True) for rank in range(6)]
     let_arrive(ranks)
     assert last.answer() == "ready"
     ranks[3].pause()
-    last.send("open")
+    last.start("open")
     time.sleep(10.7)
     if not CONTROL:
         ranks[2].pause()

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import holdfast
-from common import BUILD, run
+from job import BUILD, run
 
 
 def scenario(job):

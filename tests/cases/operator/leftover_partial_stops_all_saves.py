@@ -18,7 +18,7 @@ if "--inside" not in sys.argv:
             ["unshare", "--mount", sys.executable, "-B", *sys.argv, "--inside"]
         ).returncode
     )
-from common import run
+from job import run
 
 
 def scenario(job):

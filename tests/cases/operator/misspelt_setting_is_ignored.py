@@ -12,7 +12,7 @@ def scenario(job):
     if "HOLDFAST_RESTOR" in opened and not CONTROL:
         return None
     assert opened == "open", opened
-    return second("result = 'key' in store") is not True and "the store opened without its key"
+    return second("'key' in store") is not True and "the store opened without its key"
 
 
 run(scenario)

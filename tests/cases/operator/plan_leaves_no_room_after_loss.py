@@ -11,7 +11,7 @@ FILL = f"""
 results = []
 for first in range(0, {COUNT}, 100):
     results += store.put_many([(f"key/{{n:06}}", bytes({SIZE})) for n in range(first, first + 100)])
-result = [type(each).__name__ for each in results if isinstance(each, holdfast.Error)]
+[type(each).__name__ for each in results if isinstance(each, holdfast.Error)]
 """
 
 

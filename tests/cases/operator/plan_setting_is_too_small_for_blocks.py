@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import holdfast
-from common import BUILD, run
+from job import BUILD, run
 
 TOOL, SHAPE = BUILD + "/bin/holdfast", ["--nodes", "64", "--nodes-per-domain", "1"]
 SIZE = 16 << 10 if "--control" in sys.argv else 256 << 10

@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 
-from common import BUILD, run
+from job import BUILD, run
 
 RANK = """
 import os, sys, time, holdfast

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import sys
 
-from common import BUILD, run
+from job import BUILD, run
 
 
 def scenario(job):

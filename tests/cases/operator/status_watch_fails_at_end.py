@@ -4,7 +4,7 @@ import subprocess
 import sys
 import time
 
-from common import BUILD, run
+from job import BUILD, run
 
 
 def scenario(job):

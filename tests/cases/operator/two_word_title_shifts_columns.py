@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import run
+from job import run
 
 
 def scenario(job):

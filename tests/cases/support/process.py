@@ -48,6 +48,9 @@ class Process:
         self.start(*request, **given)
         return self.answer()
 
+    def must(self, code):
+        assert (got := self(code)) is None, (code, got)
+
     def kill(self):
         self.process.kill()
         self.process.wait()
@@ -63,12 +66,6 @@ class Process:
             return next((int(line.split()[1]) >> 10 for line in lines if line.startswith(field)), 0)
 
 
-def opened(processes):
-    for process in processes:
-        assert (got := process.answer()) == "open", got
-    return processes
-
-
 # The rest runs in the process itself.
 
 
@@ -82,16 +79,3 @@ def request():
         return pickle.load(sys.__stdin__.buffer)
     except EOFError:
         os._exit(0)
-
-
-def open_store():
-    """Opens as a rank if the process is one, and else attaches. Tells the case how that went."""
-    import holdfast
-
-    try:
-        store = holdfast.open() if "HOLDFAST_RANK" in os.environ else holdfast.attach()
-    except holdfast.Error as error:
-        reply(f"open failed: {error}")
-        sys.exit()
-    reply("open")
-    return store

@@ -25,8 +25,8 @@ def lose_holders(job, holders):
     first, *survivors = holders
     for node in survivors:
         job.shape(node, 4)
-    job.ranks[first].kill()
+    job.launched[first].kill()
     until(lambda: "filling" in states(), "a fill")
     for node in survivors:
-        job.ranks[node].kill()
+        job.launched[node].kill()
     until(lambda: states() == ["filling"] * 3, "a list without holders")
