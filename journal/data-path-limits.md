@@ -25,7 +25,7 @@ One that is cut, or loses a quarter of the packets sent to it, now goes even if 
 
 ## Memory beyond the budget
 
-The last release promised about 200 MiB and a tenth of the data, for any values. That was never true. `cases.data.memory_beyond_the_budget` overwrites and reads blocks in a full store with one slow node:
+The last release promised about 200 MiB and a tenth of the data, for any values. That was never true. `cases.memory.memory_beyond_the_budget` overwrites and reads blocks in a full store with one slow node:
 
 | MiB beyond the budget, the most of seven ranks, one run each | Last release | Now | The bound now |
 |---|---|---|---|

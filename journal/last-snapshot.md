@@ -31,5 +31,5 @@ While the view is sealed, leavers stay and keep their seats, a list that no copy
 
 ## The runbook's job
 
-`cases.operator.runbook_job_through_faults` takes it through a real Slurm 22.05 with a warning signal, a crash of all ranks, a drained rank 0 and two requeues.
+`cases.launching.runbook_job_through_faults` takes it through a real Slurm 22.05 with a warning signal, a crash of all ranks, a drained rank 0 and two requeues.
 In one run after the fixes of bugs 260 to 270, it ended with a calm run's result, and its watcher always found a whole snapshot.

@@ -1,6 +1,6 @@
 # `put_array` and a checkpoint's `put` scrambled a NumPy array whose axes had been moved
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.permuted_array_is_scrambled`, `users.conversions`.
+Rank: 1. Status: fixed. Tests: `cases.languages.permuted_array_is_scrambled`, `users.conversions`.
 
 **Found** by a model testing the ensemble calls. `numpy.moveaxis(field, 0, -1)` was acknowledged, and came back with the right shape and its
 elements in the wrong places. No fault was needed.

@@ -1,6 +1,6 @@
 # A Python daemon thread in `put_many` crashed its rank at a normal end
 
-Rank: 1. Status: fixed. Tests: `cases.clients.python_daemon_batch_crashes_exit`, `users.threads`.
+Rank: 1. Status: fixed. Tests: `cases.processes.python_daemon_batch_crashes_exit`, `users.threads`.
 
 **Found** by a model testing the clients. Four to six of six ranks died of SIGSEGV at the end of their script, before their stores closed, and 300 acknowledged
 results were lost.

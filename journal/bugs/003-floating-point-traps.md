@@ -1,6 +1,6 @@
 # Under `-ffpe-trap=underflow`, one death killed most survivors
 
-Rank: 1. Status: fixed. Tests: `cases.clients.underflow_trap_kills_survivors`, `api.Boundary.CallsNeitherTrapNorChangeTheThreadsArithmetic`.
+Rank: 1. Status: fixed. Tests: `cases.languages.underflow_trap_kills_survivors`, `api.Boundary.CallsNeitherTrapNorChangeTheThreadsArithmetic`.
 
 **Found** by a model testing the clients. Each rank that took part in a repair died of SIGFPE in `std::exp`, which started more repairs.
 

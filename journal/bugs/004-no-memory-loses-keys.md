@@ -1,6 +1,6 @@
 # Ranks whose program had used up its memory stopped, and acknowledged keys were lost
 
-Rank: 1. Status: fixed. Tests: `cases.stress.no_memory_loses_keys`, `runtime.Loop.AMachineWithoutMemoryStandsStillWhileItsCallersGetErrors`, `users.memory_limits`.
+Rank: 1. Status: fixed. Tests: `cases.memory.no_memory_loses_keys`, `runtime.Loop.AMachineWithoutMemoryStandsStillWhileItsCallersGetErrors`, `users.memory_limits`.
 
 **Found** by a model testing under stress. One thread took all memory for 8 s while another made calls. The ranks logged an internal error and dropped their
 copies. The same program runs on every holder, so keys went.

@@ -1,6 +1,6 @@
 # C++ stored 2 bytes of a `const char[4096]`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_const_char_array_cut_short`, `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_const_char_array_cut_short`, `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`.
 
 **Found** by a model testing the clients. The same line stored 4,096 bytes of a plain array, and 2 through a const reference.
 

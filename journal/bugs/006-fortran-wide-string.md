@@ -1,6 +1,6 @@
 # Fortran stored 4 of the 40 bytes of a kind-4 string
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_wide_string_cut_short`, `users.calls`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_wide_string_cut_short`, `users.calls`.
 
 **Found** by a model testing the clients.
 

@@ -1,6 +1,6 @@
 # `holdfast put KEY ++` stored standard input
 
-Rank: 1. Status: fixed. Tests: `cases.clients.put_command_drops_plus_plus`, `command.Commands.WordsThatMeanSomethingToTheParserAreKeptAsTheyAre`.
+Rank: 1. Status: fixed. Tests: `cases.calls.put_command_drops_plus_plus`, `command.Commands.WordsThatMeanSomethingToTheParserAreKeptAsTheyAre`.
 
 **Found** by a model testing the clients.
 

@@ -1,6 +1,6 @@
 # C++ read an array into an empty vector, said OK and read nothing
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.empty_view_reads_ok`, `api.Boundary.AnEmptyVectorHoldsOnlyAnEmptyArray`.
+Rank: 1. Status: fixed. Tests: `cases.languages.empty_view_reads_ok`, `api.Boundary.AnEmptyVectorHoldsOnlyAnEmptyArray`.
 
 **Found** by a model testing the ensemble calls. Each such read also leaked a copy of the array.
 

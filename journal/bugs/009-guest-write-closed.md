@@ -1,6 +1,6 @@
 # A guest's write ended `Closed`, though it had happened
 
-Rank: 1. Status: fixed. Tests: `cases.clients.guest_write_closed_but_happened`.
+Rank: 1. Status: fixed. Tests: `cases.guests.guest_write_closed_but_happened`.
 
 **Found** by a model testing the clients. With `retry_for`, a guest settled its writes through a rank that had seen the job end. 22 of 40 ended `Closed` and
 were in the last snapshot.

@@ -1,6 +1,6 @@
 # When its rank left, a guest got `Closed` from a healthy job
 
-Rank: 1. Status: fixed. Tests: `cases.clients.guest_closed_when_gateway_leaves`, `cases.history.guest_closed_when_its_rank_leaves`, `cases.snapshots.guest_unknown_when_rank_leaves`.
+Rank: 1. Status: fixed. Tests: `cases.guests.guest_closed_when_gateway_leaves`, `cases.guests.guest_closed_when_its_rank_leaves`, `cases.guests.guest_unknown_when_rank_leaves`.
 
 **Found** by three models, testing clients, histories and snapshots. A kill of the same rank did no harm.
 

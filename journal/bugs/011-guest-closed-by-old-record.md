@@ -1,6 +1,6 @@
 # After rolling restarts a guest was `Closed` for good, in a healthy job
 
-Rank: 1. Status: fixed. Tests: `cases.clients.guest_closed_for_good_by_old_record`.
+Rank: 1. Status: fixed. Tests: `cases.guests.guest_closed_for_good_by_old_record`.
 
 **Found** by a model testing the clients.
 

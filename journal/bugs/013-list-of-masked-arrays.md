@@ -1,6 +1,6 @@
 # A list of masked arrays was stored without its masks
 
-Rank: 1. Status: fixed. Tests: `cases.leads-calls.list_of_masked_arrays_loses_masks`, `users.conversions`.
+Rank: 1. Status: fixed. Tests: `cases.leads-languages.list_of_masked_arrays_loses_masks`, `users.conversions`.
 
 **Found** by a model following up leads. `put_array(key, [u, v])` stored the fill value of `u` and `v` as data.
 

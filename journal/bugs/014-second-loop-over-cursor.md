@@ -1,6 +1,6 @@
 # In C++, a `break` and a second loop over a cursor dropped keys
 
-Rank: 1. Status: fixed. Tests: `cases.calls.cpp_second_loop_drops_keys`, `api.Boundary.LoopsAndPagesOfOneCursorListEachKeyOnce`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_second_loop_drops_keys`, `api.Boundary.LoopsAndPagesOfOneCursorListEachKeyOnce`.
 
 **Found** by a model following up leads. 300 of 5,000 keys were listed.
 

@@ -1,6 +1,6 @@
 # After 1 s of rejected connections a guest never reconnected
 
-Rank: 2. Status: fixed. Tests: `cases.history.guest_never_reconnects_after_reject`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_never_reconnects_after_reject`.
 
 **Found** by a model checking recorded histories.
 

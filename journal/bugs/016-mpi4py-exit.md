@@ -1,6 +1,6 @@
 # With mpi4py, one rank's `sys.exit` deadlocked the job
 
-Rank: 2. Status: fixed. Tests: `cases.clients.mpi4py_exit_deadlocks_close`.
+Rank: 2. Status: fixed. Tests: `cases.processes.mpi4py_exit_deadlocks_close`.
 
 **Found** by a model testing the clients. That rank waited in `MPI_Finalize` for the others, and they in `close` for it.
 

@@ -1,6 +1,6 @@
 # A Python signal handler's call waited behind the batch that it had interrupted
 
-Rank: 2. Status: fixed. Tests: `cases.clients.signal_handler_deadlocks_behind_batch`.
+Rank: 2. Status: fixed. Tests: `cases.processes.signal_handler_deadlocks_behind_batch`.
 
 **Found** by a model testing the clients.
 

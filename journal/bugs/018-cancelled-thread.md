@@ -1,6 +1,6 @@
 # `pthread_cancel` of a thread in `holdfast_wait` crashed the rank
 
-Rank: 2. Status: fixed. Tests: `cases.clients.cancelled_thread_crashes_rank`, `users.threads`.
+Rank: 2. Status: fixed. Tests: `cases.processes.cancelled_thread_crashes_rank`, `users.threads`.
 
 **Found** by a model testing the clients.
 

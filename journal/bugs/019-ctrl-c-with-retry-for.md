@@ -1,6 +1,6 @@
 # Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.ctrl_c_with_retry_for`.
+Rank: 2. Status: fixed. Tests: `cases.processes.ctrl_c_with_retry_for`.
 
 **Found** by a model testing the clients.
 

@@ -1,6 +1,6 @@
 # A queue's result came up to 2.8 s after its submit
 
-Rank: 3. Status: fixed. Tests: `cases.stress.queue_result_late`, `cases.promises.streaming_queues`.
+Rank: 3. Status: fixed. Tests: `cases.calls.queue_result_late`, `cases.promises.streaming_queues`.
 
 **Found** in the project's own fault runs (F27 in [promises.md](../promises.md)), and then allowed by the manual.
 

@@ -1,6 +1,6 @@
 # Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty
 
-Rank: 3. Status: partly fixed. Tests: `cases.calls.fortran_refuses_empty_array`, `cases.calls.fortran_assumed_size_is_stored_empty`, `cases.calls.fortran_refuses_extent_of_minus_one`, `users.calls`.
+Rank: 3. Status: partly fixed. Tests: `cases.languages.fortran_refuses_empty_array`, `cases.languages.fortran_assumed_size_is_stored_empty`, `cases.languages.fortran_refuses_extent_of_minus_one`, `users.calls`.
 
 **Found** by a model following up leads. A model testing the first fix found that `put_array` of an assumed-size `y(0:*)` replaced the stored array by an empty
 one and said OK, as in e3f1ec6. That part was of rank 1, and is fixed.

@@ -1,6 +1,6 @@
 # A guest that was paused in a large get gave up, with most of `retry_for` left
 
-Rank: 3. Status: fixed. Tests: `cases.history.guest_get_gives_up_after_pause`.
+Rank: 3. Status: fixed. Tests: `cases.guests.guest_get_gives_up_after_pause`.
 
 **Found** by a model checking recorded histories.
 

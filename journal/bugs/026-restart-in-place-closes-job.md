@@ -1,6 +1,6 @@
 # The restart of the last working rank, on its own node, closed the job
 
-Rank: 1. Status: fixed. Tests: `cases.membership.restart_in_place_closes_job`, `membership.Close.WaitsForARestartThatHasClaimedItsRank`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.restart_in_place_closes_job`, `membership.Close.WaitsForARestartThatHasClaimedItsRank`.
 
 **Found by** a model testing membership.
 

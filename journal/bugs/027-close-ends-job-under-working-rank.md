@@ -1,6 +1,6 @@
 # With one link cut, the job closed under a rank that worked
 
-Rank: 1. Status: fixed. Tests: `cases.membership.close_ends_job_under_working_rank`, `membership.Close.WaitsForASuspendedRankThatNoSeatCanReach`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.close_ends_job_under_working_rank`, `membership.Close.WaitsForASuspendedRankThatNoSeatCanReach`.
 
 **Found by** a model testing membership.
 

@@ -1,6 +1,6 @@
 # A rank in `close` that woke from a pause ended a live job, after a rolling restart
 
-Rank: 1. Status: fixed. Tests: `cases.membership.stale_roll_ends_live_job`, `membership.Close.ARankThatSleptThroughARollingRestartEndsNobody`, `membership.Close.NoRankTakesTheWordOfAFileWhileItsCouncilRuns`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.stale_roll_ends_live_job`, `membership.Close.ARankThatSleptThroughARollingRestartEndsNobody`, `membership.Close.NoRankTakesTheWordOfAFileWhileItsCouncilRuns`.
 
 **Found by** a model testing membership.
 

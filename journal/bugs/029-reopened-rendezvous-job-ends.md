@@ -1,6 +1,6 @@
 # With a rendezvous, a store that was opened a second time ended when one rank paused
 
-Rank: 1. Status: fixed. Tests: `cases.membership.reopened_rendezvous_job_ends`, `bootstrap.OneJob.EachLaunchAtOneRendezvousIsAJobOfItsOwn`.
+Rank: 1. Status: fixed. Tests: `cases.startup.reopened_rendezvous_job_ends`, `bootstrap.OneJob.EachLaunchAtOneRendezvousIsAJobOfItsOwn`.
 
 **Found by** a model testing membership.
 

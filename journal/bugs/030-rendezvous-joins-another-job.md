@@ -1,6 +1,6 @@
 # A new job's rank joined an older live job that had another secret, and overwrote its keys
 
-Rank: 1. Status: fixed. Tests: `cases.membership.rendezvous_joins_another_job`, `bootstrap.OneJob.ARankNeverJoinsAJobOfAnotherSecret`.
+Rank: 1. Status: fixed. Tests: `cases.startup.rendezvous_joins_another_job`, `bootstrap.OneJob.ARankNeverJoinsAJobOfAnotherSecret`.
 
 **Found by** a model testing membership.
 

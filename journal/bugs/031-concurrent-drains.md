@@ -1,6 +1,6 @@
 # Drains that started together all passed the check, and closed the job
 
-Rank: 1. Status: fixed. Tests: `cases.membership.concurrent_drains`, `sim.Drain.ThoseThatRaceLeaveEveryRangeItsCopies`, `membership.View.GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.concurrent_drains`, `sim.Drain.ThoseThatRaceLeaveEveryRangeItsCopies`, `membership.View.GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies`.
 
 **Found by** a model testing membership.
 

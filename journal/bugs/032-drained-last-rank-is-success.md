@@ -1,6 +1,6 @@
 # Draining the last working rank closed the job, with its work undone
 
-Rank: 1. Status: fixed. Tests: `cases.operator.drained_last_rank_is_success`, `sim.Drain.TheJobWaitsForTheRestartOfItsLastWorker`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.drained_last_rank_is_success`, `sim.Drain.TheJobWaitsForTheRestartOfItsLastWorker`.
 
 **Found by** a model testing the operator's tools.
 

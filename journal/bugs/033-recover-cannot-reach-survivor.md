@@ -1,6 +1,6 @@
 # After the loss of a large chassis, no tool could reach the survivor that had the data
 
-Rank: 1. Status: fixed. Tests: `cases.membership.recover_cannot_reach_survivor`, `bootstrap.OneJob.TheRecordListsEveryDomainHoweverSmall`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.recover_cannot_reach_survivor`, `bootstrap.OneJob.TheRecordListsEveryDomainHoweverSmall`.
 
 **Found by** a model testing membership.
 

@@ -1,6 +1,6 @@
 # `recover` declared dead a node that answered, and `--reset-lost` emptied its keys
 
-Rank: 1. Status: fixed. Tests: `cases.membership.recover_declares_live_node_dead`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.recover_declares_live_node_dead`.
 
 **Found by** a model testing membership.
 

@@ -1,6 +1,6 @@
 # A duplicate start replaced a healthy rank on one refused connection
 
-Rank: 1. Status: fixed. Tests: `cases.membership.duplicate_replaces_live_rank`, `membership.View.OnlyItsKernelsWordLetsAJoinTakeARankThatIsUpForDead`.
+Rank: 1. Status: fixed. Tests: `cases.startup.duplicate_replaces_live_rank`, `membership.View.OnlyItsKernelsWordLetsAJoinTakeARankThatIsUpForDead`.
 
 **Found by** a model testing membership.
 

@@ -1,6 +1,6 @@
 # A topology header with a two-word title shifted the columns, so one chassis held every copy
 
-Rank: 1. Status: fixed. Tests: `cases.operator.two_word_title_shifts_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`.
+Rank: 1. Status: fixed. Tests: `cases.topology.two_word_title_shifts_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # After a forced recovery or a restore, a version could be given out again
 
-Rank: 1. Status: fixed. Tests: `membership.View.ANewEraRepeatsNoVersionOfViewsThatWereGivenUp`, `cases.membership.restore_repeats_versions`.
+Rank: 1. Status: fixed. Tests: `membership.View.ANewEraRepeatsNoVersionOfViewsThatWereGivenUp`, `cases.snapshots.restore_repeats_versions`.
 
 **Found by** comparing the manual with the brief: the manual had been changed to allow it.
 

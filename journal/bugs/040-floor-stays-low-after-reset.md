@@ -1,6 +1,6 @@
 # After `--reset-lost`, a job that was safe again acknowledged writes on two nodes
 
-Rank: 1. Status: fixed. Tests: `cases.data.floor_stays_low_after_reset`, `membership.View.TheFloorRisesOverLostRanges`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.floor_stays_low_after_reset`, `membership.View.TheFloorRisesOverLostRanges`.
 
 **Found by** a model following up leads.
 

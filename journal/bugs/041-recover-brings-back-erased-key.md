@@ -1,6 +1,6 @@
 # `recover` brought an erased key back, without asking for its flag
 
-Rank: 1. Status: fixed. Tests: `cases.data.recover_brings_back_erased_key`, `membership.Recover.NeedsTheFlagIfTheDeadMayHaveRunAThinList`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.recover_brings_back_erased_key`, `membership.Recover.NeedsTheFlagIfTheDeadMayHaveRunAThinList`.
 
 **Found by** a model following up leads.
 

@@ -1,6 +1,6 @@
 # A failed write of the job's record was never repeated, nor a deleted record written again
 
-Rank: 1. Status: fixed. Tests: `cases.data.failed_record_write_loses_job`, `cases.data.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`.
 
 **Found by** a model following up leads.
 

@@ -1,6 +1,6 @@
 # After a restart in another domain, one crash left keys unavailable for good
 
-Rank: 2. Status: fixed. Tests: `cases.membership.restart_raises_floor_beyond_job`, `membership.View.TheFloorIsNeverAboveWhatTheLayoutCanGive`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.restart_raises_floor_beyond_job`, `membership.View.TheFloorIsNeverAboveWhatTheLayoutCanGive`.
 
 **Found by** a model testing membership.
 

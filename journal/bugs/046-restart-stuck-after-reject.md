@@ -1,6 +1,6 @@
 # A restart during 2 s of rejected connections never joined, and said that the live job had ended
 
-Rank: 2. Status: fixed. Tests: `cases.history.restart_stuck_after_reject`.
+Rank: 2. Status: fixed. Tests: `cases.startup.restart_stuck_after_reject`.
 
 **Found by** a model checking histories.
 

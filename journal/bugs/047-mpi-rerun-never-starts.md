@@ -1,6 +1,6 @@
 # With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started
 
-Rank: 2. Status: fixed. Tests: `cases.membership.mpi_rerun_never_starts`.
+Rank: 2. Status: fixed. Tests: `cases.startup.mpi_rerun_never_starts`.
 
 **Found by** a model testing membership.
 

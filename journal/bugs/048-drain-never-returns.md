@@ -1,6 +1,6 @@
 # `drain` never returned if another node had lost most of its ranks
 
-Rank: 2. Status: fixed. Tests: `cases.membership.drain_never_returns`, `membership.View.GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.drain_never_returns`, `membership.View.GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies`.
 
 **Found by** a model testing membership.
 

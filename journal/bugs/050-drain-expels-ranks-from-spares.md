@@ -1,6 +1,6 @@
 # `drain` expelled the drained ranks' restarts from their spares
 
-Rank: 3. Status: fixed. Tests: `cases.membership.drain_expels_ranks_from_spares`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.drain_expels_ranks_from_spares`.
 
 **Found by** a model testing membership.
 

@@ -1,6 +1,6 @@
 # A paused node was reported as drained, and then came back with copies
 
-Rank: 3. Status: fixed. Tests: `cases.history.drained_paused_node_comes_back`, `sim.Drain.APausedRankStaysOutWhenItWakes`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.drained_paused_node_comes_back`, `sim.Drain.APausedRankStaysOutWhenItWakes`.
 
 **Found by** a model checking histories.
 

@@ -1,6 +1,6 @@
 # A drained program's calls did not end `Closed`
 
-Rank: 3. Status: fixed. Tests: `cases.history.drained_rank_is_never_closed`, `sim.Drain.ThoseThatRaceLeaveEveryRangeItsCopies`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.drained_rank_is_never_closed`, `sim.Drain.ThoseThatRaceLeaveEveryRangeItsCopies`.
 
 **Found by** a model checking histories.
 

@@ -1,6 +1,6 @@
 # When all ranks crashed together under `--respawn`, an empty store started and deleted every good snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.respawn_starts_empty_store`, `cases.snapshots.launch_respawn_starts_empty`, `users.snapshots`, `batch.Dispatch.EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.respawn_starts_empty_store`, `cases.respawning.launch_respawn_starts_empty`, `users.snapshots`, `batch.Dispatch.EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot`.
 
 **Found by** a model testing the operator's tools, and a model testing snapshots.
 

@@ -1,6 +1,6 @@
 # Slurm's warning signal killed every `serve`, and the store with them
 
-Rank: 1. Status: fixed. Tests: `cases.operator.warning_signal_wipes_store`.
+Rank: 1. Status: fixed. Tests: `cases.launching.warning_signal_wipes_store`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A requeued job with a new `HOLDFAST_DIR` started empty, and deleted its own snapshots
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_with_new_dir_starts_empty`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_with_new_dir_starts_empty`.
 
 **Found by** a model testing snapshots.
 

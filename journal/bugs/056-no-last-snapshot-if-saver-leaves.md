@@ -1,6 +1,6 @@
 # If rank 0 left, failed or was cut off while the others closed, there was no last snapshot and no error
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.saver_leaves_no_last_snapshot`, `cases.operator.saver_leaves_no_last_snapshot`, `cases.snapshots.sigterm_during_short_cut`, `membership.LastSnapshot.*`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.saver_leaves_no_last_snapshot`, `cases.snapshots.saver_leaves_no_last_snapshot_as_others_close`, `cases.snapshots.sigterm_during_short_cut`, `membership.LastSnapshot.*`.
 
 **Found by** a model testing snapshots, and a model testing the operator's tools.
 

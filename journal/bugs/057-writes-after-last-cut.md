@@ -1,6 +1,6 @@
 # Writes of guests or of a restarted rank were acknowledged after the last cut, and lost
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.guest_writes_during_last_save`, `cases.snapshots.restart_during_last_save`, `cases.operator.last_snapshot_misses_writes`, `membership.LastSnapshot.ARankThatJoinsMeanwhileCallsForAnother`.
+Rank: 1. Status: fixed. Tests: `cases.guests.guest_writes_during_last_save`, `cases.snapshots.restart_during_last_save`, `cases.snapshots.last_snapshot_misses_writes`, `membership.LastSnapshot.ARankThatJoinsMeanwhileCallsForAnother`.
 
 **Found by** a model testing snapshots, and a model testing the operator's tools.
 

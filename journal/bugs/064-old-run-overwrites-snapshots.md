@@ -1,6 +1,6 @@
 # Nodes of an earlier run replaced the new run's snapshots
 
-Rank: 1. Status: fixed. Tests: `cases.operator.old_run_overwrites_snapshots`, `snapshot.Series.AnEarlierRunNeitherSavesNorRemovesOnceALaterOneHasBegun`.
+Rank: 1. Status: fixed. Tests: `cases.series.old_run_overwrites_snapshots`, `snapshot.Series.AnEarlierRunNeitherSavesNorRemovesOnceALaterOneHasBegun`.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,4 +13,4 @@ Rank: 1. Status: fixed. Tests: `cases.operator.old_run_overwrites_snapshots`, `s
 **Cost.** The old ranks run on, and log a failed save in each period.
 
 **What a later tester found in the fix.** An operator's copy of an earlier run's snapshot was passed over in silence, though it had been given the highest number
-(`cases.snapshots.newest_snapshot_is_skipped_after_requeue`). Only a snapshot that still has its own number is passed over now, and that is logged. See also bug 157.
+(`cases.series.newest_snapshot_is_skipped_after_requeue`). Only a snapshot that still has its own number is passed over now, and that is logged. See also bug 157.

@@ -1,6 +1,6 @@
 # A second job with the same `HOLDFAST_DIR` redirected the first one's saves, wrote in its store and stopped it
 
-Rank: 1. Status: fixed. Tests: `cases.operator.second_job_hijacks_directory`, `batch.Dispatch.MembersFailIfTheirStoreNeverStarts`.
+Rank: 1. Status: fixed. Tests: `cases.launching.second_job_hijacks_directory`, `batch.Dispatch.MembersFailIfTheirStoreNeverStarts`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `holdfast snapshot` saved one job into another's series, from which that one then resumed
 
-Rank: 1. Status: fixed. Tests: `cases.operator.snapshot_goes_to_other_job`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.snapshot_goes_to_other_job`.
 
 **Found by** a model testing the operator's tools.
 

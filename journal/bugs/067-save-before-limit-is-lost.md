@@ -1,6 +1,6 @@
 # The save before the time limit was lost to a full `HOLDFAST_DIR`, to one brief fault, or to an inherited `SQUEUE_PARTITION`
 
-Rank: 1. Status: fixed. Tests: `cases.operator.full_job_directory_stops_last_save`, `cases.operator.failed_last_save_is_not_retried`, `cases.operator.squeue_variable_stops_last_save`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.full_job_directory_stops_last_save`, `cases.snapshots.failed_last_save_is_not_retried`, `cases.snapshots.squeue_variable_stops_last_save`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A failed rank gave exit code 0: under `run --respawn`, and on a spare
 
-Rank: 1. Status: fixed. Tests: `cases.operator.respawn_hides_last_crash`, `cases.operator.failure_on_spare_is_success`, `batch.Dispatch.ARankThatFailsOnItsSpareBeforeItJoinsFailsTheJob`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.respawn_hides_last_crash`, `cases.launching.failure_on_spare_is_success`, `batch.Dispatch.ARankThatFailsOnItsSpareBeforeItJoinsFailsTheJob`.
 
 **Found by** a model testing the operator's tools.
 

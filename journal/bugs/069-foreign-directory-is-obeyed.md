@@ -1,6 +1,6 @@
 # `launch` obeyed files in a directory that another user had made
 
-Rank: 2. Status: fixed. Tests: `cases.operator.foreign_directory_is_obeyed`.
+Rank: 2. Status: fixed. Tests: `cases.launching.foreign_directory_is_obeyed`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # After one kill in mid-save, every later save failed in the room that the runbook asks for
 
-Rank: 2. Status: fixed. Tests: `cases.snapshots.dead_partial_blocks_all_saves`, `cases.operator.leftover_partial_stops_all_saves`, `snapshot.Series.WhatADeadSaverLeftGoesBeforeTheNextSaveNeedsTheRoom`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.dead_partial_blocks_all_saves`, `cases.snapshots.leftover_partial_stops_all_saves`, `snapshot.Series.WhatADeadSaverLeftGoesBeforeTheNextSaveNeedsTheRoom`.
 
 **Found by** a model testing snapshots, and a model testing the operator's tools.
 

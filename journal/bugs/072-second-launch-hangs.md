@@ -1,6 +1,6 @@
 # The second `launch` of a batch script never started
 
-Rank: 2. Status: fixed. Tests: `cases.operator.second_launch_in_script_hangs`.
+Rank: 2. Status: fixed. Tests: `cases.launching.second_launch_in_script_hangs`.
 
 **Found by** a model testing the operator's tools.
 

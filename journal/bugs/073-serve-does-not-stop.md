@@ -1,6 +1,6 @@
 # `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung
 
-Rank: 2. Status: fixed. Tests: `cases.membership.serve_does_not_stop`, `cases.operator.serve_all_but_one_hangs`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.serve_does_not_stop`, `cases.leaving.serve_all_but_one_hangs`.
 
 **Found by** a model testing membership, and a model testing the operator's tools.
 

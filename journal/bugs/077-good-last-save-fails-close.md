@@ -1,6 +1,6 @@
 # A last snapshot that was saved was reported as missing, and failed the job
 
-Rank: 3. Status: fixed. Tests: `cases.operator.good_last_save_fails_close`.
+Rank: 3. Status: fixed. Tests: `cases.snapshots.good_last_save_fails_close`.
 
 **Found by** a model testing the operator's tools.
 

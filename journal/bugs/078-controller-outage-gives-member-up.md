@@ -1,6 +1,6 @@
 # A member was given up if its node was lost while the Slurm controller was down
 
-Rank: 3. Status: fixed. Tests: `cases.operator.controller_outage_gives_member_up`.
+Rank: 3. Status: fixed. Tests: `cases.launching.controller_outage_gives_member_up`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # After one kill and a respawn, `latest` named a step with parts of two lives
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.rollback_mixes_checkpoint`, `recipes.CheckpointLives.SurvivorsResumeWithTheirHandlesOrWithNewOnes`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.rollback_mixes_checkpoint`, `recipes.CheckpointLives.SurvivorsResumeWithTheirHandlesOrWithNewOnes`.
 
 **Found by** a model testing the ensemble calls.
 

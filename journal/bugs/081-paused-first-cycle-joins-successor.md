@@ -1,6 +1,6 @@
 # A member that was paused before its first put mixed its part into its successor's step
 
-Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.TwoLivesNeverMix`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.TwoLivesNeverMix`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the ensemble calls.
 

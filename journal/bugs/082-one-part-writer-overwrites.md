@@ -1,6 +1,6 @@
 # With one part, a replaced writer overwrote acknowledged steps
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.one_part_zombie_overwrites`, `recipes.CheckpointLives.TwoLivesNeverMix`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.one_part_zombie_overwrites`, `recipes.CheckpointLives.TwoLivesNeverMix`.
 
 **Found by** a model testing the ensemble calls.
 

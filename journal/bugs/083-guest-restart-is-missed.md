@@ -1,6 +1,6 @@
 # A restart of guests with several parts each went unnoticed, and a step was mixed
 
-Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.TwoLivesNeverMix`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.TwoLivesNeverMix`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the ensemble calls.
 

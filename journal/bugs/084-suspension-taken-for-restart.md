@@ -1,6 +1,6 @@
 # All puts of a step succeeded and it never became whole, as a suspended writer was taken for a restart
 
-Rank: 1. Status: fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the check of the promises (F26 in [promises.md](../promises.md)).
 

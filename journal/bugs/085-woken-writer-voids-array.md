@@ -1,6 +1,6 @@
 # A paused writer made an acknowledged large array read as absent
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.woken_writer_voids_array`, `recipes.LargeArray.ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.woken_writer_voids_array`, `recipes.LargeArray.ALateCommitOfAGivenUpUploadDoesNotVoidTheNextArray`.
 
 **Found by** a model testing the ensemble calls.
 

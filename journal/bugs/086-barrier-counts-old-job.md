@@ -1,6 +1,6 @@
 # After a restore a barrier counted the old job's arrivals
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.barrier_counts_old_job`, `recipes.JobBarrier.ARestoredJobCountsNoArrivalOfTheOldOne`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.barrier_counts_old_job`, `recipes.JobBarrier.ARestoredJobCountsNoArrivalOfTheOldOne`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # `finish` told a task's only claim that it had lost
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.finish_true_for_nobody`, `recipes.TaskLedger.TheRepeatOfAFinishLearnsWhatTheFirstTryDidAfterRetiring`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.finish_true_for_nobody`, `recipes.TaskLedger.TheRepeatOfAFinishLearnsWhatTheFirstTryDidAfterRetiring`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # One restart's processes resumed from different steps, and `member.f90` ended with a wrong result
 
-Rank: 1. Status: fixed. Tests: `cases.calls.shipped_member_resumes_apart`, `cases.calls.members_resume_from_different_steps`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.shipped_member_resumes_apart`, `cases.checkpoints.members_resume_from_different_steps`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model following up leads.
 

@@ -1,6 +1,6 @@
 # Saving a whole step again left it mixed after one kill
 
-Rank: 1. Status: fixed. Tests: `cases.calls.rewritten_step_is_mixed`, `recipes.SavedModel.ASecondSaveOfAStepAppearsAllAtOnce`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.rewritten_step_is_mixed`, `recipes.SavedModel.ASecondSaveOfAStepAppearsAllAtOnce`.
 
 **Found by** a model following up leads.
 

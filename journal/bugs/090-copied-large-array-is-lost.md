@@ -1,6 +1,6 @@
 # `store[a] = store[b]` copied only a large array's head, so a rename lost it
 
-Rank: 1. Status: fixed. Tests: `cases.calls.copied_large_array_reads_none`, `recipes.LargeArray.AMissingChunkIsAnError`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.copied_large_array_reads_none`, `recipes.LargeArray.AMissingChunkIsAnError`.
 
 **Found by** a model following up leads.
 

@@ -1,6 +1,6 @@
 # After `--reset-lost`, `latest` named a step that was gone, and a ledger was complete with results missing
 
-Rank: 1. Status: fixed. Tests: `cases.calls.latest_names_lost_step`, `cases.calls.ledger_complete_without_results`, `recipes.SavedModel.AStepThatLostAPartIsNotWholeAlsoAfterARestore`, `recipes.TaskLedger.TasksThatAResetTookAreHandedOutAgain`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.latest_names_lost_step`, `cases.coordination.ledger_complete_without_results`, `recipes.SavedModel.AStepThatLostAPartIsNotWholeAlsoAfterARestore`, `recipes.TaskLedger.TasksThatAResetTookAreHandedOutAgain`.
 
 **Found by** a model following up leads.
 

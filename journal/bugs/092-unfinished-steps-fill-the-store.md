@@ -1,6 +1,6 @@
 # Steps that were not whole filled the store, and no restart could save again
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.full_store_never_discards_steps`, `recipes.SavedModel.ARestartSavesInAStoreThatUnfinishedStepsHaveFilled`.
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.full_store_never_discards_steps`, `recipes.SavedModel.ARestartSavesInAStoreThatUnfinishedStepsHaveFilled`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # A claim that ended `Unknown` stranded its task
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.unknown_claim_strands_task`, `recipes.TaskLedger.TheRepeatOfAClaimStrandsNoTask`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.unknown_claim_strands_task`, `recipes.TaskLedger.TheRepeatOfAClaimStrandsNoTask`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # A barrier that was polled with short timeouts never opened
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.polled_barrier_never_opens`, `recipes.JobBarrier.ItOpensForTheLastRankWhateverItsTimeout`, `recipes.JobBarrier.TheLastRankDoesNotWaitForItsTurnToLook`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.polled_barrier_never_opens`, `recipes.JobBarrier.ItOpensForTheLastRankWhateverItsTimeout`, `recipes.JobBarrier.TheLastRankDoesNotWaitForItsTurnToLook`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # The chunks of large arrays were left for good in five ways
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.refused_commit_leaks_chunks`, `cases.ensemble.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.ensemble.plain_erase_keeps_chunks`, `cases.ensemble.death_before_commit_keeps_chunks`, `cases.ensemble.closing_ranks_free_no_replaced_arrays`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
+Rank: 3. Status: fixed. Tests: `cases.arrays.refused_commit_leaks_chunks`, `cases.arrays.del_succeeds_but_keeps_chunks`, `recipes.LargeArray.APutThatIsRefusedAtAnyWriteLeavesNothing`, `recipes.LargeArray.TheChunksOfAWriterThatDiesAtItsFirstCommitAreFreed`, `recipes.LargeArray.ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks`, `cases.arrays.plain_erase_keeps_chunks`, `cases.arrays.death_before_commit_keeps_chunks`, `cases.arrays.closing_ranks_free_no_replaced_arrays`, `recipes.LargeArray.FreeingWhatPlainWritesReplacedCostsASuspendedWriterNothing`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # Leases never ended when one process watched over 65,536 claims
 
-Rank: 3. Status: fixed. Tests: `cases.calls.many_claims_never_expire`, `recipes.TaskLedger.LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.many_claims_never_expire`, `recipes.TaskLedger.LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers`.
 
 **Found by** a model following up leads.
 

@@ -1,6 +1,6 @@
 # `retire` failed in a full store, and freed nothing
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.retire_fails_in_full_store`, `recipes.TaskLedger.ALedgerThatHasFilledTheStoreIsRetired`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.retire_fails_in_full_store`, `recipes.TaskLedger.ALedgerThatHasFilledTheStoreIsRetired`.
 
 **Found by** a model testing the ensemble calls.
 

@@ -1,6 +1,6 @@
 # Blocks that waited for a follower, or had lost a race, grew all holders of a range without bound
 
-Rank: 1. Status: fixed. Tests: `cases.core.losing_put_ifs_fill_memory`, `cases.stress.staged_blocks_unbounded`, `cases.data.staged_blocks_and_one_crash_lose_keys`, `sim.Room.BlocksDoNotPileUpWhileOneFollowerLags`, `replication.OneRank.AFollowerKeepsNoValueOfAWriteThatHasLostARace`.
+Rank: 1. Status: fixed. Tests: `cases.memory.losing_put_ifs_fill_memory`, `cases.memory.staged_blocks_unbounded`, `cases.memory.staged_blocks_and_one_crash_lose_keys`, `sim.Room.BlocksDoNotPileUpWhileOneFollowerLags`, `replication.OneRank.AFollowerKeepsNoValueOfAWriteThatHasLostARace`.
 
 Models testing the core and stress found it twice. Two ranks that raced `put_if` on 8 MB took each follower past 1 GiB. With one slower follower, 28 writers grew the other
 holders by 500 to 1,500 MiB. Under a cgroup the kernel killed three of four holders, and one crash then lost keys.

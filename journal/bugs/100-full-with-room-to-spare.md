@@ -1,6 +1,6 @@
 # A put ended `Full` with one byte in the store
 
-Rank: 1. Status: fixed. Tests: `cases.core.full_with_room_to_spare`, `sim.Room.RoomThatAnAcknowledgedWriteHasFreedIsNotCalledFull`.
+Rank: 1. Status: fixed. Tests: `cases.memory.full_with_room_to_spare`, `sim.Room.RoomThatAnAcknowledgedWriteHasFreedIsNotCalledFull`.
 
 A model testing the core overwrote 40 MiB with one byte, and then put 20 MiB to another range under a budget of 64 MiB.
 

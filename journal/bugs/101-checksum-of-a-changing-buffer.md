@@ -1,6 +1,6 @@
 # A buffer that changed during a put was stored with a wrong checksum
 
-Rank: 1. Status: fixed. Tests: `cases.core.checksum_of_a_changing_buffer`, `base.Value.HasTheChecksumOfItsCopyEvenIfTheSourceChanges`.
+Rank: 1. Status: fixed. Tests: `cases.calls.checksum_of_a_changing_buffer`, `base.Value.HasTheChecksumOfItsCopyEvenIfTheSourceChanges`.
 
 A model testing the core put a NumPy array that another thread was changing. In a job of one rank the put was acknowledged, and every later snapshot failed.
 

@@ -1,6 +1,6 @@
 # Idle waits, well within their limit, took the whole job down
 
-Rank: 2. Status: fixed. Tests: `cases.stress.idle_waits_storm`, `sim.Waits.ManyIdleOnesLeaveSlowLinksToOtherCallsThroughAFailover`.
+Rank: 2. Status: fixed. Tests: `cases.overload.idle_waits_storm`, `sim.Waits.ManyIdleOnesLeaveSlowLinksToOtherCallsThroughAFailover`.
 
 A model testing stress started 50,000 waits on each of 20 ranks, on links of 10 Mbit/s. Within half a minute nearly all small puts failed, and the job did not heal.
 

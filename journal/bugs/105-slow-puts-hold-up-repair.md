@@ -1,6 +1,6 @@
 # Two slow puts held up an urgent repair for up to 55 s
 
-Rank: 2. Status: fixed. Tests: `cases.stress.slow_writer_blocks_repair`, `sim.Room.SlowWritersLeaveRoomForOtherBlocks`.
+Rank: 2. Status: fixed. Tests: `cases.overload.slow_writer_blocks_repair`, `sim.Room.SlowWritersLeaveRoomForOtherBlocks`.
 
 A model testing stress put two values of 64 MiB over 14 Mbit/s and killed two nodes. The copies went to the ranks that were receiving those puts, and did not begin until one had ended.
 

@@ -1,6 +1,6 @@
 # Two gets at once of a block that many ranks had read both failed, again and again
 
-Rank: 2. Status: fixed. Tests: `cases.core.two_gets_of_a_shared_block`, `sim.Transfer.TwoGetsOnOneRankGetPastAReaderThatHasFinished`.
+Rank: 2. Status: fixed. Tests: `cases.calls.two_gets_of_a_shared_block`, `sim.Transfer.TwoGetsOnOneRankGetPastAReaderThatHasFinished`.
 
 A model testing the core found it on an idle job. The primary referred the reader to a neighbour that had finished, and gave up on that source only if it saw one call number twice in a row. Two calls that failed together always alternated.
 

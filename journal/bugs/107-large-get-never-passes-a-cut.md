@@ -1,6 +1,6 @@
 # Across one cut link, large gets failed for as long as it lasted
 
-Rank: 2. Status: fixed. Tests: `cases.history.large_get_never_passes_a_cut_link`, `sim.Transfer.ALargeValueIsReadAcrossACutLink`.
+Rank: 2. Status: fixed. Tests: `cases.links.large_get_never_passes_a_cut_link`, `sim.Transfer.ALargeValueIsReadAcrossACutLink`.
 
 A model that checked histories found that a rank could put a large value by a detour, but never read one back.
 

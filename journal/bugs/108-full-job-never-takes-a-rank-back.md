@@ -1,6 +1,6 @@
 # A full job never took a paused rank back
 
-Rank: 2. Status: fixed. Tests: `cases.core.full_job_never_takes_a_paused_rank_back`, `replication.Copying.ACopyThatAddsNothingIsNotRefusedHoweverFullTheRankIs`, `replication.Copying.ARestartedRankTakesBackItsPartOfAStoreThatHasOvershotItsLimit`.
+Rank: 2. Status: fixed. Tests: `cases.memory.full_job_never_takes_a_paused_rank_back`, `replication.Copying.ACopyThatAddsNothingIsNotRefusedHoweverFullTheRankIs`, `replication.Copying.ARestartedRankTakesBackItsPartOfAStoreThatHasOvershotItsLimit`.
 
 A model testing the core filled a job until `Full`, and paused a rank for 1 s. Half of the ranges stayed short of a copy for good.
 

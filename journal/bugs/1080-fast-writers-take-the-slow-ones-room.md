@@ -1,6 +1,6 @@
 # One slow writer stopped all saves of a model, for the rest of its life
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.fast_writers_take_the_slow_ones_room`, `recipes.SavedModel.TheOldestUnfinishedStepCanAlwaysBeFinished`.
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.fast_writers_take_the_slow_ones_room`, `recipes.SavedModel.TheOldestUnfinishedStepCanAlwaysBeFinished`.
 
 **Found by** a model looking for jobs that cannot go on. Six ranks saved 30 steps in a store with room for about ten, and one rank was four times slower.
 

@@ -1,6 +1,6 @@
 # A large put started from nothing at each try, so a poor path never delivered it
 
-Rank: 2. Status: fixed. Tests: `cases.stress.large_put_restarts`, `sim.Transfer.ARepeatedPutGoesOnFromThePiecesThatHaveArrived`.
+Rank: 2. Status: fixed. Tests: `cases.overload.large_put_restarts`, `sim.Transfer.ARepeatedPutGoesOnFromThePiecesThatHaveArrived`.
 
 It was a known limit, and a model testing stress wrote the script: 8 MiB over 20 Mbit/s, repeated by the program, or with `retry_for` over a link that keeps failing. Only gets kept their pieces.
 

@@ -1,6 +1,6 @@
 # A repeated call starved for over 30 s beside lossy nodes, and for over 4 s in an overloaded job
 
-Rank: 2. Status: fixed. Tests: `cases.stress.repeated_call_starves`, `cases.stress.repeated_call_waits_in_overload`, `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed`, `sim.Seeds/BadLinks.NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied`.
+Rank: 2. Status: fixed. Tests: `cases.overload.repeated_call_starves`, `cases.overload.repeated_call_waits_in_overload`, `sim.Admission.ARepeatedCallIsServedOnARankWhoseWindowHasClosed`, `sim.Seeds/BadLinks.NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied`.
 
 It was a known limit ([starved-calls.md](../starved-calls.md)), and a model testing stress wrote the script. It had two causes.
 

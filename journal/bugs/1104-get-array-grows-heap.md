@@ -1,6 +1,6 @@
 # A loop of `get_array` grew by 2 MiB a round
 
-Rank: 2. Status: fixed. Tests: `cases.clients.get_array_grows_heap`.
+Rank: 2. Status: fixed. Tests: `cases.languages.get_array_grows_heap`.
 
 **Found by** a model reviewing the clients. It needs results of 4 to 32 MiB, in a program that has freed one larger array.
 

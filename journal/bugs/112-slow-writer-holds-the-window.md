@@ -1,6 +1,6 @@
 # One slow writer made other ranks' blocks to the same primary fail
 
-Rank: 3. Status: fixed. Tests: `cases.stress.slow_writer_shuts_out_blocks`, `sim.Room.SlowWritersDoNotHoldTheirPrimarysWindow`.
+Rank: 3. Status: fixed. Tests: `cases.overload.slow_writer_shuts_out_blocks`, `sim.Room.SlowWritersDoNotHoldTheirPrimarysWindow`.
 
 A model testing stress put 64 MiB over 50 Mbit/s. Meanwhile 37 of 43 puts of 200 KB between idle nodes failed.
 

@@ -1,6 +1,6 @@
 # A wait ended `Unavailable` in a calm job
 
-Rank: 3. Status: fixed. Tests: `cases.core.wait_for_a_block_is_unavailable`, `cases.core.waits_through_hops_are_unavailable`, `sim.Waits.OneWhoseBlockArrivesAtItsTimeoutTimesOut`, `sim.Waits.ThroughAnyNumberOfHopsTheyTimeOut`.
+Rank: 3. Status: fixed. Tests: `cases.calls.wait_for_a_block_is_unavailable`, `cases.calls.waits_through_hops_are_unavailable`, `sim.Waits.OneWhoseBlockArrivesAtItsTimeoutTimesOut`, `sim.Waits.ThroughAnyNumberOfHopsTheyTimeOut`.
 
 A model testing the core found two ways.
 

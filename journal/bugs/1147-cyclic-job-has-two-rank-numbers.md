@@ -1,6 +1,6 @@
 # With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's
 
-Rank: 1. Status: fixed. Tests: `cases.operator.launch_renumbers_cyclic_ranks`.
+Rank: 1. Status: fixed. Tests: `cases.launching.launch_renumbers_cyclic_ranks`.
 
 **Found by** a model testing `launch`.
 

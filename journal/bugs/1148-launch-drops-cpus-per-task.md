@@ -1,6 +1,6 @@
 # Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task`
 
-Rank: 3. Status: fixed. Tests: `cases.operator.launch_drops_cpus_per_task`.
+Rank: 3. Status: fixed. Tests: `cases.launching.launch_drops_cpus_per_task`.
 
 **Found by** a model testing `launch`.
 

@@ -1,6 +1,6 @@
 # `SLURM_NPROCS` counted the tasks of spares
 
-Rank: 3. Status: fixed. Tests: `cases.operator.launch_renumbers_cyclic_ranks`.
+Rank: 3. Status: fixed. Tests: `cases.launching.launch_renumbers_cyclic_ranks`.
 
 **Found by** a model testing `launch`.
 

@@ -1,6 +1,6 @@
 # On a crowded core, a call can take over 2 s behind another thread's flood
 
-Rank: 3. Status: open. Tests: `cases.stress.crowded_core`, `cases.promises.crowded_queues`, `cases.promises.starved_queues`, `cases.promises.starved_halves`.
+Rank: 3. Status: open. Tests: `cases.overload.crowded_core`, `cases.promises.crowded_queues`, `cases.promises.starved_queues`, `cases.promises.starved_halves`.
 
 The promises' checks found it (F22 and F28 in [promises.md](../promises.md)). Six ranks share a core with 90 busy processes, and three of them also flood a queue from another Python thread.
 

@@ -1,6 +1,6 @@
 # Ranks got the input that the batch script had already read
 
-Rank: 1. Status: fixed. Tests: `cases.operator.ranks_reread_scripts_input`.
+Rank: 1. Status: fixed. Tests: `cases.launching.ranks_reread_scripts_input`.
 
 **Found by** a model testing `launch`.
 

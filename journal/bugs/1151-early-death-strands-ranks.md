@@ -1,6 +1,6 @@
 # Under `launch`, a store that died in its first second could wait for ever for a rank that had left
 
-Rank: 2. Status: fixed. Tests: `cases.operator.waiting_leaver_blocks_resume_under_launch`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.waiting_leaver_blocks_resume_under_launch`.
 
 **Found by** that test, in one of its first two runs.
 

@@ -1,6 +1,6 @@
 # Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
 
-Rank: 3. Status: partly fixed. Tests: `cases.stress.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
+Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 
 The seed search found it. All figures are simulated, for `holdfast sim --overload-alone --seeds 500001..503000`.
 

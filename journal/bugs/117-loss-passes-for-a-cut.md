@@ -1,6 +1,6 @@
 # Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle
 
-Rank: 3. Status: fixed. Tests: `cases.stress.loss_passes_for_a_cut`.
+Rank: 3. Status: fixed. Tests: `cases.links.loss_passes_for_a_cut`.
 
 It was a known limit ([bad-paths.md](../bad-paths.md), [small-calls.md](../small-calls.md)): 35% loss was taken for a cut in 4 of 40 simulated seeds, and twelve cut pairs once took 8.8 s to settle. Nothing is lost by either; a sound node is suspended for a while.
 

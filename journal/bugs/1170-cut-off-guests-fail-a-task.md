@@ -1,6 +1,6 @@
 # Guests that were only cut off counted as crashed, and failed an innocent task
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.cut_off_guests_fail_a_task`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.cut_off_guests_fail_a_task`.
 
 **Found by** a model testing the ensemble calls under faults, before any release had failed tasks.
 

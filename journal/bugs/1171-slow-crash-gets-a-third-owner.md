@@ -1,6 +1,6 @@
 # A bad task got a third owner if its second was silent before it was found dead
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.slow_crash_gets_a_third_owner`, `recipes.CrashingTask.ASecondOwnerThatIsSilentGetsTimeToTurnOutDead`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.slow_crash_gets_a_third_owner`, `recipes.CrashingTask.ASecondOwnerThatIsSilentGetsTimeToTurnOutDead`.
 
 **Found by** a model testing the ensemble calls under faults, before any release had failed tasks.
 

@@ -1,6 +1,6 @@
 # A misspelt `HOLDFAST_TOPOLOGY` or `HOLDFAST_RESTORE` was ignored in silence
 
-Rank: 1. Status: fixed. Tests: `cases.operator.misspelt_setting_is_ignored`, `config.Spelling.ANameLikeThatOfAMissingSettingIsRefused`.
+Rank: 1. Status: fixed. Tests: `cases.launching.misspelt_setting_is_ignored`, `config.Spelling.ANameLikeThatOfAMissingSettingIsRefused`.
 
 **Found by** a model that compared the manual with the brief.
 
@@ -23,4 +23,4 @@ given (`config/spelling`). It covers the seven settings whose absence can cost d
 
 **Cost.** A script's own variable, such as `HOLDFAST_RESTORE_FROM`, now fails `open` in runs that leave `HOLDFAST_RESTORE` unset.
 
-`holdfast launch` makes the check too, since the default series that it gives its ranks hid a misspelt one from them (`cases.snapshots.launch_hides_misspelt_series`).
+`holdfast launch` makes the check too, since the default series that it gives its ranks hid a misspelt one from them (`cases.series.launch_hides_misspelt_series`).

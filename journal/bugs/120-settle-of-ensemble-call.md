@@ -1,6 +1,6 @@
 # `settle` reported success for a `finish` or a checkpoint's `put` that had not happened
 
-Rank: 1. Status: fixed. Tests: `cases.clients.settle_confirms_unfinished_ensemble_call`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.settle_confirms_unfinished_ensemble_call`.
 
 **Found** by a model testing the clients. The program followed the table of errors after a pause of 1 s.
 

@@ -1,6 +1,6 @@
 # `recover` exited with 0 though ranges did not serve
 
-Rank: 1. Status: fixed. Tests: `cases.operator.recover_succeeds_before_ranges_serve`, `command.Recover.ResetsLostRangesOnlyWhenTold`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.recover_succeeds_before_ranges_serve`, `command.Recover.ResetsLostRangesOnlyWhenTold`.
 
 **Cause.** The command ended as soon as its view was decided. Ranges might still need new members, wait for a silent node that was not named, or be lost.
 

@@ -1,6 +1,6 @@
 # In a child of `multiprocessing` the store closed while the rank's threads still worked
 
-Rank: 1. Status: fixed. Tests: `cases.clients.multiprocessing_rank_closes_under_its_threads`.
+Rank: 1. Status: fixed. Tests: `cases.processes.multiprocessing_rank_closes_under_its_threads`.
 
 **Found** by a model testing the clients. The threads got `Closed`, and all exited with 0.
 

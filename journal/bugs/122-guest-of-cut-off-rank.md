@@ -1,6 +1,6 @@
 # A guest stayed with a rank that was cut off from the job
 
-Rank: 2. Status: fixed. Tests: `cases.clients.guest_stays_with_cut_off_rank`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_stays_with_cut_off_rank`.
 
 **Found** by a model testing the clients. The guest could reach every healthy rank, and its calls failed for as long as the cut lasted.
 

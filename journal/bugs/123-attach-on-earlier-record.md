@@ -1,6 +1,6 @@
 # `attach` waited on a silent earlier run, though the requeued job came up meanwhile
 
-Rank: 3. Status: fixed. Tests: `cases.clients.attach_waits_on_earlier_job`.
+Rank: 3. Status: fixed. Tests: `cases.startup.attach_waits_on_earlier_job`.
 
 **Found** by a model testing the clients.
 

@@ -1,6 +1,6 @@
 # After a stall, `erase_prefix` counted keys that another rank had erased
 
-Rank: 1. Status: fixed. Tests: `cases.stress.erase_prefix_counts_keys_twice`.
+Rank: 1. Status: fixed. Tests: `cases.calls.erase_prefix_counts_keys_twice`.
 
 **Found** by a model checking recorded calls. Two ranks together reported more erased keys than there were.
 

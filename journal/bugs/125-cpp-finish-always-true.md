@@ -1,6 +1,6 @@
 # In C++, `if (task.finish(...))` was true for every claim
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_finish_is_true_for_every_claim`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_finish_is_true_for_every_claim`.
 
 **Found** by a model testing the clients. So was `if (task.renew())` for a claim that had been taken over.
 

@@ -1,6 +1,6 @@
 # Fortran stored only the declared type's part of a `class(t)` array
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_polymorphic_array_cut_short`, `users.calls`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_polymorphic_array_cut_short`, `users.calls`.
 
 **Found** by a model testing the clients. `put` and `get_into` both said OK.
 

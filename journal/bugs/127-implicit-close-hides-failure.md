@@ -1,6 +1,6 @@
 # If Python's exit or the C++ destructor closed the store, a failed last snapshot still gave exit code 0
 
-Rank: 1. Status: fixed. Tests: `cases.clients.implicit_close_hides_failed_last_save`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.implicit_close_hides_failed_last_save`.
 
 **Found** by a model testing the clients.
 

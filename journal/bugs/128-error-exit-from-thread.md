@@ -1,6 +1,6 @@
 # `exit(3)` from a worker thread made a static store close instead of leave
 
-Rank: 2. Status: fixed. Tests: `cases.clients.error_exit_from_thread_hangs_in_close`, `cases.clients.error_exit_from_thread_before_any_call`, `cases.clients.non_pie_error_exit_still_closes`.
+Rank: 2. Status: fixed. Tests: `cases.processes.error_exit_from_thread_hangs_in_close`, `cases.processes.error_exit_from_thread_before_any_call`, `cases.processes.non_pie_error_exit_still_closes`.
 
 **Found** by a model testing the clients. The failed rank stayed up until all others had ended.
 

@@ -1,6 +1,6 @@
 # On `open_snapshot`, one failing call failed its batch, and hung or crashed a queue
 
-Rank: 2. Status: fixed. Tests: `cases.clients.snapshot_queue_hangs_after_failed_submit`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.snapshot_queue_hangs_after_failed_submit`.
 
 **Found** by a model testing the clients. One file of the snapshot was damaged.
 

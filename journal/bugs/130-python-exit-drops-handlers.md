@@ -1,6 +1,6 @@
 # Python ranks that waited in the close at exit died of a signal that their program handled
 
-Rank: 1. Status: fixed. Tests: `cases.clients.python_exit_drops_signal_handlers_and_keys`.
+Rank: 1. Status: fixed. Tests: `cases.processes.python_exit_drops_signal_handlers_and_keys`.
 
 **Found** by a model testing the clients. One SIGUSR1, as Slurm sends before the time limit, killed seven of eight ranks, and the keys with them.
 

@@ -1,6 +1,6 @@
 # A sequence class of the user's own still lost the masks of its arrays
 
-Rank: 1. Status: fixed. Tests: `cases.calls.own_sequence_of_masked_arrays_loses_masks`, `users.conversions`.
+Rank: 1. Status: fixed. Tests: `cases.languages.own_sequence_of_masked_arrays_loses_masks`, `users.conversions`.
 
 **Found** by a model trying to break the fix of [bug 13](013-list-of-masked-arrays.md).
 

@@ -1,6 +1,6 @@
 # C++ took every `constexpr char` array for a string literal
 
-Rank: 1. Status: fixed. Tests: `cases.calls.cpp_constexpr_char_array_loses_last_byte`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_constexpr_char_array_loses_last_byte`.
 
 **Found** by a model trying to break the fix of [bug 5](005-const-char-array.md). `{1, 0, 1, 0}` lost its last byte, and padded text now kept its padding, a
 regression.

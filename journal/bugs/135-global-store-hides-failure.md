@@ -1,6 +1,6 @@
 # With a store in a C++ global, a failed last snapshot still gave exit code 0
 
-Rank: 1. Status: fixed. Tests: `cases.calls.global_store_hides_failed_last_save`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.global_store_hides_failed_last_save`.
 
 **Found** by a model trying to break the fix of [bug 127](127-implicit-close-hides-failure.md).
 

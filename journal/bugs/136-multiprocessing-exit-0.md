@@ -1,6 +1,6 @@
 # A child of `multiprocessing` that called `sys.exit(0)` still closed the store under its threads
 
-Rank: 1. Status: fixed. Tests: `cases.calls.multiprocessing_exit_0_closes_under_threads`.
+Rank: 1. Status: fixed. Tests: `cases.processes.multiprocessing_exit_0_closes_under_threads`.
 
 **Found** by a model trying to break the fix of [bug 121](121-multiprocessing-threads.md).
 

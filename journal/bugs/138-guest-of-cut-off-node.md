@@ -1,6 +1,6 @@
 # If a cut-off node had several ranks, a guest could still stay with one of them
 
-Rank: 2. Status: fixed. Tests: `cases.calls.guest_stays_with_cut_off_node`, `cases.calls.guest_of_cut_off_rank_knows_old_contacts`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_stays_with_cut_off_node`, `cases.guests.guest_of_cut_off_rank_knows_old_contacts`.
 
 **Found** by a model trying to break the fix of [bug 122](122-guest-of-cut-off-rank.md), in 5 of 5 runs. e3f1ec6 has it too. The guest's calls failed for as
 long as the cut lasted.

@@ -1,6 +1,6 @@
 # A Python signal handler that drained the queue whose submit it had interrupted hung
 
-Rank: 2. Status: fixed. Tests: `cases.calls.signal_handler_hangs_draining_queue`.
+Rank: 2. Status: fixed. Tests: `cases.processes.signal_handler_hangs_draining_queue`.
 
 **Found** by a model trying to break the fix of [bug 17](017-signal-handler-behind-batch.md), in 3 of 3 runs. e3f1ec6 has it too. It needs `retry_for`.
 

@@ -1,6 +1,6 @@
 # After an earlier job's snapshot was removed, a requeue ignored the job's own
 
-Rank: 1. Status: fixed. Tests: `cases.operator.cleanup_makes_requeue_start_empty`.
+Rank: 1. Status: fixed. Tests: `cases.series.cleanup_makes_requeue_start_empty`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # Rotation kept a damaged snapshot, and deleted a whole one
 
-Rank: 1. Status: fixed. Tests: `cases.operator.damaged_snapshot_counts_as_kept`, `snapshot.Series.NeitherABrokenSnapshotNorAnUnreadableOneCountsAsKept`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.damaged_snapshot_counts_as_kept`, `snapshot.Series.NeitherABrokenSnapshotNorAnUnreadableOneCountsAsKept`.
 
 **Found by** a model testing the operator's tools.
 

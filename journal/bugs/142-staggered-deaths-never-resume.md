@@ -1,6 +1,6 @@
 # If all ranks died within a second, and one restart rejoined before the last had died, the job did not resume
 
-Rank: 2. Status: fixed. Tests: `cases.snapshots.staggered_deaths_never_resume`, `cases.snapshots.staggered_deaths_under_launch`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.staggered_deaths_never_resume`, `cases.respawning.staggered_deaths_under_launch`.
 
 **Found by** a model that tried to break the fix for bug 53.
 

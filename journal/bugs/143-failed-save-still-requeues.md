@@ -1,6 +1,6 @@
 # An ensemble with no spare was requeued though its save had failed
 
-Rank: 1. Status: fixed. Tests: `cases.operator.failed_save_still_requeues`.
+Rank: 1. Status: fixed. Tests: `cases.launching.failed_save_still_requeues`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A few seconds of a full disk under its output ended `launch`, and the store
 
-Rank: 1. Status: fixed. Tests: `cases.operator.full_disk_kills_launch`.
+Rank: 1. Status: fixed. Tests: `cases.launching.full_disk_kills_launch`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # The job completed without the last worker, whose spare came too late
 
-Rank: 1. Status: fixed. Tests: `cases.operator.lost_last_worker_is_success`, `batch.Dispatch.TheStoreIsKeptOpenForARankThatASpareWillRun`.
+Rank: 1. Status: fixed. Tests: `cases.launching.lost_last_worker_is_success`, `batch.Dispatch.TheStoreIsKeptOpenForARankThatASpareWillRun`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A member lost its arguments from a lone colon on
 
-Rank: 1. Status: fixed. Tests: `cases.operator.member_loses_colon_argument`.
+Rank: 1. Status: fixed. Tests: `cases.launching.member_loses_colon_argument`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A member that had lost a task with its node counted as done
 
-Rank: 1. Status: fixed. Tests: `cases.operator.member_with_lost_task_is_success`, `batch.Dispatch.AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost`.
+Rank: 1. Status: fixed. Tests: `cases.launching.member_with_lost_task_is_success`, `batch.Dispatch.AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # Members were given up while their store was still loading its snapshot
 
-Rank: 2. Status: fixed. Tests: `cases.operator.members_given_up_during_restore`, `batch.Dispatch.MembersWaitForTheirStoreToLoadItsSnapshot`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.members_given_up_during_restore`, `batch.Dispatch.MembersWaitForTheirStoreToLoadItsSnapshot`.
 
 **Found by** a model testing the operator's tools.
 

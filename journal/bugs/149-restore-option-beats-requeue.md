@@ -1,6 +1,6 @@
 # After a requeue, `open`'s `restore` option took the job back to its first snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.restore_option_beats_requeue`.
+Rank: 1. Status: fixed. Tests: `cases.series.restore_option_beats_requeue`.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,5 +12,5 @@ Rank: 1. Status: fixed. Tests: `cases.operator.restore_option_beats_requeue`.
 
 **Cost.** None is known.
 
-**What a later tester found in the fix.** It overrode every `open` of the run, also a later one that named a newer snapshot (`cases.snapshots.requeue_overrides_second_open`).
+**What a later tester found in the fix.** It overrode every `open` of the run, also a later one that named a newer snapshot (`cases.series.requeue_overrides_second_open`).
 Rank 0 now applies it only if the run has launched no store yet.

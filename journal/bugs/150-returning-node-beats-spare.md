@@ -1,6 +1,6 @@
 # A lost node that returned shut its spare's rank out, and was then killed
 
-Rank: 1. Status: fixed. Tests: `cases.operator.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
+Rank: 1. Status: fixed. Tests: `cases.launching.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `run` died, with all ranks, when it could not write a line
 
-Rank: 1. Status: fixed. Tests: `cases.operator.run_dies_when_it_cannot_log`.
+Rank: 1. Status: fixed. Tests: `cases.launching.run_dies_when_it_cannot_log`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close`
 
-Rank: 2. Status: fixed. Tests: `cases.operator.saver_in_close_blocks_barrier`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.saver_in_close_blocks_barrier`.
 
 **Found by** a model testing the operator's tools, and a model testing the clients.
 

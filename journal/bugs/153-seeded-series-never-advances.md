@@ -1,6 +1,6 @@
 # A series that began as a copy of a snapshot always resumed from that copy
 
-Rank: 1. Status: fixed. Tests: `cases.operator.seeded_series_never_advances`.
+Rank: 1. Status: fixed. Tests: `cases.series.seeded_series_never_advances`.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,4 +12,4 @@ Rank: 1. Status: fixed. Tests: `cases.operator.seeded_series_never_advances`.
 
 **Cost.** None is known.
 
-The fix for bug 74 had made this worse for a while: the job started empty (`cases.snapshots.snapshot_named_as_series_starts_empty`).
+The fix for bug 74 had made this worse for a while: the job started empty (`cases.series.snapshot_named_as_series_starts_empty`).

@@ -1,6 +1,6 @@
 # A SIGTERM that the ranks outlived ended the spares
 
-Rank: 2. Status: fixed. Tests: `cases.operator.survived_sigterm_ends_spares`.
+Rank: 2. Status: fixed. Tests: `cases.launching.survived_sigterm_ends_spares`.
 
 **Found by** a model testing the operator's tools.
 

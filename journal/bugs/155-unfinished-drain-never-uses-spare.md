@@ -1,6 +1,6 @@
 # A drain that outlasted its command never moved its ranks to a spare
 
-Rank: 2. Status: fixed. Tests: `cases.operator.unfinished_drain_never_uses_spare`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.unfinished_drain_never_uses_spare`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # With MPI, if one rank could not create `HOLDFAST_SNAPSHOT_DIR`, the others hung in `open`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.mpi_open_hangs_if_one_rank_cannot_save`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.mpi_open_hangs_if_one_rank_cannot_save`.
 
 **Found by** a model testing the clients.
 

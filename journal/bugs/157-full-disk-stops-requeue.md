@@ -1,6 +1,6 @@
 # A requeued job could not start while its snapshots' disk was full
 
-Rank: 2. Status: fixed. Tests: `cases.snapshots.full_disk_stops_requeue`.
+Rank: 2. Status: fixed. Tests: `cases.series.full_disk_stops_requeue`.
 
 **Found by** a model that tried to break the first snapshot fixes.
 

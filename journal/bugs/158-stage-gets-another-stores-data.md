@@ -1,6 +1,6 @@
 # After a requeue, a script's second store started from the first one's snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_gives_stage_another_stores_data`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_gives_stage_another_stores_data`.
 
 **Found by** a model that tried to break the first snapshot fixes.
 

@@ -1,6 +1,6 @@
 # A requeue missed the snapshots of a program that named its own series, or did not know its batch job
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_misses_programs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_misses_programs_series`.
 
 **Found by** a model that tried to break the first snapshot fixes.
 

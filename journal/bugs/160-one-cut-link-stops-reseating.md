@@ -1,6 +1,6 @@
 # One cut link between two seats kept the council from ever filling a seat
 
-Rank: 2. Status: fixed. Tests: `cases.membership.one_cut_link_stops_reseating`, `membership.Council.FillsASeatThoughTheFirstCannotReachAnother`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.one_cut_link_stops_reseating`, `membership.Council.FillsASeatThoughTheFirstCannotReachAnother`.
 
 **Found by** a model checking records of calls.
 

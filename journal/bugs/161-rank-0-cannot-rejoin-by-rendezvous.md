@@ -1,6 +1,6 @@
 # With a rendezvous, rank 0 could not rejoin once all other ranks had restarted
 
-Rank: 2. Status: fixed. Tests: `cases.membership.rank_0_cannot_rejoin_by_rendezvous`.
+Rank: 2. Status: fixed. Tests: `cases.startup.rank_0_cannot_rejoin_by_rendezvous`.
 
 **Found by** a model checking records of calls.
 

@@ -1,6 +1,6 @@
 # One node lost three links, the council suspended the healthy ends, and keys stayed unavailable
 
-Rank: 2. Status: fixed. Tests: `cases.membership.cut_node_keeps_keys_down_for_good`, `membership.CutPaths.ThoseThatComeOneAtATimeCostTheNodeThatTheyShare`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.cut_node_keeps_keys_down_for_good`, `membership.CutPaths.ThoseThatComeOneAtATimeCostTheNodeThatTheyShare`.
 
 **Found by** a model checking records of calls.
 

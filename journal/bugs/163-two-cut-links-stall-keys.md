@@ -1,6 +1,6 @@
 # Two cut links at one node stalled keys for 7 to over 30 s
 
-Rank: 3. Status: fixed. Tests: `cases.membership.two_cut_links_stall_keys`.
+Rank: 3. Status: fixed. Tests: `cases.links.two_cut_links_stall_keys`.
 
 **Found by** a model checking records of calls.
 

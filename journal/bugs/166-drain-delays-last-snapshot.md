@@ -1,6 +1,6 @@
 # For 30 s after a drain, servers that were told to stop neither saved nor exited
 
-Rank: 1. Status: fixed. Tests: `cases.membership.drain_delays_last_snapshot`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.drain_delays_last_snapshot`.
 
 **Found by** a model that tried to break the fixes of this part. It came with the fix of [bug 32](032-drained-last-rank-is-success.md), and
 was never released.

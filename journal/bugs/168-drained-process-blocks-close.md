@@ -1,6 +1,6 @@
 # A drained process that ran on kept a job without a council from closing
 
-Rank: 2. Status: fixed. Tests: `cases.membership.drained_process_blocks_close_without_council`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.drained_process_blocks_close_without_council`.
 
 **Found by** a model that tried to break the fixes of this part. It came with the fix of [bug 32](032-drained-last-rank-is-success.md), and
 was never released.

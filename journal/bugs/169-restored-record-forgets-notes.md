@@ -1,6 +1,6 @@
 # After the job's notes were deleted, `recover` brought an erased key back without its flag
 
-Rank: 1. Status: fixed. Tests: `cases.membership.restored_record_forgets_thin_lists`, `cases.membership.deleted_notes_hide_thin_list`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.restored_record_forgets_thin_lists`, `cases.recovery.deleted_notes_hide_thin_list`.
 
 **Found by** a model that tried to break the fixes of this part.
 

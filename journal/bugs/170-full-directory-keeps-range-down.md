@@ -1,6 +1,6 @@
 # With the directory full, a range that had no room for a copy could be neither read nor erased
 
-Rank: 2. Status: fixed. Tests: `cases.membership.unwritable_directory_keeps_range_down`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.unwritable_directory_keeps_range_down`.
 
 **Found by** a model that tried to break the fixes of this part. It came with the fix of [bug 41](041-recover-brings-back-erased-key.md),
 and was never released.

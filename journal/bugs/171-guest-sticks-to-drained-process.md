@@ -1,6 +1,6 @@
 # After a rolling drain, a guest stayed with a drained process and got `Unavailable`
 
-Rank: 2. Status: fixed. Tests: `cases.membership.guest_sticks_to_drained_process`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_sticks_to_drained_process`.
 
 **Found by** a model that tried to break the fixes of this part.
 

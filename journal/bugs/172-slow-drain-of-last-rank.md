@@ -1,6 +1,6 @@
 # A drain of the last working rank that took over 30 s still ended the job as a success
 
-Rank: 1. Status: fixed. Tests: `cases.operator.slow_drain_of_last_rank_is_success`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.slow_drain_of_last_rank_is_success`.
 
 **Found by** a model that tried to break the fixes of this part.
 

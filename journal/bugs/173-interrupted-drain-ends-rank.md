@@ -1,6 +1,6 @@
 # After `drain --timeout` ran out, the drained rank ended `Closed` and was never restarted
 
-Rank: 2. Status: fixed. Tests: `cases.operator.interrupted_drain_ends_rank_for_good`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.interrupted_drain_ends_rank_for_good`.
 
 **Found by** a model that tried to break the fixes of this part. Until the fix of [bug 52](052-drained-rank-is-never-closed.md) that rank
 worked on.

@@ -1,6 +1,6 @@
 # An acknowledged large array was lost to a write that was conditional on the version before it
 
-Rank: 1. Status: fixed. Tests: `cases.clients.large_put_array_lost_to_conditional_write`, `recipes.LargeArray.ItIsNotLostToAWriteThatWasConditionalOnTheOldVersion`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.large_put_array_lost_to_conditional_write`, `recipes.LargeArray.ItIsNotLostToAWriteThatWasConditionalOnTheOldVersion`.
 
 **Found by** a model testing the clients.
 

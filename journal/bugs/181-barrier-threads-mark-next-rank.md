@@ -1,6 +1,6 @@
 # More than 8 threads of a rank in one barrier marked the next rank as arrived
 
-Rank: 1. Status: fixed. Tests: `cases.clients.threads_in_barrier_mark_next_rank`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.threads_in_barrier_mark_next_rank`.
 
 **Found by** a model testing the clients.
 

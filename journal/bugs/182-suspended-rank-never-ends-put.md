@@ -1,6 +1,6 @@
 # A suspended rank's `put_array` of over 10 s began again for ever
 
-Rank: 2. Status: fixed. Tests: `cases.clients.suspended_rank_never_ends_large_put_array`, `recipes.LargeArray.ASuspendedWriterThatGetsOnKeepsItsChunks`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.suspended_rank_never_ends_large_put_array`, `recipes.LargeArray.ASuspendedWriterThatGetsOnKeepsItsChunks`.
 
 **Found by** a model testing the clients.
 

@@ -1,6 +1,6 @@
 # After `--reset-lost`, a barrier that ranks were waiting in never opened
 
-Rank: 2. Status: fixed. Tests: `cases.clients.barrier_never_opens_after_reset`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.barrier_never_opens_after_reset`.
 
 **Found by** a model testing the clients.
 

@@ -1,6 +1,6 @@
 # After `--reset-lost`, a replaced checkpoint writer's puts were accepted
 
-Rank: 3. Status: fixed. Tests: `cases.clients.reset_lets_old_checkpoint_writer_back`.
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.reset_lets_old_checkpoint_writer_back`.
 
 **Found by** a model testing the clients.
 

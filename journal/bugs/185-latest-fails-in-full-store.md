@@ -1,6 +1,6 @@
 # In a full store a guest's `latest` ended `Full`
 
-Rank: 3. Status: fixed. Tests: `cases.clients.guest_cannot_read_latest_in_full_store`.
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.guest_cannot_read_latest_in_full_store`.
 
 **Found by** a model testing the clients.
 

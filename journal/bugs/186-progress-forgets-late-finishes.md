@@ -1,6 +1,6 @@
 # `progress` forgot tasks that were finished during `retire`
 
-Rank: 3. Status: fixed. Tests: `cases.clients.progress_forgets_tasks_finished_during_retire`, `recipes.TaskLedger.RetiringCountsEveryFinishThatWasTrue`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.progress_forgets_tasks_finished_during_retire`, `recipes.TaskLedger.RetiringCountsEveryFinishThatWasTrue`.
 
 **Found by** a model testing the clients.
 

@@ -1,6 +1,6 @@
 # `get_array` neither returned nor failed while the array kept being replaced
 
-Rank: 2. Status: fixed. Tests: `cases.clients.get_array_starves_beside_a_writer`, `recipes.LargeArray.AReaderThatIsAlwaysOvertakenEndsWithAnError`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.get_array_starves_beside_a_writer`, `recipes.LargeArray.AReaderThatIsAlwaysOvertakenEndsWithAnError`.
 
 **Found by** a model testing the clients.
 

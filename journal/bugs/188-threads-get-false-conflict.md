@@ -1,6 +1,6 @@
 # Threads that put a handle's first parts together got `Conflict` for a restart that never happened
 
-Rank: 1. Status: fixed. Tests: `cases.clients.threads_get_false_checkpoint_conflict`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.threads_get_false_checkpoint_conflict`.
 
 **Found by** a model testing the clients.
 

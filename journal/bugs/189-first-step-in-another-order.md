@@ -1,6 +1,6 @@
 # A restart of guests in a model's first step can mix that step, if it puts its parts in another order
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the check of every order, while fixing [bug 83](083-guest-restart-is-missed.md).
 

@@ -1,6 +1,6 @@
 # A part that was put again before its step was whole was acknowledged, and `get` gave the older value
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.second_put_of_a_part_is_lost`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.second_put_of_a_part_is_lost`.
 
 **Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
 code, and passes now.

@@ -1,6 +1,6 @@
 # A model in which all call `latest` and only some put can never save a step
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.named_life_of_io_processes`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.named_life_of_io_processes`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break [the inferred rule of checkpoints](../checkpoint-lives.md) on real processes.
 

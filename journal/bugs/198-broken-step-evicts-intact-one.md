@@ -1,6 +1,6 @@
 # After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.broken_step_evicts_intact_one_after_reset`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.broken_step_evicts_intact_one_after_reset`.
 
 **Found by** a model that tried to break [the new rule of checkpoints](../checkpoint-lives.md) on real processes. Its script showed the fault on that
 code, and passes now.

@@ -1,6 +1,6 @@
 # A life that resumed from an outdated step, and died in its first, cost the next life a `Conflict`
 
-Rank: 3. Status: fixed. Tests: `recipes.CheckpointLives`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 3. Status: fixed. Tests: `recipes.CheckpointLives`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** `holdfast sim ensemble`, with seed 51 of the first 240.
 

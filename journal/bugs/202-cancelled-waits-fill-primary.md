@@ -1,6 +1,6 @@
 # Cancelled waits stayed on their primaries for half a minute
 
-Rank: 3. Status: fixed. Tests: `cases.data.cancelled_waits_fill_primary`.
+Rank: 3. Status: fixed. Tests: `cases.memory.cancelled_waits_fill_primary`.
 
 A model that tried to break the fix of bug 104 started 20,000 waits, dropped them after 0.3 s, and repeated that. An idle rank grew by 243 MiB, against 19 before that fix. A rank with many waits held each for 16 s, and its primary kept it for twice that.
 

@@ -1,6 +1,6 @@
 # Among many waits, one missed a write beyond a cut link for up to 16 s
 
-Rank: 3. Status: fixed. Tests: `cases.data.cut_link_makes_wait_time_out`, `sim.Waits.OneAmongManyOldOnesHearsOfAWriteBeyondACutLink`.
+Rank: 3. Status: fixed. Tests: `cases.links.cut_link_makes_wait_time_out`, `sim.Waits.OneAmongManyOldOnesHearsOfAWriteBeyondACutLink`.
 
 A model that tried to break the fix of bug 104 wrote the script. A cut breaks only a connection that has something to deliver, so an origin with long holds did not notice it, and its wait could time out long after the write.
 

@@ -1,6 +1,6 @@
 # A hop that carried large answers round a cut link kept them without bound
 
-Rank: 2. Status: fixed. Tests: `cases.data.hop_keeps_answers_without_bound`.
+Rank: 2. Status: fixed. Tests: `cases.memory.hop_keeps_answers_without_bound`.
 
 A model that tried to break the fix of bug 107 read 80 values of 8 MiB over a slow link, across a cut. The hop pulled them all at its own speed, and kept each until the reader had it. That was the mistake of bug 99 again: only arriving values were counted.
 

@@ -1,6 +1,6 @@
 # Several ranks on one slow node still shut other ranks' blocks out of a range
 
-Rank: 3. Status: fixed. Tests: `cases.data.slow_node_fills_block_room`.
+Rank: 3. Status: fixed. Tests: `cases.memory.slow_node_fills_block_room`.
 
 A model that tried to break the fix of bug 112 ran six slow writers on one node. Each had its own share of the range's room, and each had to be found slow by itself.
 

@@ -1,6 +1,6 @@
 # A rank that kept its link busy with gets never checked on its waits
 
-Rank: 2. Status: fixed. Tests: `cases.data.busy_rank_starves_its_waits`, `cases.data.one_wait_on_a_busy_rank_is_unavailable`.
+Rank: 2. Status: fixed. Tests: `cases.calls.busy_rank_starves_its_waits`, `cases.calls.one_wait_on_a_busy_rank_is_unavailable`.
 
 A model that tried to break the fix of bug 104 found this regression. Checks counted as 1.6 s younger than other calls, so under a steady queue each waited that long, a few at a time. Holds ran out, and waits missed their writes or ended `Unavailable`, while every get succeeded.
 

@@ -1,6 +1,6 @@
 # In a job with hops, large gets still failed across a cut link
 
-Rank: 2. Status: fixed. Tests: `cases.data.large_get_never_passes_a_cut_with_hops`.
+Rank: 2. Status: fixed. Tests: `cases.links.large_get_never_passes_a_cut_with_hops`.
 
 A model that tried to break the fix of bug 107 cut a link that had never been open. Each dial failed after 0.5 s, which made the receiver pull again and restart its count of 0.6 s. So it never gave up on the direct link.
 

@@ -1,6 +1,6 @@
 # After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes
 
-Rank: 1. Status: fixed. Tests: `cases.data.full_after_a_pause_with_room_to_spare`.
+Rank: 1. Status: fixed. Tests: `cases.memory.full_after_a_pause_with_room_to_spare`.
 
 A model that tried to break the fix of bug 100 paused a holder while one range shrank and another grew. On its return the copy of the second counted the stale rows of the first, and gave up for 10 s. The rank kept that range's stale table meanwhile, and counted it against writes to its other ranges.
 

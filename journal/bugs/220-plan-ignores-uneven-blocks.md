@@ -1,6 +1,6 @@
 # `plan`'s memory setting was too small for blocks, so planned puts ended `Full` with no fault
 
-Rank: 3. Status: fixed. Tests: `cases.operator.plan_setting_is_too_small_for_blocks`.
+Rank: 3. Status: fixed. Tests: `cases.topology.plan_setting_is_too_small_for_blocks`.
 
 **Found by** a model testing the operator's tools.
 

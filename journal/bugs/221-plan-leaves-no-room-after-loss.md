@@ -1,6 +1,6 @@
 # `plan`'s memory setting left no room for the loss of a domain
 
-Rank: 2. Status: fixed. Tests: `cases.operator.plan_leaves_no_room_after_loss`.
+Rank: 2. Status: fixed. Tests: `cases.topology.plan_leaves_no_room_after_loss`.
 
 **Found by** reading, while fixing [the last](220-plan-ignores-uneven-blocks.md).
 

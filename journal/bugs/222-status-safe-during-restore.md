@@ -1,6 +1,6 @@
 # `status` said that every key was usable while the job still loaded its snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.status_is_safe_during_restore`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.status_is_safe_during_restore`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `status --watch` exited with 1 when a healthy job ended
 
-Rank: 3. Status: fixed. Tests: `cases.operator.status_watch_fails_at_end`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.status_watch_fails_at_end`.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,7 +12,7 @@ Rank: 3. Status: fixed. Tests: `cases.operator.status_watch_fails_at_end`.
 its ranks looks unavailable. So a reading in which a rank was silent is now dropped if the job has ended since. That race was not reproduced.
 
 **Wrong guess.** I took `Closed` to mean a job that had closed. A guest also gets it from one that was killed, so the first fix exited with 0 after a crash.
-The watch now asks the job's record, and `cases.operator.status_watch_passes_killed_job` failed until it did.
+The watch now asks the job's record, and `cases.launching.status_watch_passes_killed_job` failed until it did.
 
 **Test.** The case failed before the fix.
 

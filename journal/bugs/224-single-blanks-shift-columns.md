@@ -1,6 +1,6 @@
 # A topology table with single blanks was still read one column off
 
-Rank: 3. Status: fixed. Tests: `cases.operator.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`.
+Rank: 3. Status: fixed. Tests: `cases.topology.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`.
 
 **Found by** a model testing the fix of [36](036-two-word-title-shifts-columns.md).
 

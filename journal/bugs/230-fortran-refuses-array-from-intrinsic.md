@@ -1,6 +1,6 @@
 # Fortran may refuse an array that `a = cshift(b, 1)` has allocated
 
-Rank: 3. Status: open. Tests: `cases.calls.fortran_array_from_intrinsic_after_integers`.
+Rank: 3. Status: open. Tests: `cases.languages.fortran_array_from_intrinsic_after_integers`.
 
 **Found** by the model that fixed [bug 133](133-fortran-array-from-intrinsic.md), of which it is the remainder. It shows when the stack held a small integer where
 the array's descriptor lies. Allocating the array first avoids it, and the error says so.

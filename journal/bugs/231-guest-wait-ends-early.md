@@ -1,6 +1,6 @@
 # A guest's wait ended up to 80 ms before its timeout
 
-Rank: 1. Status: fixed. Tests: `cases.calls.guest_wait_ends_early`.
+Rank: 1. Status: fixed. Tests: `cases.guests.guest_wait_ends_early`.
 
 **Found** by a model testing guests under faults, three times, and reproduced by the model that fixed it. The wait said "not newer" while a put could still
 have come in time.

@@ -1,6 +1,6 @@
 # Fortran stored the whole cells for `transpose(cells%depth)`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_typed_calls_mistake_elements`, `cases.clients.fortran_transposed_component_stores_other_bytes`, `cases.calls.fortran_transposed_component_of_one_cell`, `cases.clients.fortran_transposed_real_part_stores_complex`, `users.calls`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_typed_calls_mistake_elements`, `cases.languages.fortran_transposed_component_stores_other_bytes`, `cases.languages.fortran_transposed_component_of_one_cell`, `cases.languages.fortran_transposed_real_part_stores_complex`, `users.calls`.
 
 **Found** by a model testing the clients. e3f1ec6 has it too. `put` and `put_many` said OK; `put_array` refuses derived types.
 

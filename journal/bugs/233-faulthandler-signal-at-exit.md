@@ -1,6 +1,6 @@
 # A signal that `faulthandler` handled killed Python ranks in the close at exit
 
-Rank: 1. Status: fixed. Tests: `cases.clients.faulthandler_signal_kills_closing_ranks`.
+Rank: 1. Status: fixed. Tests: `cases.processes.faulthandler_signal_kills_closing_ranks`.
 
 **Found** by a model testing the clients: one SIGUSR1 killed 7 of 8 ranks, and the keys with them. A handler that a later `atexit` function set did the same.
 

@@ -1,6 +1,6 @@
 # A rank that `multiprocessing` started closed the job under its own child processes
 
-Rank: 2. Status: fixed. Tests: `cases.clients.multiprocessing_rank_closes_under_its_children`, `cases.clients.exit_hangs_beside_manager`.
+Rank: 2. Status: fixed. Tests: `cases.processes.multiprocessing_rank_closes_under_its_children`, `cases.processes.exit_hangs_beside_manager`.
 
 **Found** by a model testing the clients. The children were guests and got `Closed`, and the exit code was 0. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A Python rank hung at exit if its child processes were ranks too
 
-Rank: 2. Status: fixed. Tests: `cases.calls.parent_rank_waits_for_child_ranks`, `cases.clients.rank_closes_under_child_with_private_store`.
+Rank: 2. Status: fixed. Tests: `cases.processes.parent_rank_waits_for_child_ranks`, `cases.processes.rank_closes_under_child_with_private_store`.
 
 **Found** by the model that fixed [bug 234](234-rank-closes-under-its-children.md). e3f1ec6 has it too. It needs a parent that never calls `close`.
 

@@ -1,6 +1,6 @@
 # `pthread_cancel` never ended a thread whose barriers each lasted under 0.1 s
 
-Rank: 2. Status: fixed. Tests: `cases.clients.cancel_never_ends_loop_of_barriers`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.cancel_never_ends_loop_of_barriers`.
 
 **Found** by a model testing the clients.
 

@@ -1,6 +1,6 @@
 # Python guests that were dropped without `close` were never freed
 
-Rank: 3. Status: fixed. Tests: `cases.clients.dropped_python_guests_are_never_freed`.
+Rank: 3. Status: fixed. Tests: `cases.processes.dropped_python_guests_are_never_freed`.
 
 **Found** by a model testing the clients. A function that attaches and gets ran out of descriptors at about its 170th call. e3f1ec6 has it too.
 

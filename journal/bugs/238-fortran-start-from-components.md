@@ -1,6 +1,6 @@
 # Fortran's `get_array` with `start=axes%first` read another section
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_start_from_components_reads_other_section`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_start_from_components_reads_other_section`.
 
 **Found** by a model testing the clients. e3f1ec6 has it too, and a checkpoint's `get` had the same argument. `start=findloc(...)` crashed.
 

@@ -1,6 +1,6 @@
 # A Python signal handler hung in a call on the handle whose call it had interrupted
 
-Rank: 2. Status: fixed. Tests: `cases.clients.signal_handler_deadlocks_in_ensemble_call`.
+Rank: 2. Status: fixed. Tests: `cases.processes.signal_handler_deadlocks_in_ensemble_call`.
 
 **Found** by a model testing the clients, with a checkpoint's `put` and a claim's `renew` during a stall of 0.6 s. e3f1ec6 has it for the ledger.
 

@@ -1,6 +1,6 @@
 # A write that its caller gave up ended `Unknown` with no ticket
 
-Rank: 3. Status: fixed. Tests: `cases.calls.write_during_leave_has_no_ticket`, `runtime.Loop.AWriteThatItsCallerGaveUpIsSettledByItsLateOutcome`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.write_during_leave_has_no_ticket`, `runtime.Loop.AWriteThatItsCallerGaveUpIsSettledByItsLateOutcome`.
 
 **Found** by a model testing the clients: on a store that was leaving, `settle` gave `InvalidArgument` and not `Closed`. The manual had been changed to allow
 the missing ticket in a rank without memory. The model that fixed it reproduced the first with a guest that leaves while its ranks are paused.

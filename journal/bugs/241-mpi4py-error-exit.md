@@ -1,6 +1,6 @@
 # With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down
 
-Rank: 3. Status: partly fixed. Tests: `cases.calls.mpi4py_error_exit_counts_as_closing`, `tests/users/exit_status.py` in `.ci/conda`.
+Rank: 3. Status: partly fixed. Tests: `cases.processes.mpi4py_error_exit_counts_as_closing`, `tests/users/exit_status.py` in `.ci/conda`.
 
 **Found** by the model that fixed [bug 16](016-mpi4py-exit.md). `down_ranks` does not list the rank until `MPI_Finalize` returns. It keeps serving its copies, barriers and
 ledgers pass it over, and its exit status is kept. `with` or `leave_after_error` avoids it. A parent of other ranks has the same limit ([bug 235](235-parent-waits-for-child-ranks.md)).

@@ -1,6 +1,6 @@
 # After a requeue, a `launch` resumed from another stage's snapshot, or missed its own
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.skipped_stage_gets_another_stores_data`, `cases.snapshots.requeue_with_new_argument_starts_empty`, `cases.snapshots.stages_share_a_series`, `batch.Stages.*`.
+Rank: 1. Status: fixed. Tests: `cases.series.skipped_stage_gets_another_stores_data`, `cases.series.requeue_with_new_argument_starts_empty`, `cases.series.stages_share_a_series`, `batch.Stages.*`.
 
 **Found by** a model testing the operator's tools. The first form came with the fix of bug 158, and was never released.
 

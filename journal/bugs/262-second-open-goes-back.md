@@ -1,6 +1,6 @@
 # After a requeue, a program's second `open` went back to the old snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.second_open_after_requeue_goes_back`.
+Rank: 1. Status: fixed. Tests: `cases.series.second_open_after_requeue_goes_back`.
 
 **Found by** a model testing the operator's tools.
 

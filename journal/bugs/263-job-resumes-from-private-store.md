@@ -1,6 +1,6 @@
 # After a requeue, the job resumed from the snapshot of a rank's private store
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_resumes_from_scratch_store`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_resumes_from_scratch_store`.
 
 **Found by** a model testing the operator's tools.
 

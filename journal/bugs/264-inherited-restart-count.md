@@ -1,6 +1,6 @@
 # A job that a requeued job had submitted started empty after its own requeue
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.inherited_restart_count_starts_empty`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.inherited_restart_count_starts_empty`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # If all ranks died over a lost node, `launch` never used its spare, and could not resume
 
-Rank: 2. Status: fixed. Tests: `cases.snapshots.lost_node_that_kills_all_ranks_never_resumes`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.lost_node_that_kills_all_ranks_never_resumes`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.woken_rank_saves_over_next_run`.
+Rank: 1. Status: fixed. Tests: `cases.series.woken_rank_saves_over_next_run`.
 
 **Found by** a model that tried to break the fix of [bug 260](260-one-death-costs-last-snapshot.md). It came with that fix, and was never released.
 

@@ -1,6 +1,6 @@
 # `recover --dead-ranks ""` declared rank 0 dead
 
-Rank: 2. Status: fixed. Tests: `cases.operator.empty_dead_ranks_names_rank_0`, `command.Recover.RefusesWhatWouldDoHarm`.
+Rank: 2. Status: fixed. Tests: `cases.launching.empty_dead_ranks_names_rank_0`, `command.Recover.RefusesWhatWouldDoHarm`.
 
 **Found by** a model that tried to break the fixes of this part.
 

@@ -1,6 +1,6 @@
 # A drain that ended after its ranks had moved made the healthy spare count as lost
 
-Rank: 1. Status: fixed. Tests: `cases.operator.late_drain_note_loses_the_spare`, `cases.operator.repeated_drain_loses_the_spare`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.late_drain_note_loses_the_spare`, `cases.leaving.repeated_drain_loses_the_spare`.
 
 **Found by** a model testing the operator's tools. It came with the fix of [bug 155](155-unfinished-drain-never-uses-spare.md).
 

@@ -1,6 +1,6 @@
 # A drain that outlasted its command never moved a node's ranks, if one of them had crashed
 
-Rank: 2. Status: fixed. Tests: `cases.operator.unfinished_drain_beside_crashed_rank`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.unfinished_drain_beside_crashed_rank`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A drain ended its rank's writes `Unknown`, in a healthy job
 
-Rank: 3. Status: fixed. Tests: `cases.membership.drain_leaves_write_unknown`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.drain_leaves_write_unknown`.
 
 **Found by** a model testing the core. It came with the fix of [bug 52](052-drained-rank-is-never-closed.md), and was never released.
 

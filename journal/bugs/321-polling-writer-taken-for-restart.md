@@ -1,6 +1,6 @@
 # A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.polling_writer_puts_a_part_again`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.polling_writer_puts_a_part_again`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the clients. The last release does not have it.
 

@@ -1,6 +1,6 @@
 # After a reset, an old life could resume and replace the present one
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.old_life_resumes_after_reset`, `recipes.SavedModel.LivesAreNumberedAfreshAfterARestoreButNotAfterAReset`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.old_life_resumes_after_reset`, `recipes.SavedModel.LivesAreNumberedAfreshAfterARestoreButNotAfterAReset`.
 
 **Found by** a model that tried to break `resume`.
 

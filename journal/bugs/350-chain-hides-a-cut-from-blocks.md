@@ -1,6 +1,6 @@
 # With one link cut that a range's chain does not use, its large puts failed for good
 
-Rank: 2. Status: fixed. Tests: `cases.core.cut_link_fails_large_puts_for_good`.
+Rank: 2. Status: fixed. Tests: `cases.links.cut_link_fails_large_puts_for_good`.
 
 A model testing the core cut a primary from the follower that lies opposite it in the chain. All 17 puts of 200 KB failed, and nobody was suspended.
 

@@ -1,6 +1,6 @@
 # One reader on a slow link made other ranks' gets of the same block fail
 
-Rank: 2. Status: fixed. Tests: `cases.core.slow_reader_fails_healthy_readers`, `sim.Transfer.ReadersPassOneOnASlowLink`.
+Rank: 2. Status: fixed. Tests: `cases.links.slow_reader_fails_healthy_readers`, `sim.Transfer.ReadersPassOneOnASlowLink`.
 
 A model testing the core had a rank on 20 Mbit/s keep reading 8 MiB. One in six gets of that key by ranks on sound links ended `Unavailable`.
 

@@ -1,6 +1,6 @@
 # If large packets were dropped between two nodes only, their ranges' large puts failed for good
 
-Rank: 2. Status: fixed. Tests: `cases.core.one_link_drops_large_packets`.
+Rank: 2. Status: fixed. Tests: `cases.links.one_link_drops_large_packets`.
 
 A model testing the core dropped packets of over 1,400 bytes between a primary and one follower. All 19 puts of 200 KB failed, and nothing was logged.
 

@@ -1,6 +1,6 @@
 # A node that was suspended for a link that rejects connections kept returning across it
 
-Rank: 3. Status: fixed. Tests: `cases.core.rejected_link_flaps`.
+Rank: 3. Status: fixed. Tests: `cases.links.rejected_link_flaps`.
 
 A model testing the core saw it return four times in 25 s, and stall calls for 1.2 s each time.
 

@@ -1,6 +1,6 @@
 # A rank that reached only one or two nodes failed some of its own calls
 
-Rank: 3. Status: fixed. Tests: `cases.core.half_cut_rank_fails_own_calls`, `sim.BadLinksOfOneNode.OneThatReachesOnlyOneOtherStaysOut`.
+Rank: 3. Status: fixed. Tests: `cases.links.half_cut_rank_fails_own_calls`, `sim.BadLinksOfOneNode.OneThatReachesOnlyOneOtherStaysOut`.
 
 It was a lead, and a model testing the core wrote the script. One node of 12 reaches only one other. After 30 s a sixth of its small gets still failed. No other rank's calls did.
 

@@ -1,6 +1,6 @@
 # A node that lost the packets that it sent was not suspended for that
 
-Rank: 3. Status: fixed. Tests: `cases.data.node_that_loses_what_it_sends_stays`, `sim.Seeds/BadLinks.NodesThatLoseAThirdOfWhatTheySendLeave`, `sim.Seeds/BadLinks.NoNodeIsBlamedForTheLossOfAWholeNetwork`.
+Rank: 3. Status: fixed. Tests: `cases.links.node_that_loses_what_it_sends_stays`, `sim.Seeds/BadLinks.NodesThatLoseAThirdOfWhatTheySendLeave`, `sim.Seeds/BadLinks.NoNodeIsBlamedForTheLossOfAWholeNetwork`.
 
 A model that tried to break the fix of bug 110 had two nodes of 12 lose 30% of what they send. They stayed in for all of 30 s, and repeated puts waited up to 12 s.
 

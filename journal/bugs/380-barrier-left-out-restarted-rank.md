@@ -1,6 +1,6 @@
 # A woken gatherer opened a barrier without a rank that was up
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.barrier_leaves_out_restarted_rank`, `recipes.JobBarrier.AGathererWithAnOldViewWaitsForARankThatIsBack`, `recipes.TaskLedger.AProcessWithAnOldViewTakesNoTaskFromARankThatIsBack`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.barrier_leaves_out_restarted_rank`, `recipes.JobBarrier.AGathererWithAnOldViewWaitsForARankThatIsBack`, `recipes.TaskLedger.AProcessWithAnOldViewTakesNoTaskFromARankThatIsBack`.
 
 **Found by** a model testing the clients, from a lead.
 

@@ -1,6 +1,6 @@
 # A guest's loop over a ledger ended at a reset, with tasks unfinished
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.guest_ledger_ends_early_after_reset`, `recipes.TaskLedger.AProcessWithAnOldViewSeesWhatAResetTook`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.guest_ledger_ends_early_after_reset`, `recipes.TaskLedger.AProcessWithAnOldViewSeesWhatAResetTook`.
 
 **Found by** a model testing the clients.
 

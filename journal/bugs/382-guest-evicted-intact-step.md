@@ -1,6 +1,6 @@
 # A put just after a reset erased the last intact checkpoint
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.guest_evicts_intact_step_just_after_reset`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.guest_evicts_intact_step_just_after_reset`.
 
 **Found by** a model testing the clients.
 

@@ -1,6 +1,6 @@
 # After a reset, a retired ledger lost its count or ran again
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`.
 
 **Found by** a model testing the clients, from a lead.
 

@@ -1,6 +1,6 @@
 # A job completed with 0, though a node was lost while its rank wrote its results
 
-Rank: 1. Status: fixed. Tests: `cases.operator.node_lost_after_close_is_success`, `batch.Dispatch.ANodeThatIsLostAfterTheStoreHasClosedFailsTheJobIfASpareIsIdle`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.node_lost_after_close_is_success`, `batch.Dispatch.ANodeThatIsLostAfterTheStoreHasClosedFailsTheJobIfASpareIsIdle`.
 
 **Found by** a model testing the operator's tools. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A warning SIGTERM to the batch script ended the job unsaved
 
-Rank: 2. Status: fixed. Tests: `cases.operator.warning_to_batch_script_ends_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.warning_to_batch_script_ends_job`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A script's second `launch` put ranks on a node that had been drained
 
-Rank: 3. Status: fixed. Tests: `cases.operator.second_launch_uses_drained_node`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.second_launch_uses_drained_node`.
 
 **Found by** a model testing the operator's tools.
 

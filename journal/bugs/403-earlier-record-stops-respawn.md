@@ -1,6 +1,6 @@
 # `--respawn` restarted no rank that failed before `open`, if the directory had had a job
 
-Rank: 3. Status: fixed. Tests: `cases.operator.second_stage_is_not_respawned`, `cases.operator.second_run_is_not_respawned`.
+Rank: 3. Status: fixed. Tests: `cases.respawning.second_stage_is_not_respawned`, `cases.respawning.second_run_is_not_respawned`.
 
 **Found by** a model testing the operator's tools, under `launch`. Reading the cause showed the same under `run`.
 

@@ -1,6 +1,6 @@
 # With `HOLDFAST_DIR` full as the ranks ended, a rank's exit code 7 became the job's 0
 
-Rank: 1. Status: fixed. Tests: `cases.operator.full_directory_hides_failed_rank`.
+Rank: 1. Status: fixed. Tests: `cases.launching.full_directory_hides_failed_rank`.
 
 **Found by** a model testing the operator's tools. It showed in 1 of 6 runs at a random moment, and in every run when timed.
 

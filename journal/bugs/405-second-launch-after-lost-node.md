@@ -1,6 +1,6 @@
 # After a node was lost in a script's first `launch`, its second never started
 
-Rank: 2. Status: fixed. Tests: `cases.operator.second_launch_fails_after_lost_node`.
+Rank: 2. Status: fixed. Tests: `cases.launching.second_launch_fails_after_lost_node`.
 
 **Found by** a model testing the operator's tools.
 

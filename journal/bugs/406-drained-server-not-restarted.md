@@ -1,6 +1,6 @@
 # Under `launch`, a drained `holdfast serve` was not restarted on the spare
 
-Rank: 3. Status: fixed. Tests: `cases.operator.drained_server_is_not_restarted`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.drained_server_is_not_restarted`.
 
 **Found by** a model testing the operator's tools. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # C++'s `get_many` over a stream of keys read the last key for all
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_get_many_of_stream_reads_one_key`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_get_many_of_stream_reads_one_key`.
 
 **Found by** a model testing the clients.
 

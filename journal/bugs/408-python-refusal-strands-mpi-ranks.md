@@ -1,6 +1,6 @@
 # With mpi4py, an option that Python refused on one rank left the others in `open`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.mpi4py_open_hangs_if_one_option_is_bad`.
+Rank: 2. Status: fixed. Tests: `cases.startup.mpi4py_open_hangs_if_one_option_is_bad`.
 
 **Found by** a model testing the clients. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A queue handed over the result of a wait of 1.5 s after 2.9 s
 
-Rank: 3. Status: fixed. Tests: `cases.core.queue_wait_result_late`.
+Rank: 3. Status: fixed. Tests: `cases.calls.queue_wait_result_late`.
 
 **Found by** a model that checked a record of calls against the promises. e3f1ec6 has it too.
 

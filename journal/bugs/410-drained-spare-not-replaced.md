@@ -1,6 +1,6 @@
 # A drained spare's rank was not restarted, if its node's first rank had ended before the move
 
-Rank: 1. Status: fixed. Tests: `cases.operator.drained_spare_is_not_replaced`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.drained_spare_is_not_replaced`.
 
 **Found by** a model that tried to break the fixes of bugs 293 and 406.
 

@@ -1,6 +1,6 @@
 # After an idle spare had died, a script's next `launch` stood still for 300 s
 
-Rank: 2. Status: fixed. Tests: `cases.operator.second_launch_waits_for_dead_spare`.
+Rank: 2. Status: fixed. Tests: `cases.launching.second_launch_waits_for_dead_spare`.
 
 **Found by** a model that tried to break the fix of [bug 405](405-second-launch-after-lost-node.md). That entry named this case, and we had not run it.
 

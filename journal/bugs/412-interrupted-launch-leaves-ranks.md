@@ -1,6 +1,6 @@
 # SIGINT ended `launch` but not its ranks, so the script's next `launch` was refused
 
-Rank: 3. Status: fixed. Tests: `cases.operator.interrupted_launch_leaves_ranks_running`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.interrupted_launch_leaves_ranks_running`.
 
 **Found by** a model that tried to break the fix of [bug 401](401-warning-to-script-ends-job.md).
 

@@ -1,6 +1,6 @@
 # After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.same_program_loads_interrupted_stage`, `cases.snapshots.next_case_gets_failed_cases_data`, `cases.snapshots.new_launch_steals_interrupted_stage`, `cases.snapshots.stages_share_a_series`, `batch.Stages.*`.
+Rank: 1. Status: fixed. Tests: `cases.series.same_program_loads_interrupted_stage`, `cases.series.next_case_gets_failed_cases_data`, `cases.series.new_launch_steals_interrupted_stage`, `cases.series.stages_share_a_series`, `batch.Stages.*`.
 
 **Found by** a model that tried to break the fix of bug 261. That fix caused it, and was never released.
 

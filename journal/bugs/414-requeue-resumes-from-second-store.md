@@ -1,6 +1,6 @@
 # After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.requeue_resumes_from_second_store`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_resumes_from_second_store`.
 
 **Found by** a model that tried to break the fix of bug 263. e3f1ec6 has it too.
 

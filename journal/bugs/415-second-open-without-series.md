@@ -1,6 +1,6 @@
 # With default settings, a second `open` after a requeue still went back to the old snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.second_open_goes_back_without_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.second_open_goes_back_without_series`.
 
 **Found by** a model that tried to break the fix of bug 262. e3f1ec6 has it too.
 

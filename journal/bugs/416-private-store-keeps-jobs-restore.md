@@ -1,6 +1,6 @@
 # A private store in Python started from the job's series, or failed to open
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.private_python_store_starts_from_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.private_python_store_starts_from_jobs_series`.
 
 **Found by** a model that tried to break the fix of bug 263.
 

@@ -1,6 +1,6 @@
 # Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled
 
-Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.StandbysThatHavePolledMayBeSuccessors`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.StandbysThatHavePolledMayBeSuccessors`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break [the rule of checkpoints](../checkpoint-lives.md) on real processes. e3f1ec6 has it too.
 

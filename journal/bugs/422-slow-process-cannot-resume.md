@@ -1,6 +1,6 @@
 # `resume` refuses a process of the present life that is `keep` steps behind the others
 
-Rank: 3. Status: open. Tests: `cases.ensemble.slow_process_cannot_resume_its_life`.
+Rank: 3. Status: open. Tests: `cases.checkpoints.slow_process_cannot_resume_its_life`.
 
 **Found by** a model that tried to break [the rule of checkpoints](../checkpoint-lives.md) on real processes.
 

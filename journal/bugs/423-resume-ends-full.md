@@ -1,6 +1,6 @@
 # In a full store, `resume` ended `Full` after a life that had saved nothing
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.resume_ends_full`, `recipes.SavedModel.OneLifeFollowsAnotherInAFullStore`.
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.resume_ends_full`, `recipes.SavedModel.OneLifeFollowsAnotherInAFullStore`.
 
 **Found by** a model that tried to break [the rule of checkpoints](../checkpoint-lives.md) on real processes. It showed for 15 to 21 of 60 models, in each of three runs.
 

@@ -1,6 +1,6 @@
 # A restarted rank that was slow to call `latest` completed the step of the old life
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the simulator: `holdfast sim ensemble` reported a mixed step in about 1 seed in 100. The reports were of two kinds.
 

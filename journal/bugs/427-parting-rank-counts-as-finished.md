@@ -1,6 +1,6 @@
 # Draining the last rank at work closed the job at once, if that rank was writing
 
-Rank: 1. Status: fixed. Tests: `cases.membership.busy_drained_rank_closes_job`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.busy_drained_rank_closes_job`.
 
 **Found by** the case of bug 32, which failed once in a run of all tests, as "could not be set up". A rank that writes with no pause showed it in every run.
 It came with the fix of bug 296, and was never released.

@@ -1,6 +1,6 @@
 # All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled
 
-Rank: 1. Status: fixed. Tests: `recipes.SavedModel.WritersMayCallLatestAtAnyTime`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `recipes.SavedModel.WritersMayCallLatestAtAnyTime`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the clients. It needs no fault, and e3f1ec6 does not have it.
 

@@ -1,6 +1,6 @@
 # After one kill, a model whose writer called `latest` could never save again
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the clients, in a model without `resume`. e3f1ec6 does not have it.
 

@@ -1,6 +1,6 @@
 # Survivors that shared out a killed rank's part made a step whole with its old part
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model testing the clients, in a model without `resume`. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # `progress` of a ledger that was retired beside its workers missed a finish
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.retire_forgets_a_finish`, `recipes.TaskLedger.AProcessThatFindsItRetiredErasesNoPageThatWasFinishedMeanwhile`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.retire_forgets_a_finish`, `recipes.TaskLedger.AProcessThatFindsItRetiredErasesNoPageThatWasFinishedMeanwhile`.
 
 **Found by** a model testing the clients. It needs no fault.
 

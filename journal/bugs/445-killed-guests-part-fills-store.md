@@ -1,6 +1,6 @@
 # The chunks of a part that a killed guest was putting kept its restarts from saving
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.killed_guests_part_blocks_its_restart`.
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.killed_guests_part_blocks_its_restart`.
 
 **Found by** a model testing the clients.
 

@@ -1,6 +1,6 @@
 # `member.f90` could not start again once its count of lives was lost
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.member_loses_its_counter`.
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.member_loses_its_counter`.
 
 **Found by** reading. The case erases the key, as a reset may.
 

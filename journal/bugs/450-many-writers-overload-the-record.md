@@ -1,6 +1,6 @@
 # A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed
 
-Rank: 3. Status: fixed. Tests: `recipes.SavedModel.ANamedLifeRewritesLittleForEachWriter`, `cases.ensemble.many_writers_overload_the_record`.
+Rank: 3. Status: fixed. Tests: `recipes.SavedModel.ANamedLifeRewritesLittleForEachWriter`, `cases.checkpoints.many_writers_overload_the_record`.
 
 **Found by** a model testing the clients, which measured 25 to 40 s against 8 s, and up to 27 puts that ended `Unavailable` or `Unknown`. It needs no fault.
 

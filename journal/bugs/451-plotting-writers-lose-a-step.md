@@ -1,6 +1,6 @@
 # All puts of a last step succeeded and it was not saved, if two writers had each read a whole step
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 441](441-rollback-that-reads-all-parts.md), which caused it. It needs no fault, and e3f1ec6 does not have it.
 

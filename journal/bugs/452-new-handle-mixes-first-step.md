@@ -1,6 +1,6 @@
 # A restart in the first step mixed it, if one survivor kept its handle and another opened a new one
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 440](440-second-look-drops-a-step.md), which caused it. e3f1ec6 has it too.
 

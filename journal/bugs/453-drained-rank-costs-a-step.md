@@ -1,6 +1,6 @@
 # After a drain, one writer's call of `latest` cost the step that the drained rank had put
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.drained_rank_costs_a_finished_step`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.drained_rank_costs_a_finished_step`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 443](443-survivors-complete-dead-ranks-step.md), which caused it.
 

@@ -1,6 +1,6 @@
 # In a restored job a server could swallow its SIGTERM, so the job had no last snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.restored_server_swallows_sigterm`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.restored_server_swallows_sigterm`.
 
 **Found by** a model testing the operator's tools. It was never released.
 

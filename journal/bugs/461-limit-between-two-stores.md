@@ -1,6 +1,6 @@
 # If the save before the time limit fell between two stores of a program, the second was never saved
 
-Rank: 1. Status: fixed. Tests: `cases.operator.limit_between_two_stores_is_not_saved`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.limit_between_two_stores_is_not_saved`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued
 
-Rank: 2. Status: fixed. Tests: `cases.operator.all_die_without_spare_never_resumes`, `batch.Dispatch.ADeadStoreThatLacksANodeAndASpareIsRequeuedOrFails`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.all_die_without_spare_never_resumes`, `batch.Dispatch.ADeadStoreThatLacksANodeAndASpareIsRequeuedOrFails`.
 
 **Found by** a model testing the operator's tools.
 

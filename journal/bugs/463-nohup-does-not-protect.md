@@ -1,6 +1,6 @@
 # Under `nohup`, a hang-up still ended `run` and `serve`
 
-Rank: 3. Status: fixed. Tests: `cases.operator.nohup_does_not_protect`.
+Rank: 3. Status: fixed. Tests: `cases.launching.nohup_does_not_protect`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `serve --stop` exited with 0 and stopped nothing while the servers gathered
 
-Rank: 3. Status: fixed. Tests: `cases.operator.stop_during_start_is_lost`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.stop_during_start_is_lost`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `status` exited with 0 though it could not write its report
 
-Rank: 3. Status: fixed. Tests: `cases.operator.status_hides_full_disk`.
+Rank: 3. Status: fixed. Tests: `cases.launching.status_hides_full_disk`.
 
 **Found by** a model testing the operator's tools.
 

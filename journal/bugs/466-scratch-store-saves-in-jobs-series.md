@@ -1,6 +1,6 @@
 # A scratch store of the job's size saved in the job's series, and the next job started from it
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.scratch_store_saves_in_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.scratch_store_saves_in_jobs_series`.
 
 **Found by** a model that tried to break the fix of bug 263, and left as a cost of bug 414. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A warning SIGTERM ended `launch` while it started its step
 
-Rank: 2. Status: fixed. Tests: `cases.operator.warning_to_batch_script_ends_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.warning_to_batch_script_ends_job`.
 
 **Found by** reading the code, and then reproduced.
 

@@ -1,6 +1,6 @@
 # Where Slurm tracks all of a step's processes, members get its warning signal twice
 
-Rank: 3. Status: open. Tests: `cases.operator.member_is_warned_twice`.
+Rank: 3. Status: open. Tests: `cases.launching.member_is_warned_twice`.
 
 **Found by** reading the code, and then reproduced with `proctrack/linuxproc`. With `proctrack/pgid` each gets one. By Slurm's source so it does with `proctrack/cgroup`, unless `SignalChildrenProcesses` is set.
 

@@ -1,6 +1,6 @@
 # With `--respawn`, a drained rank was restarted on the drained node after it had moved
 
-Rank: 1. Status: fixed. Tests: `cases.operator.drained_respawn_fails_finished_job`, `cases.operator.drained_rank_respawns_on_its_node`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.drained_respawn_fails_finished_job`, `cases.respawning.drained_rank_respawns_on_its_node`.
 
 **Found by** a model testing the operator's tools. It was never released.
 

@@ -1,6 +1,6 @@
 # If all ranks died over two lost nodes, only one moved to a spare
 
-Rank: 2. Status: fixed. Tests: `cases.operator.two_lost_nodes_that_kill_all_ranks`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.two_lost_nodes_that_kill_all_ranks`.
 
 **Found by** a model testing the operator's tools. It was never released.
 

@@ -1,6 +1,6 @@
 # Restarts that had rejoined but had no copies yet kept a job from resuming
 
-Rank: 2. Status: fixed. Tests: `cases.operator.partly_filled_restarts_stay_lost`, `cases.operator.empty_restart_strands_small_job`, `cases.operator.rolling_deaths_stay_lost`, `cases.operator.rolling_deaths_stay_lost_under_launch`, `cases.operator.one_lost_range_rolls_back_live_store`, `cases.operator.single_death_rolls_back_store_with_old_lost_range`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.partly_filled_restarts_stay_lost`, `cases.respawning.empty_restart_strands_small_job`, `cases.respawning.rolling_deaths_stay_lost`, `cases.respawning.rolling_deaths_stay_lost_under_launch`, `cases.respawning.one_lost_range_rolls_back_live_store`, `cases.respawning.single_death_rolls_back_store_with_old_lost_range`.
 
 **Found by** a model testing the operator's tools.
 

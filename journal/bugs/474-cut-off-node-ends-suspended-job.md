@@ -1,6 +1,6 @@
 # A node that was cut off ended the whole job, unsaved, when Slurm suspended the others
 
-Rank: 1. Status: fixed. Tests: `cases.operator.cut_off_node_ends_suspended_job`, `cases.operator.cut_off_node_ends_job_suspended_after_close`, `cases.operator.lost_node_is_said_to_be_back`.
+Rank: 1. Status: fixed. Tests: `cases.launching.cut_off_node_ends_suspended_job`, `cases.leaving.cut_off_node_ends_job_suspended_after_close`, `cases.launching.lost_node_is_said_to_be_back`.
 
 **Found by** a model testing the operator's tools. e3f1ec6 has it too.
 

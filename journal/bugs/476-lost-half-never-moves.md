@@ -1,6 +1,6 @@
 # If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue`
 
-Rank: 2. Status: fixed. Tests: `cases.operator.lost_half_never_moves_to_spares`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.lost_half_never_moves_to_spares`.
 
 **Found by** a model that tried to break the fixes of bugs 462 and 472.
 

@@ -1,6 +1,6 @@
 # A job that lacked a node and a spare was not requeued if its ranks all died, one a moment early
 
-Rank: 2. Status: fixed. Tests: `cases.operator.staggered_deaths_without_spare_never_requeue`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.staggered_deaths_without_spare_never_requeue`.
 
 **Found by** a model that tried to break the fix of bug 462.
 

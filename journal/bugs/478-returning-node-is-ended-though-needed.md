@@ -1,6 +1,6 @@
 # A job of three nodes did not serve again if a node was cut off and its spare was then lost
 
-Rank: 2. Status: fixed. Tests: `cases.operator.returning_node_is_ended_though_job_needs_it`.
+Rank: 2. Status: fixed. Tests: `cases.launching.returning_node_is_ended_though_job_needs_it`.
 
 **Found by** a model that tried to break the fix of bug 469, which caused it.
 

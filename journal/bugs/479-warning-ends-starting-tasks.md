@@ -1,6 +1,6 @@
 # A warning SIGTERM to the job's steps failed a `launch` whose tasks were just starting
 
-Rank: 3. Status: fixed. Tests: `cases.operator.warning_to_starting_step_ends_its_tasks`, `cases.operator.warning_kills_task_before_it_runs`.
+Rank: 3. Status: fixed. Tests: `cases.launching.warning_to_starting_step_ends_its_tasks`, `cases.launching.warning_kills_task_before_it_runs`.
 
 **Found by** a model that tried to break the fix of bug 468.
 

@@ -1,6 +1,6 @@
 # With two seats left, `recover` demanded an answer from a node that was already declared dead
 
-Rank: 3. Status: fixed. Tests: `cases.operator.recover_asks_for_declared_dead`.
+Rank: 3. Status: fixed. Tests: `cases.recovery.recover_asks_for_declared_dead`.
 
 **Found by** a model testing the operator's tools.
 

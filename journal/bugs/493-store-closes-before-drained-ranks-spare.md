@@ -1,6 +1,6 @@
 # After a drain, the store closed before a slow spare had opened it
 
-Rank: 2. Status: fixed. Tests: `cases.operator.store_closes_before_drained_ranks_spare`, `sim.Drain.TheJobWaitsForAsLongAsALauncherAnnouncesTheRestart`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.store_closes_before_drained_ranks_spare`, `sim.Drain.TheJobWaitsForAsLongAsALauncherAnnouncesTheRestart`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A rank that the job had started without made its restarts start empty
 
-Rank: 1. Status: fixed. Tests: `cases.membership.absent_rank_makes_restarts_start_empty`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.absent_rank_makes_restarts_start_empty`.
 
 **Found by** a model that tried to break the fix of [bug 425](425-death-during-open.md), which caused it. It was in no release.
 

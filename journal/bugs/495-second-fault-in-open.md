@@ -1,6 +1,6 @@
 # A second death during `open` hung the start, and a cut that ended there failed it
 
-Rank: 2. Status: fixed. Tests: `cases.membership.second_death_hangs_start`, `cases.membership.cut_that_ends_in_open_fails_start`.
+Rank: 2. Status: fixed. Tests: `cases.startup.second_death_hangs_start`, `cases.startup.cut_that_ends_in_open_fails_start`.
 
 **Found by** a model that tried to break the fix of [bug 425](425-death-during-open.md).
 

@@ -1,6 +1,6 @@
 # If only the path between two holders was slow or lossy, their ranges' large puts failed for good
 
-Rank: 2. Status: fixed. Tests: `cases.core.slow_pair_fails_large_puts_for_good`, `sim.Seeds/BadLinks.OneEndOfALossyPathBetweenHoldersLeaves`.
+Rank: 2. Status: fixed. Tests: `cases.links.slow_pair_fails_large_puts_for_good`, `sim.Seeds/BadLinks.OneEndOfALossyPathBetweenHoldersLeaves`.
 
 A model testing the core gave the path from a primary to one follower 10 Mbit/s, or 20% loss. Most or all puts of a few MB failed, and nothing was logged. It is a variant of [bug 354](354-large-packets-dropped-between-two.md).
 

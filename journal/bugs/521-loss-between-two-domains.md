@@ -1,6 +1,6 @@
 # Heavy loss between two domains suspends nodes on both sides, or too few
 
-Rank: 3. Status: fixed. Tests: `cases.core.loss_between_two_domains_never_settles`, `sim.Seeds/BadLinks.LossBetweenTwoDomainsTakesOutOnlyOneOfThem`.
+Rank: 3. Status: fixed. Tests: `cases.links.loss_between_two_domains_never_settles`, `sim.Seeds/BadLinks.LossBetweenTwoDomainsTakesOutOnlyOneOfThem`.
 
 It was a lead. With 35% loss between two domains of a busy simulated job, nodes of both were out after 19 s in 14 of 24 seeds. A model testing the core wrote the script, for a job with few calls.
 

@@ -1,6 +1,6 @@
 # If large packets were dropped between a caller and a primary that share no range, half its blocks failed
 
-Rank: 3. Status: fixed. Tests: `cases.core.large_cut_to_caller_fails_half_its_blocks`, `sim.Transfer.LargeValuesGoRoundACallersLinkThatDropsLargePackets`.
+Rank: 3. Status: fixed. Tests: `cases.links.large_cut_to_caller_fails_half_its_blocks`, `sim.Transfer.LargeValuesGoRoundACallersLinkThatDropsLargePackets`.
 
 A model testing the core showed it in 3 of 3 runs. Nobody was suspended, and other ranks' calls worked. In the simulator most gets of 32 KiB failed too, and every get of a block while small calls passed on that link.
 

@@ -1,6 +1,6 @@
 # A cut between two followers held up every block, and failed the largest for good
 
-Rank: 2. Status: fixed. Tests: `cases.core.cut_between_followers_fails_large_puts`.
+Rank: 2. Status: fixed. Tests: `cases.links.cut_between_followers_fails_large_puts`.
 
 A model testing the core cut two followers that are neighbours in a range's chain, and primary and follower of no range. Each block took 0.8 s more, so puts that need over half their time failed. It is a variant of bug 350.
 

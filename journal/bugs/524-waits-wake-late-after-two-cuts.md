@@ -1,6 +1,6 @@
 # With hops, waits sometimes woke seconds late
 
-Rank: 3. Status: fixed. Tests: `cases.core.waits_wake_late_after_two_cuts`, `sim.Waits.ThoseBehindOneThatIsHeldForLongerWakeAtOnce`, `sim.Waits.ThoseBehindOneThatTakesAnotherWayWakeAtOnce`.
+Rank: 3. Status: fixed. Tests: `cases.links.waits_wake_late_after_two_cuts`, `sim.Waits.ThoseBehindOneThatIsHeldForLongerWakeAtOnce`, `sim.Waits.ThoseBehindOneThatTakesAnotherWayWakeAtOnce`.
 
 It was a lead, and a model testing the core wrote the script: 16 ranks with four links each hold 2,000 waits each, and two links are cut. In 5 of 32 runs, some woke 3.5 to 6.5 s after their key's put. None was lost or wrong.
 

@@ -1,6 +1,6 @@
 # A guest's `close` outlasted its timeout
 
-Rank: 3. Status: fixed. Tests: `cases.clients.guest_close_outlasts_its_timeout`.
+Rank: 3. Status: fixed. Tests: `cases.guests.guest_close_outlasts_its_timeout`.
 
 **Found** by a model testing the clients. In a paused job, `close(0.1)` of a guest that had used checkpoints without `resume` took 1.9 s. e3f1ec6 does not have it.
 

@@ -1,6 +1,6 @@
 # A guest's scratch store saved in the job's series, and the next job started from it
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.guests_scratch_saves_in_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.guests_scratch_saves_in_jobs_series`.
 
 **Found by** a model that tried to break the fix of [bug 466](466-scratch-store-saves-in-jobs-series.md). e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # Once the command's file was replaced, `launch` could neither save its job nor restart anything
 
-Rank: 1. Status: fixed. Tests: `cases.operator.upgrade_under_a_job_stops_launch`.
+Rank: 1. Status: fixed. Tests: `cases.launching.upgrade_under_a_job_stops_launch`.
 
 **Found by** accident: a build relinked `holdfast` while a case ran. An upgrade of the installation under a long job does the same.
 

@@ -1,6 +1,6 @@
 # A slow path between two holders stopped their ranges' small calls, again and again
 
-Rank: 2. Status: fixed. Tests: `cases.core.slow_path_stalls_small_calls_again_and_again`.
+Rank: 2. Status: fixed. Tests: `cases.links.slow_path_stalls_small_calls_again_and_again`.
 
 **Found by** a model that tried to break the fix of [bug 520](520-slow-or-lossy-path-between-holders.md). That fix caused it, and was never released.
 

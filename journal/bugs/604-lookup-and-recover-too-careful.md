@@ -1,6 +1,6 @@
 # A lookup left out a close rank, and `recover` counted as dead a rank that it heard from
 
-Rank: 3. Status: fixed. Tests: `kademlia.Lookup/LookupWithBudget.FindsARankThatMissedItsFirstQuestion`, `membership.Recover.DoesNotCountARankThatIsTakenForDeadAndHeardFromThoughProbesMissIt`, `cases.stress.simulated_lookup_or_recover_is_too_careful`.
+Rank: 3. Status: fixed. Tests: `kademlia.Lookup/LookupWithBudget.FindsARankThatMissedItsFirstQuestion`, `membership.Recover.DoesNotCountARankThatIsTakenForDeadAndHeardFromThoughProbesMissIt`, `cases.recovery.simulated_lookup_or_recover_is_too_careful`.
 
 **Found by** the simulator, in 200,000 fresh seeds. No data was lost, and no call answered wrongly. The checks were suspected, but in all three seeds the system was at fault, and they are unchanged.
 

@@ -1,6 +1,6 @@
 # `srun holdfast launch` sometimes failed without naming the mistake
 
-Rank: 3. Status: fixed. Tests: `cases.operator.launch_by_srun_hides_the_mistake`, `users.slurm`.
+Rank: 3. Status: fixed. Tests: `cases.launching.launch_by_srun_hides_the_mistake`, `users.slurm`.
 
 **Found by** `users.slurm`, which failed once in CI.
 

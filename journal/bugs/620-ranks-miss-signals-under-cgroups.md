@@ -1,6 +1,6 @@
 # Where Slurm tracks processes by cgroups, the ranks of `launch` got none of its signals
 
-Rank: 2. Status: fixed. Tests: `cases.operator.signal_to_task_misses_its_rank`, `cases.operator.rank_under_timeout_gets_no_signal`.
+Rank: 2. Status: fixed. Tests: `cases.launching.signal_to_task_misses_its_rank`, `cases.launching.rank_under_timeout_gets_no_signal`.
 
 **Found by** reading Slurm's `proctrack/cgroup` plugin, for [bug 271](271-batch-node-set-down.md).
 

@@ -1,6 +1,6 @@
 # A job that a requeued job's rank submitted started from the snapshot of before the requeue
 
-Rank: 1. Status: fixed. Tests: `cases.operator.resubmitted_job_inherits_resume`.
+Rank: 1. Status: fixed. Tests: `cases.series.resubmitted_job_inherits_resume`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # After a requeue, an `open` that was repeated because its restore had failed got an empty store
 
-Rank: 1. Status: fixed. Tests: `cases.operator.retried_open_after_requeue_is_empty`.
+Rank: 1. Status: fixed. Tests: `cases.series.retried_open_after_requeue_is_empty`.
 
 **Found by** a model testing the operator's tools.
 

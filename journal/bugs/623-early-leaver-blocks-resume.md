@@ -1,6 +1,6 @@
 # A job did not resume from its snapshot if one of its ranks had ended before the others died
 
-Rank: 2. Status: fixed. Tests: `cases.operator.early_leaver_blocks_resume`, `cases.operator.early_leaver_blocks_resume_under_launch`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.early_leaver_blocks_resume`, `cases.respawning.early_leaver_blocks_resume_under_launch`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: fixed. Tests: `cases.operator.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.operator.later_stage_resumes_old_job_with_same_id`.
+Rank: 1. Status: fixed. Tests: `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 

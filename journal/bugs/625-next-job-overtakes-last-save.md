@@ -1,6 +1,6 @@
 # A job that started while its predecessor wrote its last snapshot started without that, and buried it
 
-Rank: 1. Status: fixed. Tests: `cases.operator.next_job_overtakes_last_save`.
+Rank: 1. Status: fixed. Tests: `cases.series.next_job_overtakes_last_save`.
 
 **Found by** a model testing the operator's tools.
 

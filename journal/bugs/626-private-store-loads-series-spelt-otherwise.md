@@ -1,6 +1,6 @@
 # A private store started from the job's series if its path was spelt in two ways
 
-Rank: 1. Status: fixed. Tests: `cases.operator.private_store_loads_series_spelt_otherwise`.
+Rank: 1. Status: fixed. Tests: `cases.series.private_store_loads_series_spelt_otherwise`.
 
 **Found by** a model testing the operator's tools.
 

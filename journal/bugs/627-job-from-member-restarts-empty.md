@@ -1,6 +1,6 @@
 # An ensemble that a member had submitted went on with an empty store when all its servers died
 
-Rank: 1. Status: fixed. Tests: `cases.operator.job_from_member_restarts_empty`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.job_from_member_restarts_empty`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # The snapshot of a full store of large values did not restore with the same settings
 
-Rank: 2. Status: fixed. Tests: `cases.operator.full_store_of_blocks_does_not_restore`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.full_store_of_blocks_does_not_restore`.
 
 **Found by** a model testing the operator's tools. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank
 
-Rank: 3. Status: fixed. Tests: `cases.operator.no_respawn_after_warning`, `cases.operator.one_abort_undoes_sigterm_to_the_job`.
+Rank: 3. Status: fixed. Tests: `cases.respawning.no_respawn_after_warning`, `cases.launching.one_abort_undoes_sigterm_to_the_job`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # If a directory's last job had been killed, `serve --stop` did not stop the one that was gathering
 
-Rank: 3. Status: fixed. Tests: `cases.operator.stop_misses_job_after_killed_one`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.stop_misses_job_after_killed_one`.
 
 **Found by** a model that tried to break the fixes of bugs 464 and 601.
 

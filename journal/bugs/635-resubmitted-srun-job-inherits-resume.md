@@ -1,6 +1,6 @@
 # A job that a requeued job's rank submitted, and that did not use `launch`, started from the snapshot of before the requeue
 
-Rank: 1. Status: fixed. Tests: `cases.operator.resubmitted_srun_job_inherits_resume`, `config.Options.WhatLaunchSetsCountsOnlyInItsOwnJob`.
+Rank: 1. Status: fixed. Tests: `cases.series.resubmitted_srun_job_inherits_resume`, `config.Options.WhatLaunchSetsCountsOnlyInItsOwnJob`.
 
 **Found by** a model that tried to break the fix of bug 621.
 

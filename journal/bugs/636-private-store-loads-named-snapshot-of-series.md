@@ -1,6 +1,6 @@
 # A private store started with the job's keys if `HOLDFAST_RESTORE` named one snapshot of the job's series
 
-Rank: 1. Status: fixed. Tests: `cases.operator.private_store_loads_named_snapshot_of_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.private_store_loads_named_snapshot_of_series`.
 
 **Found by** a model that tried to break the fix of bug 626.
 

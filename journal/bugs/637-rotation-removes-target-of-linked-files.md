@@ -1,6 +1,6 @@
 # Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs`
 
-Rank: 1. Status: fixed. Tests: `cases.operator.rotation_removes_target_of_linked_files`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.rotation_removes_target_of_linked_files`.
 
 **Found by** a model that tried to break the fix of bug 631.
 

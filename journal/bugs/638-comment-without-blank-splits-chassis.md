@@ -1,6 +1,6 @@
 # In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own
 
-Rank: 1. Status: fixed. Tests: `kademlia.TopologyFile.RefusesSuchACommentWithOrWithoutABlank`, `cases.operator.comment_without_blank_splits_chassis`.
+Rank: 1. Status: fixed. Tests: `kademlia.TopologyFile.RefusesSuchACommentWithOrWithoutABlank`, `cases.topology.comment_without_blank_splits_chassis`.
 
 **Found by** a model that tried to break the fix of bug 628.
 

@@ -1,6 +1,6 @@
 # A warning signal other than SIGTERM, SIGUSR1 or SIGUSR2 that killed a task of `launch` as it started held the job up for five minutes
 
-Rank: 3. Status: fixed. Tests: `cases.operator.other_warning_kills_task_before_it_runs`, `batch.SrunMessages.*`.
+Rank: 3. Status: fixed. Tests: `cases.launching.other_warning_kills_task_before_it_runs`, `batch.SrunMessages.*`.
 
 **Found by** a model that tried to break the fix of bug 479.
 

@@ -1,6 +1,6 @@
 # A notice from ranks that `recover` had declared dead let a later short cut end the job
 
-Rank: 1. Status: fixed. Tests: `cases.membership.stale_notice_ends_recovered_job`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.stale_notice_ends_recovered_job`.
 
 **Found by** a model that tried to break the fix of [bug 49](049-cut-off-rank-misses-end.md), which caused it. It was in no release.
 

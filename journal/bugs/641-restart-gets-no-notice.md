@@ -1,6 +1,6 @@
 # A restart that was cut off just after its `open` never heard of the job's end
 
-Rank: 2. Status: fixed. Tests: `cases.membership.restarted_rank_gets_no_notice_of_end`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.restarted_rank_gets_no_notice_of_end`.
 
 **Found by** a model that tried to break the fix of [bug 49](049-cut-off-rank-misses-end.md).
 

@@ -1,6 +1,6 @@
 # Two cuts of different nodes during `open` fail the start
 
-Rank: 3. Status: fixed. Tests: `cases.membership.two_cuts_that_end_in_open_fail_start`, `cases.membership.two_pauses_in_open_fail_start`, `cases.membership.isolated_nodes_name_another_link_each_try`.
+Rank: 3. Status: fixed. Tests: `cases.startup.two_cuts_that_end_in_open_fail_start`, `cases.startup.two_pauses_in_open_fail_start`, `cases.startup.isolated_nodes_name_another_link_each_try`.
 
 **Found by** a model that tried to break the fix of [bug 495](495-second-fault-in-open.md).
 

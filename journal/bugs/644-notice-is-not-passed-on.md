@@ -1,6 +1,6 @@
 # A rank whose two senders were cut off too never heard of the job's end
 
-Rank: 2. Status: fixed. Tests: `cases.membership.third_cut_off_rank_gets_no_notice`.
+Rank: 2. Status: fixed. Tests: `cases.links.third_cut_off_rank_gets_no_notice`.
 
 **Found by** a model that tried to break the fix of [bug 640](640-stale-notice-ends-recovered-job.md), which caused it. The last release hung for any such rank.
 

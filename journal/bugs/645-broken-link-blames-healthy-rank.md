@@ -1,6 +1,6 @@
 # A large start with one blocked link failed only at its timeout, and named a healthy rank
 
-Rank: 3. Status: fixed. Tests: `cases.membership.broken_link_in_large_start_blames_healthy_rank`.
+Rank: 3. Status: fixed. Tests: `cases.startup.broken_link_in_large_start_blames_healthy_rank`.
 
 **Found by** a model that tried to break the wait for a paused rank of [bug 425](425-death-during-open.md), which caused it. It was in no release.
 

@@ -1,6 +1,6 @@
 # Tables with names like `Row 1 Rack #2`, or a rack `DO`, were refused
 
-Rank: 3. Status: fixed. Tests: `cases.membership.plain_table_with_numbered_racks_is_refused`.
+Rank: 3. Status: fixed. Tests: `cases.topology.plain_table_with_numbered_racks_is_refused`.
 
 **Found by** a model that tried to break the checks for comments and ditto marks, which caused it. The last release read them rightly.
 

@@ -1,6 +1,6 @@
 # A domain that a table writes with two kinds of hyphen, accent or decimal counts as two
 
-Rank: 3. Status: fixed. Tests: `kademlia.TopologyFile.RefusesNamesThatReadTheSameInAnyScript`, `cases.membership.one_domain_in_two_unicode_spellings`.
+Rank: 3. Status: fixed. Tests: `kademlia.TopologyFile.RefusesNamesThatReadTheSameInAnyScript`, `cases.topology.one_domain_in_two_unicode_spellings`.
 
 **Found by** a model that tried to break the fix of [bug 643](643-one-domain-in-two-spellings.md). No loss was shown: in jobs of 7, 10 and 17 nodes, every key kept a copy outside the split chassis.
 

@@ -1,6 +1,6 @@
 # `settle` took another job's ticket for one of its own
 
-Rank: 3. Status: fixed. Tests: `cases.core.ticket_of_another_store_is_settled`.
+Rank: 3. Status: fixed. Tests: `cases.calls.ticket_of_another_store_is_settled`.
 
 A model testing the core ran one program in two jobs. Rank 0 of each got the same ticket, and each settled the other's with the outcome of its own write, where the manual promises `InvalidArgument`. The last release does so too.
 

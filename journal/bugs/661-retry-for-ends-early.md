@@ -1,6 +1,6 @@
 # A call with `retry_for` ended early on a rank that had been paused
 
-Rank: 3. Status: fixed. Tests: `cases.core.retry_for_ends_early_after_pause`, `peer.Unanswered.CallsWithRetryForGetAllTheirTimeOnALateAndOverloadedRank`.
+Rank: 3. Status: fixed. Tests: `cases.calls.retry_for_ends_early_after_pause`, `peer.Unanswered.CallsWithRetryForGetAllTheirTimeOnALateAndOverloadedRank`.
 
 A model testing the core found it with its checker: after a pause of its own rank, a get with `retry_for=4` ended `Unavailable` at 3.45 s. The last release does so too.
 

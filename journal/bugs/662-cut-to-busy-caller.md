@@ -1,6 +1,6 @@
 # Across a bad link to a primary that shares no range with it, a busy caller's small calls kept failing
 
-Rank: 3. Status: fixed. Tests: `cases.core.cut_to_busy_caller_fails_small_puts`, `cases.core.medium_puts_keep_blocks_on_bad_link`.
+Rank: 3. Status: fixed. Tests: `cases.links.cut_to_busy_caller_fails_small_puts`, `cases.links.medium_puts_keep_blocks_on_bad_link`.
 
 The model that fixed [bug 522](522-large-cut-to-caller.md) tried 16 threads that put 4,000 bytes each. Across a cut a quarter of the puts failed, as in the last release, and up to nearly all if only large packets were dropped.
 A model that tried to break that fix found that such puts also kept gets of blocks on the bad link.

@@ -1,6 +1,6 @@
 # Without `resume`, all puts of a last step succeeded and it was not saved
 
-Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.RandomOrdersOfThreeLivesNeverMix`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `recipes.CheckpointLives.RandomOrdersOfThreeLivesNeverMix`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model fixing checkpoints, as a lead. Three forms then showed on real processes, each with a barrier before the first put: other processes only look; a writer plots in the first step after a restart; a survivor
 that reads all parts puts before the successor does. The check of lives found a fourth, in which a start was given two steps while a monitor looked.

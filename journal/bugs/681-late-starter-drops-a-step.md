@@ -1,6 +1,6 @@
 # Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded
 
-Rank: 1. Status: fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.promises.checkpoints_under_fire`, `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model fixing checkpoints, as a lead. With four runs at once on two cores, `checkpoints_under_fire` then failed in 15 of 40 runs (seeds from 81).
 

@@ -1,6 +1,6 @@
 # Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** the check of lives, once it demanded that a step is saved if all its puts succeed ([bug 680](680-last-step-dropped-in-silence.md)). It needs no fault.
 

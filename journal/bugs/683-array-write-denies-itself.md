@@ -1,6 +1,6 @@
 # An array's erase or put ended `Full` or `Closed`, though it had taken effect
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.erase_array_ends_full_but_erases`, `cases.ensemble.drained_erase_array_ends_closed_but_erases`, `recipes.LargeArray.AnEraseStoresNoValue`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.erase_array_ends_full_but_erases`, `cases.arrays.drained_erase_array_ends_closed_but_erases`, `recipes.LargeArray.AnEraseStoresNoValue`.
 
 **Found by** a model testing the core, on a range with no room for a copy, and on a rank that was drained.
 

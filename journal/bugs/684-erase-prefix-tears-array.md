@@ -1,6 +1,6 @@
 # An `erase_prefix` beside a large `put_array` left an acknowledged array `Lost` for good
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.erase_prefix_breaks_large_array`, `recipes.LargeArray.AnEraseOfItsPrefixLeavesAllOfItOrNone`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.erase_prefix_breaks_large_array`, `recipes.LargeArray.AnEraseOfItsPrefixLeavesAllOfItOrNone`.
 
 **Found by** two models, testing the clients and the core. It needs no fault, and e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A suspended rank never passed a barrier once all others had called `close`
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.suspended_rank_hangs_in_barrier`, `recipes.JobBarrier.ItOpensForASuspendedRankThatAloneStillWaits`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.suspended_rank_hangs_in_barrier`, `recipes.JobBarrier.ItOpensForASuspendedRankThatAloneStillWaits`.
 
 **Found by** a model testing the core, with one link cut.
 

@@ -1,6 +1,6 @@
 # A large `put_array` succeeded and stored nothing, if its rank was taken for dead just before the commit
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.rejected_writer_loses_new_array`, `recipes.LargeArray.AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.rejected_writer_loses_new_array`, `recipes.LargeArray.AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain`.
 
 **Found by** a model testing the core, with a firewall that rejected the rank's connections for some seconds. A checkpoint's large part was lost in the same way.
 

@@ -1,6 +1,6 @@
 # A second put of a part that ended `Full` had discarded the first, so the step never became whole
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.refused_checkpoint_put_drops_saved_part`, `recipes.SavedModel.APartStaysUntilTheOneThatTakesItsPlaceIsStored`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.refused_checkpoint_put_drops_saved_part`, `recipes.SavedModel.APartStaysUntilTheOneThatTakesItsPlaceIsStored`.
 
 **Found by** a model testing the core. The fix of bug 190 caused it.
 

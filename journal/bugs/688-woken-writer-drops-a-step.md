@@ -1,6 +1,6 @@
 # Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a longer run of the check of lives, in about 1 random order in 50,000 (`--gtest_shuffle --gtest_repeat=2 --gtest_random_seed=21`).
 

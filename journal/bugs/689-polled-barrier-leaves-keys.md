@@ -1,6 +1,6 @@
 # A barrier that was polled with short timeouts left two keys, not one
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.polled_barrier_leaves_keys`, `recipes.JobBarrier.ItLeavesOneKeyWheneverItOpensInAnothersCall`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.polled_barrier_leaves_keys`, `recipes.JobBarrier.ItLeavesOneKeyWheneverItOpensInAnothersCall`.
 
 **Found by** a model testing the clients, as a lead. With 22 ranks that polled, 200 barriers left 356 keys. With 6 ranks, or with none polling, they left one each.
 

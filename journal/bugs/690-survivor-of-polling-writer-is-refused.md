@@ -1,6 +1,6 @@
 # A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 680](680-last-step-dropped-in-silence.md), which caused it.
 

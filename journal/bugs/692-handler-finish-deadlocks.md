@@ -1,6 +1,6 @@
 # A signal handler's `finish` hung its process for good, if another thread was finishing a task
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.handler_finish_deadlocks_with_thread`.
+Rank: 2. Status: fixed. Tests: `cases.processes.handler_finish_deadlocks_with_thread`.
 
 **Found by** a model that tried to break the fix of [bug 702](702-finish-true-twice.md), which caused it. It needs a stall of over 2 s.
 

@@ -1,6 +1,6 @@
 # A large `put_array` took effect twice, and undid a later `put_if`
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_array_takes_effect_twice`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.put_array_takes_effect_twice`.
 
 **Found by** a model that tried to break the fix of [bug 96](096-chunks-never-freed.md), which caused it.
 

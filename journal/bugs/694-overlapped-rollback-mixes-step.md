@@ -1,6 +1,6 @@
 # Without `resume`, a part from before a rollback completed a step while its writer was putting it again
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 687](687-failed-put-drops-saved-part.md), which caused it.
 

@@ -1,6 +1,6 @@
 # A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.finish_repeated_on_new_handle_is_true_for_nobody`, `recipes.TaskLedger.TheRepeatOfAFinishThroughANewHandleIsTrueOnce`, `recipes.TaskLedger.AClaimThatIsMarkedAsUntoldIsTrueOnceInItsOwnClientOrAnother`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.finish_repeated_on_new_handle_is_true_for_nobody`, `recipes.TaskLedger.TheRepeatOfAFinishThroughANewHandleIsTrueOnce`, `recipes.TaskLedger.AClaimThatIsMarkedAsUntoldIsTrueOnceInItsOwnClientOrAnother`.
 
 **Found by** a model that tried to break the fix of [bug 702](702-finish-true-twice.md), which caused it.
 

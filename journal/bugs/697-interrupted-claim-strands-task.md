@@ -1,6 +1,6 @@
 # A signal handler's exception in a ledger's `for` drops the task that was just claimed
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.interrupted_claim_strands_task`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.interrupted_claim_strands_task`.
 
 **Found by** a model that tried to break the fix of [bug 704](704-signal-loses-results.md), for 23 to 37 of 2,000 tasks. e3f1ec6 has it too.
 

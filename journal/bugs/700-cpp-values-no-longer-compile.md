@@ -1,6 +1,6 @@
 # C++ programs that stored the right bytes no longer compiled
 
-Rank: 3. Status: fixed. Tests: `api.Boundary.PutManyTakesPairsAndLiteralsInBraces`, `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`, `cases.clients.cpp_variable_length_char_array_cut_short`.
+Rank: 3. Status: fixed. Tests: `api.Boundary.PutManyTakesPairsAndLiteralsInBraces`, `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`, `cases.languages.cpp_variable_length_char_array_cut_short`.
 
 **Found** by a model testing the fix of [bug 5](005-const-char-array.md). Its fixer then compiled 46 ways to give a value, with this and e3f1ec6's headers, under GCC 12 and Clang 14.
 Among those that broke were `put_many({std::pair{key, view}})`, `put_many({first, last})`, `Bytes(object)` for an object that converts to `const char*`, and an `extern const char text[]`.

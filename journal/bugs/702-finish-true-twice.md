@@ -1,6 +1,6 @@
 # `finish` was true twice if two threads finished one claim
 
-Rank: 1. Status: fixed. Tests: `cases.clients.finish_is_true_twice`, `recipes.TaskLedger.ASecondFinishOfAClaimIsFalseAndChangesNothing`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.finish_is_true_twice`, `recipes.TaskLedger.ASecondFinishOfAClaimIsFalseAndChangesNothing`.
 
 **Found** by a model testing the clients, in 188 of 200 tasks. e3f1ec6 has it too. A copy of a claim in C, C++ or Fortran did the same, and a second result of over 64 bytes replaced the first.
 

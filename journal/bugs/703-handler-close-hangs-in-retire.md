@@ -1,6 +1,6 @@
 # A Python signal handler's `close` hung if it had interrupted `retire`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.handler_close_hangs_in_retire`.
+Rank: 2. Status: fixed. Tests: `cases.processes.handler_close_hangs_in_retire`.
 
 **Found** by a model testing the clients. e3f1ec6 has it too. The whole job's close waited with it.
 

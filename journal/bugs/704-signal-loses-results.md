@@ -1,6 +1,6 @@
 # A signal made Python's `Task.wait` hang, or lost results of a task, a queue, a scan or `finish`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.handler_hangs_in_task_wait`, `cases.clients.ctrl_c_loses_results`, `cases.clients.interrupted_finish_is_true_for_nobody`.
+Rank: 1. Status: fixed. Tests: `cases.processes.handler_hangs_in_task_wait`, `cases.processes.ctrl_c_loses_results`, `cases.coordination.interrupted_finish_is_true_for_nobody`.
 
 **Found** by a model testing the clients. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # Fortran's `get_array` said OK and read nothing into an array that it should have refused
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_refused_get_array_says_ok`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_refused_get_array_says_ok`.
 
 **Found** by a model testing the clients, with an assumed-size `y(*)` and a pointer to components. A checkpoint's `get` did the same, so a restart went on from zeros. e3f1ec6 has it for `y(*)`.
 

@@ -1,6 +1,6 @@
 # A large `put_array` ended `Closed`, though it had replaced the array
 
-Rank: 1. Status: fixed. Tests: `cases.clients.put_array_closed_but_stored`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.put_array_closed_but_stored`.
 
 **Found** by a model testing the clients, in 9 of 150 puts whose store another thread closed. e3f1ec6 has it too.
 

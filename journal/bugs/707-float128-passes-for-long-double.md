@@ -1,6 +1,6 @@
 # C++ stored an array of `__float128` as one of `long double`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_float128_passes_for_long_double`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_float128_passes_for_long_double`.
 
 **Found** by a model testing the clients. Readers in any language got other numbers, with no error.
 

@@ -1,6 +1,6 @@
 # With MPI, if one rank's working directory was gone, the others hung in `open`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.mpi_open_hangs_if_one_directory_is_gone`.
+Rank: 2. Status: fixed. Tests: `cases.startup.mpi_open_hangs_if_one_directory_is_gone`.
 
 **Found** by a model testing the clients. It needs a relative path in a setting. e3f1ec6 has it too.
 

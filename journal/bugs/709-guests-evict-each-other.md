@@ -1,6 +1,6 @@
 # Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job
 
-Rank: 3. Status: fixed. Tests: `cases.clients.guests_evict_each_other`.
+Rank: 3. Status: fixed. Tests: `cases.guests.guests_evict_each_other`.
 
 **Found** by a model testing the clients, with 128 guests on one node under `ulimit -n 1024`, which gives a rank 49 places. e3f1ec6 has it too.
 

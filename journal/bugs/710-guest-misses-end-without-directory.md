@@ -1,6 +1,6 @@
 # A guest's calls never ended `Closed` if the finished job's directory was removed
 
-Rank: 3. Status: partly fixed. Tests: `cases.clients.guest_never_closed_once_directory_is_gone`, `cases.clients.idle_guest_misses_end_after_its_rank_left`, `cases.clients.idle_guests_displace_each_other`, `cases.clients.idle_guest_misses_end_after_two_ranks_left`, `cases.clients.guest_without_rank_misses_end`.
+Rank: 3. Status: partly fixed. Tests: `cases.guests.guest_never_closed_once_directory_is_gone`, `cases.guests.idle_guest_misses_end_after_its_rank_left`, `cases.guests.idle_guests_displace_each_other`, `cases.guests.idle_guest_misses_end_after_two_ranks_left`, `cases.guests.guest_without_rank_misses_end`.
 
 **Found** by a model testing the clients. A monitor that repeats after `Unavailable` never ended. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A guest that named its directory, or a forked worker, saved a scratch store in the job's series
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.scratch_of_guest_by_dir_saves_in_jobs_series`, `cases.snapshots.forked_job_after_finished_one_is_private`.
+Rank: 1. Status: fixed. Tests: `cases.series.scratch_of_guest_by_dir_saves_in_jobs_series`, `cases.series.forked_job_after_finished_one_is_private`.
 
 **Found** by a model that tried to break the fix of [bug 600](600-guests-scratch-store-saves-in-jobs-series.md). The next job started from the scratch store. e3f1ec6 has it too.
 

@@ -1,6 +1,6 @@
 # A guest's `close` sometimes never returned, if another thread waited for a ledger's task
 
-Rank: 2. Status: fixed. Tests: `cases.clients.guest_close_hangs_beside_waiting_thread`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_close_hangs_beside_waiting_thread`.
 
 **Found** by a model testing fixes of the clients, in 1 close of 250 to 1,000. Its timeout did not end it.
 

@@ -1,6 +1,6 @@
 # A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.nested_run_saves_in_jobs_series`, `cases.snapshots.nested_run_takes_requeues_snapshot`, `cases.snapshots.nested_run_of_plain_rank_saves_in_jobs_series`, `cases.snapshots.run_beside_a_rank_saves_in_jobs_series`, `cases.snapshots.second_job_saves_in_running_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.nested_run_saves_in_jobs_series`, `cases.series.nested_run_takes_requeues_snapshot`, `cases.series.nested_run_of_plain_rank_saves_in_jobs_series`, `cases.series.run_beside_a_rank_saves_in_jobs_series`, `cases.series.second_job_saves_in_running_jobs_series`.
 
 **Found by** a model reading `launch`, and reproduced by the one that fixed it.
 

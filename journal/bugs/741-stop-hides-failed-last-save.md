@@ -1,6 +1,6 @@
 # `serve --stop` exited with 0 though the job had closed without its last snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stop_hides_failed_last_save`, `cases.operator.stop_succeeds_without_last_snapshot`, `cases.operator.stop_fails_though_last_snapshot_is_saved`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.stop_hides_failed_last_save`, `cases.snapshots.stop_succeeds_without_last_snapshot`, `cases.snapshots.stop_fails_though_last_snapshot_is_saved`.
 
 **Found by** a model testing the operator's tools, and reproduced by the one that fixed it.
 

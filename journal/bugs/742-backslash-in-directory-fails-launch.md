@@ -1,6 +1,6 @@
 # `launch` could not start its tasks in a directory whose name has a backslash
 
-Rank: 3. Status: fixed. Tests: `cases.operator.backslash_in_directory_fails_launch`.
+Rank: 3. Status: fixed. Tests: `cases.launching.backslash_in_directory_fails_launch`.
 
 **Found by** a model testing the operator's tools, and reproduced by the one that fixed it.
 

@@ -1,6 +1,6 @@
 # With `--respawn`, a stage whose ranks failed once before `open` started from another stage's snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stage_that_fails_before_open_loads_other_stage`.
+Rank: 1. Status: fixed. Tests: `cases.series.stage_that_fails_before_open_loads_other_stage`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # If a job was requeued across an upgrade from e3f1ec6, each later stage started from the first one's snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.upgraded_stage_loads_earlier_stage`.
+Rank: 1. Status: fixed. Tests: `cases.series.upgraded_stage_loads_earlier_stage`.
 
 **Found by** a model testing the operator's tools.
 

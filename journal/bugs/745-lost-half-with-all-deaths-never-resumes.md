@@ -1,6 +1,6 @@
 # After the loss of half the nodes and the death of the other ranks, `launch` moved ranks to spares, but the job never resumed
 
-Rank: 2. Status: fixed. Tests: `cases.operator.lost_half_with_all_deaths_never_resumes`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.lost_half_with_all_deaths_never_resumes`.
 
 **Found by** a model that tried to break the fix of bug 476.
 

@@ -1,6 +1,6 @@
 # After a `drain` that timed out and was never granted, `--respawn` never restarted that node's ranks
 
-Rank: 3. Status: fixed. Tests: `cases.operator.undecided_drain_blocks_respawn`.
+Rank: 3. Status: fixed. Tests: `cases.respawning.undecided_drain_blocks_respawn`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # After one start that timed out, the restarts of `--respawn` failed at once with its error, and used up their tries
 
-Rank: 3. Status: fixed. Tests: `cases.operator.failed_start_uses_up_all_respawns`.
+Rank: 3. Status: fixed. Tests: `cases.respawning.failed_start_uses_up_all_respawns`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `launch` gave its ranks an empty input in place of a here-document, and said nothing
 
-Rank: 3. Status: fixed. Tests: `cases.operator.here_document_is_dropped`.
+Rank: 3. Status: fixed. Tests: `cases.launching.here_document_is_dropped`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # Two launches that a script started side by side made one store out of ranks of both programs
 
-Rank: 3. Status: fixed. Tests: `cases.operator.launches_side_by_side_share_a_store`.
+Rank: 3. Status: fixed. Tests: `cases.launching.launches_side_by_side_share_a_store`.
 
 **Found by** a model testing the operator's tools.
 

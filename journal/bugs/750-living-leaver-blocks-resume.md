@@ -1,6 +1,6 @@
 # A store whose ranks all die does not resume while a rank that has left it still runs
 
-Rank: 2. Status: fixed. Tests: `cases.operator.living_leaver_blocks_resume`, `cases.operator.living_leaver_blocks_resume_under_launch`, `cases.operator.waiting_leaver_blocks_resume`, `cases.operator.waiting_leaver_blocks_resume_under_launch`, `cases.operator.leaver_blocks_resume_or_loses_writes`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.living_leaver_blocks_resume`, `cases.respawning.living_leaver_blocks_resume_under_launch`, `cases.respawning.waiting_leaver_blocks_resume`, `cases.respawning.waiting_leaver_blocks_resume_under_launch`, `cases.respawning.leaver_blocks_resume_or_loses_writes`.
 
 **Found by** a model testing the operator's tools. It is a form of bug 623.
 

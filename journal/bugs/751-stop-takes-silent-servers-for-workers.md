@@ -1,6 +1,6 @@
 # `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stop_returns_before_last_snapshot_if_nodes_are_silent`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.stop_returns_before_last_snapshot_if_nodes_are_silent`.
 
 **Found by** a model testing the fix of bug 741.
 

@@ -1,6 +1,6 @@
 # A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.private_store_loads_link_to_jobs_snapshot`.
+Rank: 1. Status: fixed. Tests: `cases.series.private_store_loads_link_to_jobs_snapshot`.
 
 **Found by** a model that tried to break the fix of [bug 636](636-private-store-loads-named-snapshot-of-series.md).
 

@@ -1,6 +1,6 @@
 # A guest of a killed job opened the next job as a private store, which started empty and saved nothing
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.guest_of_killed_job_makes_next_private`.
+Rank: 1. Status: fixed. Tests: `cases.series.guest_of_killed_job_makes_next_private`.
 
 **Found by** a model that tried to break the fix of [bug 711](711-scratch-store-of-other-guests.md).
 

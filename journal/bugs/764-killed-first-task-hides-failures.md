@@ -1,6 +1,6 @@
 # `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did
 
-Rank: 1. Status: fixed. Tests: `cases.operator.killed_first_task_hides_failed_ranks`.
+Rank: 1. Status: fixed. Tests: `cases.launching.killed_first_task_hides_failed_ranks`.
 
 **Found by** a model testing the operator's tools.
 

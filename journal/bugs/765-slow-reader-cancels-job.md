@@ -1,6 +1,6 @@
 # A slow reader of `launch`'s output got a healthy job cancelled
 
-Rank: 2. Status: fixed. Tests: `cases.operator.slow_reader_of_output_cancels_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.slow_reader_of_output_cancels_job`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # Ranks that had moved to a spare with no network never moved on
 
-Rank: 3. Status: fixed. Tests: `cases.operator.spare_without_network_is_never_replaced`, `batch.Dispatch.ASpareThatIsCutOffMustEndItsRanksBeforeTheyCanShutTheNextOut`.
+Rank: 3. Status: fixed. Tests: `cases.launching.spare_without_network_is_never_replaced`, `batch.Dispatch.ASpareThatIsCutOffMustEndItsRanksBeforeTheyCanShutTheNextOut`.
 
 **Found by** a model testing the operator's tools. It had been a lead.
 

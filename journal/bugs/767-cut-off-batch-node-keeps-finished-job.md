@@ -1,6 +1,6 @@
 # A finished job held its nodes if its batch node was cut off but kept the file system
 
-Rank: 2. Status: fixed. Tests: `cases.operator.cut_off_batch_node_keeps_finished_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.cut_off_batch_node_keeps_finished_job`.
 
 **Found by** a model that tried to break the fix of [bug 474](474-cut-off-node-ends-suspended-job.md), which is not its cause.
 

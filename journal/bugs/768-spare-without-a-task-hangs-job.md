@@ -1,6 +1,6 @@
 # A job never closed if a rank moved to a spare one of whose tasks had been killed
 
-Rank: 2. Status: fixed. Tests: `cases.operator.spare_without_a_task_hangs_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.spare_without_a_task_hangs_job`.
 
 **Found by** a model testing the operator's tools.
 

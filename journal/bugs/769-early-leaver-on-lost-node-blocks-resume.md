@@ -1,6 +1,6 @@
 # A job did not resume from its snapshot if a rank had ended early and its node was then lost
 
-Rank: 2. Status: fixed. Tests: `cases.operator.early_leaver_on_lost_node_blocks_resume`, `batch.Dispatch.ALostNodesFinishedRanksRunAgainOnlyForAStoreThatHasDied`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.early_leaver_on_lost_node_blocks_resume`, `batch.Dispatch.ALostNodesFinishedRanksRunAgainOnlyForAStoreThatHasDied`.
 
 **Found by** a model testing the operator's tools, as a variant of [bug 623](623-early-leaver-blocks-resume.md).
 

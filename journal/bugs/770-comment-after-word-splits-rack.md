@@ -1,6 +1,6 @@
 # `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan`
 
-Rank: 1. Status: fixed. Tests: `cases.operator.comment_after_word_splits_rack`, `kademlia.TopologyFile.RefusesSuchACommentWithOrWithoutABlank`.
+Rank: 1. Status: fixed. Tests: `cases.topology.comment_after_word_splits_rack`, `kademlia.TopologyFile.RefusesSuchACommentWithOrWithoutABlank`.
 
 **Found by** a model that tried to break the fix of [bug 638](638-comment-without-blank-splits-chassis.md). The tables had been refused until that fix. It was shown with `plan`.
 

@@ -1,6 +1,6 @@
 # A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.nested_series_is_not_restored_by_reader`.
+Rank: 1. Status: fixed. Tests: `cases.series.nested_series_is_not_restored_by_reader`.
 
 **Found by** a model that tried to break the fix of bug 761.
 

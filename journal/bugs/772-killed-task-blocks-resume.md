@@ -1,6 +1,6 @@
 # After a task of `launch` was killed, a job whose ranks all died never resumed
 
-Rank: 2. Status: fixed. Tests: `cases.operator.killed_first_task_blocks_resume`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.killed_first_task_blocks_resume`.
 
 **Found by** a model that tried to break the fix of bug 764. That fix caused it for a node's first task, as the node no longer passed for lost.
 

@@ -1,6 +1,6 @@
 # A guest's scratch store used the job's series while `--respawn` restarted all ranks
 
-Rank: 3. Status: fixed. Tests: `cases.snapshots.scratch_store_saves_in_restarting_job`.
+Rank: 3. Status: fixed. Tests: `cases.series.scratch_store_saves_in_restarting_job`.
 
 **Found by** a model that tried to break the fix of bug 763. That fix caused it, so it was in no release.
 

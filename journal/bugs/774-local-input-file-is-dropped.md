@@ -1,6 +1,6 @@
 # Ranks silently got no input if that was a file on the batch node's own disk
 
-Rank: 3. Status: fixed. Tests: `cases.operator.local_input_file_is_dropped`.
+Rank: 3. Status: fixed. Tests: `cases.launching.local_input_file_is_dropped`.
 
 **Found by** a model that tried to break the fix of bug 748.
 

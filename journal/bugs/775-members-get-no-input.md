@@ -1,6 +1,6 @@
 # With `--members`, the program silently got an empty input
 
-Rank: 3. Status: fixed. Tests: `cases.operator.members_get_no_input`.
+Rank: 3. Status: fixed. Tests: `cases.launching.members_get_no_input`.
 
 **Found by** a model that tried to break the fix of bug 748.
 

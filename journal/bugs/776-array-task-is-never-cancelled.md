@@ -1,6 +1,6 @@
 # A task of a job array that had lost its batch node held its nodes after its ranks had ended
 
-Rank: 2. Status: fixed. Tests: `cases.operator.array_task_is_never_cancelled`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.array_task_is_never_cancelled`.
 
 **Found by** a model that tried to break the fix of bug 767, which is not its cause.
 

@@ -1,6 +1,6 @@
 # When a store resumed, a drained node started a rank that had moved to a spare, and the job never ended
 
-Rank: 2. Status: fixed. Tests: `cases.operator.drained_node_restarts_moved_rank`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.drained_node_restarts_moved_rank`.
 
 **Found by** a model that tried the fix of [bug 772](772-killed-task-blocks-resume.md) on a spare. That fix is not its cause.
 

@@ -1,6 +1,6 @@
 # A suspended rank was given the task that it held, again and again
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.suspended_rank_claims_its_own_task`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.suspended_rank_claims_its_own_task`.
 
 **Found by** a model that read the ledger. With one link cut, ten claims in a row gave task 80. A program that feeds a pool of workers computed one task in all of them.
 

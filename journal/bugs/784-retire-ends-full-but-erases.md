@@ -1,6 +1,6 @@
 # `retire` ended `Full`, though it had erased the results and ended all loops
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.retire_ends_full_but_erases`, `recipes.TaskLedger.RetiringThatFailsIsUnknownIfItHasChangedAnything`, `recipes.TaskLedger.TheRepeatOfRetiringSaysWhyItFails`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.retire_ends_full_but_erases`, `recipes.TaskLedger.RetiringThatFailsIsUnknownIfItHasChangedAnything`, `recipes.TaskLedger.TheRepeatOfRetiringSaysWhyItFails`.
 
 **Found by** a model testing the clients, in a store that other keys had filled.
 

@@ -1,6 +1,6 @@
 # A guest's long wait outlasted its timeout by up to 1.9 s
 
-Rank: 3. Status: fixed. Tests: `cases.core.guest_wait_outlasts_timeout`, `cases.core.guest_wait_ends_after_its_timeout`, `cases.core.guest_wait_has_no_time_for_value`.
+Rank: 3. Status: fixed. Tests: `cases.guests.guest_wait_outlasts_timeout`, `cases.guests.guest_wait_ends_after_its_timeout`, `cases.guests.guest_wait_has_no_time_for_value`.
 
 **Found by** a model that checked a record of calls against the promises. With ranks paused, a wait of 3 s ended `Unavailable` after up to 4.9 s.
 

@@ -1,6 +1,6 @@
 # C++ stores the final NUL of a `u8"..."` literal
 
-Rank: 3. Status: fixed. Tests: `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`, `cases.clients.cpp_u8_literal_keeps_its_nul`.
+Rank: 3. Status: fixed. Tests: `api.Bytes.AreAllOfAContainerAndAllOfAStringButItsEnd`, `cases.languages.cpp_u8_literal_keeps_its_nul`.
 
 **Found by** a model testing the clients. `put("k", u8"done")` stores 5 bytes. By reading, e3f1ec6 does too, and `L`, `u` and `U` literals keep theirs.
 

@@ -1,6 +1,6 @@
 # A guest's wait for a large value ended `Unavailable` with most of its timeout left
 
-Rank: 3. Status: fixed. Tests: `cases.core.guest_wait_gives_up_early`.
+Rank: 3. Status: fixed. Tests: `cases.guests.guest_wait_gives_up_early`.
 
 **Found by** a model testing the core. The holders paused for 3 s after the keys were put, and 2 of 20 waits of 60 s failed.
 

@@ -1,6 +1,6 @@
 # Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job
 
-Rank: 3. Status: fixed. Tests: `cases.core.busy_guests_never_move`.
+Rank: 3. Status: fixed. Tests: `cases.guests.busy_guests_never_move`.
 
 **Found by** a model testing the core, with 36 guests that each kept 64 puts in flight. It is the rest of [bug 709](709-guests-evict-each-other.md).
 

@@ -1,6 +1,6 @@
 # A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix`
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_array_undoes_later_array`, `recipes.LargeArray.ItDoesNotComeBackOverALaterWrite`, `recipes.LargeArray.ALateCommitIsRepeatedThoughOthersTidyUp`, `recipes.LargeArray.ALateCommitOfAWriterThatIsGoneIsRefused`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.put_array_undoes_later_array`, `recipes.LargeArray.ItDoesNotComeBackOverALaterWrite`, `recipes.LargeArray.ALateCommitIsRepeatedThoughOthersTidyUp`, `recipes.LargeArray.ALateCommitOfAWriterThatIsGoneIsRefused`.
 
 **Found by** a model that read the fix of [bug 693](693-caretaker-voids-committed-upload.md), which closed only one way to it. A model testing the clients showed it too.
 

@@ -1,6 +1,6 @@
 # A large `put_array` never ended while another process kept erasing its prefix
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.erase_prefix_starves_put_array`, `recipes.LargeArray.ItIsPutThoughItsPrefixIsErasedAtEveryCall`, `recipes.LargeArray.AnEraseOfItsPrefixFreesTheChunksOfAGuestThatDied`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.erase_prefix_starves_put_array`, `recipes.LargeArray.ItIsPutThoughItsPrefixIsErasedAtEveryCall`, `recipes.LargeArray.AnEraseOfItsPrefixFreesTheChunksOfAGuestThatDied`.
 
 **Found by** two models that followed a lead. The fix of [bug 684](684-erase-prefix-tears-array.md) caused it. A put of 100 MiB had not ended after 30 s.
 

@@ -1,6 +1,6 @@
 # A second put of a large part never ended while another writer kept putting its own part again
 
-Rank: 2. Status: fixed. Tests: `cases.ensemble.second_puts_starve_a_large_part`, `recipes.SavedModel.PutsOfOneStepThatOverlapEachStoreOnce`.
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.second_puts_starve_a_large_part`, `recipes.SavedModel.PutsOfOneStepThatOverlapEachStoreOnce`.
 
 **Found by** a model testing the clients, from a lead. The fix of [bug 687](687-failed-put-drops-saved-part.md) caused it. A put of 0.3 s took as long as the other writer went on, 10 s.
 

@@ -1,6 +1,6 @@
 # Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read
 
-Rank: 2. Status: fixed. Tests: `cases.clients.item_of_replaced_array_is_invalid`, `recipes.LargeArray.AsOneValueItGivesWayToAPlainPut`, `recipes.LargeArray.AsOneValueItIsReadBesideABusyWriter`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.item_of_replaced_array_is_invalid`, `recipes.LargeArray.AsOneValueItGivesWayToAPlainPut`, `recipes.LargeArray.AsOneValueItIsReadBesideABusyWriter`.
 
 **Found by** a model testing the clients, in 3 of 11,880 reads beside plain puts. The fixer found the second form in the code, and showed it only in the unit test.
 

@@ -1,6 +1,6 @@
 # After `wait` had seen a large array, `get_array` found none
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.void_head_wakes_waiters`, `cases.ensemble.void_head_wakes_waiters_after_an_erase`, `cases.ensemble.void_head_of_a_killed_rank_goes`, `recipes.LargeArray.AHeadAlwaysHasItsChunksAndNoOthersStay`, `recipes.LargeArray.ALateCommitLandsOnlyWithItsChunks`, `recipes.LargeArray.OfAnOldSnapshotItIsWholeUnlessItsHeadWasVoid`, `recipes.LargeArray.TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.void_head_wakes_waiters`, `cases.arrays.void_head_wakes_waiters_after_an_erase`, `cases.arrays.void_head_of_a_killed_rank_goes`, `recipes.LargeArray.AHeadAlwaysHasItsChunksAndNoOthersStay`, `recipes.LargeArray.ALateCommitLandsOnlyWithItsChunks`, `recipes.LargeArray.OfAnOldSnapshotItIsWholeUnlessItsHeadWasVoid`, `recipes.LargeArray.TheChunksOfAFirstCommitThatNeverLandedAreFreedInTheEnd`.
 
 **Found by** a model testing the clients, with a writer that was paused for 13 s just before its commit on an absent key.
 

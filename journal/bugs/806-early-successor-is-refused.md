@@ -1,6 +1,6 @@
 # Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused
 
-Rank: 3. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model that tried to break the fix of [bug 688](688-woken-writer-drops-a-step.md), which caused it.
 

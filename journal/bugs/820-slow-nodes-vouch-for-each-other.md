@@ -1,6 +1,6 @@
 # Two slow nodes vouched for each other, and large puts kept failing
 
-Rank: 2. Status: fixed. Tests: `cases.core.two_slow_nodes_vouch_for_each_other`, `cases.core.two_slow_nodes_keep_returning`, `BadLinks.ASlowNodeDoesNotReturnForBeingAsFastAsAnotherSlowOne`, `BadLinks.ANodeReturnsWhereAllLinksAreEquallySlow`.
+Rank: 2. Status: fixed. Tests: `cases.links.two_slow_nodes_vouch_for_each_other`, `cases.links.two_slow_nodes_keep_returning`, `BadLinks.ASlowNodeDoesNotReturnForBeingAsFastAsAnotherSlowOne`, `BadLinks.ANodeReturnsWhereAllLinksAreEquallySlow`.
 
 **Found by** a model testing the core.
 

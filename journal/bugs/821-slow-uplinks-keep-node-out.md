@@ -1,6 +1,6 @@
 # Where all domains' uplinks were equally slow, a mended node never returned from suspension
 
-Rank: 2. Status: fixed. Tests: `cases.core.healthy_node_stays_out_behind_slow_uplinks`.
+Rank: 2. Status: fixed. Tests: `cases.links.healthy_node_stays_out_behind_slow_uplinks`.
 
 **Found by** a model that tried to break the fix of [bug 820](820-slow-nodes-vouch-for-each-other.md), which caused it. With three domains and uplinks of 20 Mbit/s, the node was still out after 45 s.
 

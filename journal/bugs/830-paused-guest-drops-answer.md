@@ -1,6 +1,6 @@
 # A guest that was paused across a wait's timeout ended `Unavailable`, though the value had come in time
 
-Rank: 3. Status: fixed. Tests: `cases.core.paused_guest_drops_waits_answer`, `cases.core.paused_guest_drops_many_waits_answers`.
+Rank: 3. Status: fixed. Tests: `cases.guests.paused_guest_drops_waits_answer`, `cases.guests.paused_guest_drops_many_waits_answers`.
 
 **Found by** a model that tried to break the fix of [bug 785](785-guest-wait-outlasts-timeout.md). That fix let it show after a pause of 0.3 s past the timeout, where it had taken 1.9 s.
 

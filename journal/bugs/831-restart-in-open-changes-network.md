@@ -1,6 +1,6 @@
 # A rank that was restarted during `open` moved the whole job to a worse network
 
-Rank: 3. Status: fixed. Tests: `cases.membership.restart_in_open_moves_job_to_worse_network`.
+Rank: 3. Status: fixed. Tests: `cases.startup.restart_in_open_moves_job_to_worse_network`.
 
 **Found by** a model that tried to break the fix of [bug 642](642-two-cuts-fail-start.md). With `HOLDFAST_PORTS` set, the job ran on `eth0` though `ib0` had never failed.
 

@@ -1,6 +1,6 @@
 # With `--members`, an input of some megabytes killed or hung healthy members
 
-Rank: 2. Status: fixed. Tests: `cases.operator.first_task_reads_input_hangs_member`, `cases.operator.unread_input_kills_members`, `cases.operator.members_get_no_input`, `cases.operator.members_input_runs_bashrc`, `cases.operator.members_input_drops_shell_options`.
+Rank: 2. Status: fixed. Tests: `cases.launching.first_task_reads_input_hangs_member`, `cases.launching.unread_input_kills_members`, `cases.launching.members_get_no_input`, `cases.launching.members_input_runs_bashrc`, `cases.launching.members_input_drops_shell_options`.
 
 **Found by** a model that tried to break the fix of [bug 775](775-members-get-no-input.md), which caused it.
 

@@ -1,6 +1,6 @@
 # Of two launches side by side, one requeued or cancelled the job under the other, which lost its data
 
-Rank: 1. Status: fixed. Tests: `cases.operator.launch_runs_beside_another`.
+Rank: 1. Status: fixed. Tests: `cases.launching.launch_runs_beside_another`.
 
 **Found by** a model that tried to break the fix of bug 749, whose error advised a directory for each launch.
 

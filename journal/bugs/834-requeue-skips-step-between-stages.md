@@ -1,6 +1,6 @@
 # After a requeue, a stage that carried on from the series missed what an `srun` step had saved there
 
-Rank: 1. Status: fixed. Tests: `cases.operator.requeue_skips_step_between_stages`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_skips_step_between_stages`.
 
 **Found by** a model testing the operator's tools.
 

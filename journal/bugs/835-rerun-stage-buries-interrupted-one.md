@@ -1,6 +1,6 @@
 # After a requeue, a stage lost its own snapshots if an earlier stage of the same series ran again
 
-Rank: 1. Status: fixed. Tests: `cases.operator.rerun_stage_buries_interrupted_one`.
+Rank: 1. Status: fixed. Tests: `cases.series.rerun_stage_buries_interrupted_one`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # If the batch node was lost in a script's first stage, the rest never ran, and the events gave exit code 0
 
-Rank: 3. Status: fixed. Tests: `cases.operator.lost_batch_node_drops_later_stages`, `cases.operator.requeue_for_lost_script_fails_next_stage`.
+Rank: 3. Status: fixed. Tests: `cases.launching.lost_batch_node_drops_later_stages`, `cases.series.requeue_for_lost_script_fails_next_stage`.
 
 **Found by** a model testing the operator's tools, by following the runbook.
 

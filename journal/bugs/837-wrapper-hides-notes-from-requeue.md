@@ -1,6 +1,6 @@
 # If a wrapper passed the ranks only the manual's variables, a requeued job started empty
 
-Rank: 1. Status: fixed. Tests: `cases.operator.wrapper_with_listed_variables_requeues_empty`.
+Rank: 1. Status: fixed. Tests: `cases.series.wrapper_with_listed_variables_requeues_empty`.
 
 **Found by** a model testing the operator's tools, with `env -i` in place of a container. e3f1ec6 resumed such a job, so the rules for stages caused this.
 

@@ -1,6 +1,6 @@
 # Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output
 
-Rank: 3. Status: partly fixed. Tests: `cases.operator.dev_stderr_drops_ranks_output`, `cases.operator.dev_stderr_empties_ranks_file`.
+Rank: 3. Status: partly fixed. Tests: `cases.launching.dev_stderr_drops_ranks_output`, `cases.launching.dev_stderr_empties_ranks_file`.
 
 **Found by** a model testing the operator's tools.
 

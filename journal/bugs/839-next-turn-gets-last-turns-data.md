@@ -1,6 +1,6 @@
 # After a requeue, a named stage in a loop began its next turn from its last turn's snapshot
 
-Rank: 1. Status: fixed. Tests: `cases.operator.requeue_in_stages_tail_gives_stale_turn`, `cases.operator.stage_in_doubt_picks_a_snapshot`, `cases.operator.requeued_ensemble_stage_loses_its_work`.
+Rank: 1. Status: fixed. Tests: `cases.series.requeue_in_stages_tail_gives_stale_turn`, `cases.series.stage_in_doubt_picks_a_snapshot`, `cases.series.requeued_ensemble_stage_loses_its_work`.
 
 **Found by** a model that tried to break the fix of [bug 835](835-rerun-stage-buries-interrupted-one.md), which caused it.
 

@@ -1,6 +1,6 @@
 # A private store could not open once the job had pruned the snapshot that `HOLDFAST_RESTORE` named by a link
 
-Rank: 3. Status: fixed. Tests: `cases.snapshots.private_store_fails_once_link_is_pruned`.
+Rank: 3. Status: fixed. Tests: `cases.series.private_store_fails_once_link_is_pruned`.
 
 **Found by** a model that tried to break the fix of [bug 771](771-nested-series-is-not-restored.md), which caused it.
 

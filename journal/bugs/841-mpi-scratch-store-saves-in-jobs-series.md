@@ -1,6 +1,6 @@
 # With MPI and no directory, a second store saved in the job's series, and the next run started from it
 
-Rank: 1. Status: fixed. Tests: `cases.clients.mpi_scratch_store_saves_in_jobs_series`.
+Rank: 1. Status: fixed. Tests: `cases.series.mpi_scratch_store_saves_in_jobs_series`.
 
 **Found by** a model testing clients.
 

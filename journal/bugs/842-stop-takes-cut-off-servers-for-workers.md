@@ -1,6 +1,6 @@
 # `serve --stop` took servers that were cut off from the job for ranks that still work
 
-Rank: 1. Status: fixed. Tests: `cases.operator.stop_takes_cut_off_servers_for_workers`.
+Rank: 1. Status: fixed. Tests: `cases.leaving.stop_takes_cut_off_servers_for_workers`.
 
 **Found by** a model that tried to break the fix of bug 751.
 

@@ -1,6 +1,6 @@
 # After a killed job, the next one on the same ports waited 5 s for itself, or never started
 
-Rank: 3. Status: fixed. Tests: `cases.snapshots.start_waits_for_its_own_ports`, `cases.snapshots.silent_store_uses_up_next_start`.
+Rank: 3. Status: fixed. Tests: `cases.snapshots.start_waits_for_its_own_ports`, `cases.series.silent_store_uses_up_next_start`.
 
 **Found by** a model that tried to break the fix of [bug 740](740-nested-run-saves-in-jobs-series.md), which caused it.
 

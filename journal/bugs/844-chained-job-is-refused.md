@@ -1,6 +1,6 @@
 # Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before
 
-Rank: 3. Status: partly fixed. Tests: `cases.operator.singleton_chain_is_refused`, `cases.snapshots.chained_job_is_refused_while_last_ends`.
+Rank: 3. Status: partly fixed. Tests: `cases.series.singleton_chain_is_refused`, `cases.series.chained_job_is_refused_while_last_ends`.
 
 **Found by** a model that tried to break the fix of [bug 740](740-nested-run-saves-in-jobs-series.md), which caused it.
 

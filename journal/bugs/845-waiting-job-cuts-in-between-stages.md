@@ -1,6 +1,6 @@
 # A job that waited for another's series took it between two stages, and the next stage resumed from the wrong data
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.waiting_job_cuts_in_between_stages`.
+Rank: 1. Status: fixed. Tests: `cases.series.waiting_job_cuts_in_between_stages`.
 
 **Found by** a model that tried to break the first fix of [bug 844](844-chained-job-is-refused.md), which caused it.
 

@@ -1,6 +1,6 @@
 # If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks
 
-Rank: 3. Status: partly fixed. Tests: `cases.snapshots.wait_for_series_outlasts_the_start`.
+Rank: 3. Status: partly fixed. Tests: `cases.series.wait_for_series_outlasts_the_start`.
 
 **Found by** a model that tried to break the first fix of [bug 844](844-chained-job-is-refused.md).
 

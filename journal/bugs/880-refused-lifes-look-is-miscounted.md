@@ -1,6 +1,6 @@
 # Without `resume`, a start after a `Conflict` could mix a model's first step
 
-Rank: 1. Status: fixed. Tests: `cases.ensemble.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.put_without_resume_mixes_two_starts`. Its other tests went with [inferred lives](../checkpoint-lives.md).
 
 **Found by** a model fixing checkpoints, in 1 of 100,000 random orders of three lives that follow the manual's recipe. It then showed on real processes.
 

@@ -1,6 +1,6 @@
 # `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model"
 
-Rank: 1. Status: fixed. Tests: `cases.clients.erase_prefix_with_nul_takes_shorter_name`.
+Rank: 1. Status: fixed. Tests: `cases.arrays.erase_prefix_with_nul_takes_shorter_name`.
 
 **Found by** a model testing the clients, with a program that parts its keys with NUL.
 

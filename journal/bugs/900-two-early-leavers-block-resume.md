@@ -1,6 +1,6 @@
 # A job did not resume if ranks had ended early on two nodes, and one of those was lost
 
-Rank: 2. Status: fixed. Tests: `cases.operator.two_early_leavers_block_resume`, `batch.Dispatch.ADeadStoreNeedsTheFinishedRanksOfANodeThatWasStillAtWork`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.two_early_leavers_block_resume`, `batch.Dispatch.ADeadStoreNeedsTheFinishedRanksOfANodeThatWasStillAtWork`.
 
 **Found by** a model that tried to break the fix of [bug 769](769-early-leaver-on-lost-node-blocks-resume.md), which left this variant.
 

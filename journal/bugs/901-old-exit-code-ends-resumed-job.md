@@ -1,6 +1,6 @@
 # `launch` ended a resumed job under a rank that had ended once before its task was killed
 
-Rank: 3. Status: fixed. Tests: `cases.operator.killed_task_of_early_leaver_ends_resumed_job`.
+Rank: 3. Status: fixed. Tests: `cases.respawning.killed_task_of_early_leaver_ends_resumed_job`.
 
 **Found by** a model that tried to break the fix of [bug 772](772-killed-task-blocks-resume.md). Before that, such a job could not resume at all.
 

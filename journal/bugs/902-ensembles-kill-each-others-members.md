@@ -1,6 +1,6 @@
 # Of two ensembles side by side, a member that restarted killed the other's of that number
 
-Rank: 2. Status: fixed. Tests: `cases.operator.launch_runs_beside_another`.
+Rank: 2. Status: fixed. Tests: `cases.launching.launch_runs_beside_another`.
 
 **Found by** a model that tried two launches at once in one script, each with its own `HOLDFAST_DIR`.
 

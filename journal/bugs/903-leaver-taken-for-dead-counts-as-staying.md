@@ -1,6 +1,6 @@
 # A rank that left while it was taken for dead could count as staying, and a later `leave` hung
 
-Rank: 3. Status: fixed. Tests: `cases.membership.leaver_taken_for_dead_strands_later_leavers`, `membership.Close.ALeaverThatIsTakenForDeadStaysUntilItsDepartureIsConfirmed`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.leaver_taken_for_dead_strands_later_leavers`, `membership.Close.ALeaverThatIsTakenForDeadStaysUntilItsDepartureIsConfirmed`.
 
 **Found by** a model testing the core, in a recorded run.
 

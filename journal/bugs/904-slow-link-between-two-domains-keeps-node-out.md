@@ -1,6 +1,6 @@
 # With two domains and a slow link between them, a mended node did not return from suspension
 
-Rank: 2. Status: fixed. Tests: `cases.core.healthy_node_stays_out_of_two_domains`.
+Rank: 2. Status: fixed. Tests: `cases.links.healthy_node_stays_out_of_two_domains`.
 
 **Found by** a model that tried to break the fix of [bug 821](821-slow-uplinks-keep-node-out.md), which left this variant. At 20 Mbit/s the node was still out after 30 s.
 

@@ -1,6 +1,6 @@
 # `drain` succeeded though a node had fallen silent meanwhile, and no range served
 
-Rank: 2. Status: fixed. Tests: `cases.operator.drain_succeeds_into_outage`.
+Rank: 2. Status: fixed. Tests: `cases.leaving.drain_succeeds_into_outage`.
 
 **Found by** a model testing the operator's tools.
 

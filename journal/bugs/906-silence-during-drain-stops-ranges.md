@@ -1,6 +1,6 @@
 # A failure during a drain can stop ranges that the drained nodes could have kept serving
 
-Rank: 2. Status: fixed. Tests: `cases.operator.silence_during_drain_stops_ranges`, `cases.operator.recover_cannot_mend_forced_drain`,
+Rank: 2. Status: fixed. Tests: `cases.leaving.silence_during_drain_stops_ranges`, `cases.recovery.recover_cannot_mend_forced_drain`,
 `sim.Drain.RecoverMendsTheLossOfAChassisWhileAnotherIsDrained`, `sim.Drain.ThoseThatRaceUnforcedLeaveFiveNodesInThreeDomains`.
 
 **Found by** a model testing the operator's tools, with [bug 905](905-drain-succeeds-into-outage.md).

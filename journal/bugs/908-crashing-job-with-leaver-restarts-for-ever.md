@@ -1,6 +1,6 @@
 # A job that crashed in every life was restarted for ever if a rank left and worked on
 
-Rank: 2. Status: fixed. Tests: `cases.operator.crashing_job_with_leaver_restarts_for_ever`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.crashing_job_with_leaver_restarts_for_ever`.
 
 **Found by** a model that tried to break the fix of [bug 750](750-living-leaver-blocks-resume.md), which caused it.
 

@@ -1,6 +1,6 @@
 # When all others died, a rank that had left and still worked was killed if it was a restart
 
-Rank: 1. Status: fixed. Tests: `cases.operator.restarted_leaver_is_killed`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.restarted_leaver_is_killed`.
 
 **Found by** a model that tried to break the fix of [bug 750](750-living-leaver-blocks-resume.md). It is older than that fix.
 

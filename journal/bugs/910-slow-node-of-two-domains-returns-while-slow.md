@@ -1,6 +1,6 @@
 # With two domains and a limited uplink, a slow node returns from its suspension while it is still slow
 
-Rank: 3. Status: fixed. Tests: `cases.core.slow_node_of_two_domains_returns_while_slow`.
+Rank: 3. Status: fixed. Tests: `cases.links.slow_node_of_two_domains_returns_while_slow`.
 
 **Found by** a model that tried to break the fix of [bug 904](904-slow-link-between-two-domains-keeps-node-out.md), which caused it.
 

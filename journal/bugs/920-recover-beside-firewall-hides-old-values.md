@@ -1,6 +1,6 @@
 # After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag
 
-Rank: 1. Status: fixed. Tests: `cases.membership.recover_beside_firewall_hides_old_values`, `cases.membership.close_beside_firewall_saves_old_values`, `membership.Recover.NotesAFloorThatItLowersForRanksThatMayStillRun`.
+Rank: 1. Status: fixed. Tests: `cases.recovery.recover_beside_firewall_hides_old_values`, `cases.recovery.close_beside_firewall_saves_old_values`, `membership.Recover.NotesAFloorThatItLowersForRanksThatMayStillRun`.
 
 **Found by** a model testing the core.
 

@@ -1,6 +1,6 @@
 # `recover` could not reach survivors that a firewall had made look dead
 
-Rank: 2. Status: fixed. Tests: `cases.membership.recover_cannot_reach_rejected_survivors`, `bootstrap.OneJob.TheRecordListsSuspendedHoldersUntilTheyAreGone`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.recover_cannot_reach_rejected_survivors`, `bootstrap.OneJob.TheRecordListsSuspendedHoldersUntilTheyAreGone`.
 
 **Found by** a model testing the core.
 

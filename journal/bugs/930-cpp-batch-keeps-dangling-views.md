@@ -1,6 +1,6 @@
 # C++'s `get_many` over a view of a cursor read freed keys
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_get_many_of_cursor_reads_freed_keys`, `cases.clients.cpp_put_many_of_view_stores_reused_buffer`, `cases.clients.cpp_put_many_of_view_of_references_stores_last`, `cases.clients.cpp_put_many_of_view_of_spans_throws`, `cases.clients.cpp_put_many_of_long_view_stores_only_its_tail`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_get_many_of_cursor_reads_freed_keys`, `cases.languages.cpp_put_many_of_view_stores_reused_buffer`, `cases.languages.cpp_put_many_of_view_of_references_stores_last`, `cases.languages.cpp_put_many_of_view_of_spans_throws`, `cases.languages.cpp_put_many_of_long_view_stores_only_its_tail`.
 
 **Found** by a model testing the clients. `get_many(cursor | std::views::take(1000))` found none of 300 keys.
 

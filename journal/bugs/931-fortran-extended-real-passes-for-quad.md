@@ -1,6 +1,6 @@
 # Fortran reads an array of `real(10)` as `real(16)`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.fortran_typed_calls_mistake_elements`, `cases.clients.fortran_extended_real_passes_for_quad`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_typed_calls_mistake_elements`, `cases.languages.fortran_extended_real_passes_for_quad`.
 
 **Found** by a model testing the clients. 3.0 was read as 1.96E-4942 with OK, and the reverse as 0. So with `complex(10)` and `complex(16)`. Each kind reads its own arrays correctly.
 

@@ -1,6 +1,6 @@
 # A Fortran program under `-fcoarray` crashed in `put_many` and `get_many`
 
-Rank: 2. Status: fixed. Tests: `cases.clients.fortran_coarray_program_crashes_in_batch`.
+Rank: 2. Status: fixed. Tests: `cases.languages.fortran_coarray_program_crashes_in_batch`.
 
 **Found** by a model testing the clients. The program needed only the flag, and no coarray.
 

@@ -1,6 +1,6 @@
 # C++ stored an array of `complex<int>` as one of `complex<float>`
 
-Rank: 1. Status: fixed. Tests: `cases.clients.cpp_complex_int_passes_for_complex_float`.
+Rank: 1. Status: fixed. Tests: `cases.languages.cpp_complex_int_passes_for_complex_float`.
 
 **Found** by a model testing the clients. (3,4) was read as (4.2e-45,5.6e-45) with OK.
 

@@ -1,6 +1,6 @@
 # gfortran 15 crashes while it compiles a `put_many` of strings
 
-Rank: 3. Status: partly fixed. Tests: `cases.clients.fortran_batch_of_strings_crashes_compiler`.
+Rank: 3. Status: partly fixed. Tests: `cases.languages.fortran_batch_of_strings_crashes_compiler`.
 
 **Found** by a model that was fixing the bindings. gfortran 15.3 stops with "gfc_validate_kind(): Got bad kind", also for `get_many` into strings. gfortran 12.2 compiles both, so the case shows nothing there.
 

@@ -9,7 +9,9 @@ import time
 
 from job import CONTROL, run
 
-SAMPLE = "tests/cases/ensemble/old_ledgers.tar.xz"  # A snapshot of 8 ranks of e3f1ec6 after BEGIN.
+SAMPLE = (
+    "tests/cases/coordination/old_ledgers.tar.xz"  # A snapshot of 8 ranks of e3f1ec6 after BEGIN.
+)
 BEGIN = """
 for n in range(30):
     for count, task in enumerate(store.ledger(f'cycle/{n}', 96)):
