@@ -36,7 +36,7 @@ def scenario(job):
     faults = []
     for trial in range(6):
         key = f"field/{trial}"
-        assert ranks[0]("store.put(key, os.urandom(8 << 20))", key=key) is None
+        assert ranks[0]("_ = store.put(key, os.urandom(8 << 20))", key=key) is None
         primary = job.holders(key)[0]
         at = time.time() + 0.3
         for rank in ranks[::2]:

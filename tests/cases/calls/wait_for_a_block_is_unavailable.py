@@ -10,7 +10,7 @@ value = os.urandom(size)
 for _ in range(150):
     store.put("field", value)
     time.sleep(random.uniform(0.06, 0.14))
-store.put("field", b"end")
+_ = store.put("field", b"end")
 """
 CONSUME = """
 version, result = 0, {"item": 0, "None": 0, "errors": []}

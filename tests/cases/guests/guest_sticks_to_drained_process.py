@@ -17,7 +17,7 @@ result
 def scenario(job):
     ranks = job.launch(SIZE)
     guest = job.guest(retry_for=None)
-    assert guest("store.put('key', b'value')") is None
+    assert guest("_ = store.put('key', b'value')") is None
     for r in range(SIZE):
         assert (got := job.tool("drain", f"n{r}", "--force"))[0] == 0, got
         if r > 0 or CONTROL:

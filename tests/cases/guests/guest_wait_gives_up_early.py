@@ -26,7 +26,7 @@ for n in range(keys): store.put(f"k{n}", bytes(size))
 
 def scenario(job):
     ranks = job.launch(3)
-    job.all.append(guest := type(ranks[0])(job.env(node="n0")))  # Its gateway is rank 0.
+    guest = job.add(job.env(node="n0"))  # Its gateway is rank 0.
     assert guest.answer() == "open"
     for each in guest, ranks[0]:
         assert each(SUBMIT, keys=KEYS) is None

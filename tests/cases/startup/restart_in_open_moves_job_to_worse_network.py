@@ -32,7 +32,7 @@ def scenario(job):
 
     ranks = [spawn(rank, waits=True) for rank in range(SIZE)]
     for rank in ranks:
-        assert rank.answer() == "ready"
+        assert rank("1") == 1  # It has started.
     for rank in ranks[:-1]:
         rank.start("open")
     time.sleep(3)

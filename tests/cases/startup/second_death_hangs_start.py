@@ -22,7 +22,7 @@ def scenario(job):
         return machines.spawn(rank, SIZE, node, timeout=TIMEOUT, waits=True)
 
     ranks = [spawn(rank) for rank in range(SIZE)]
-    assert ranks[LATE].answer() == "ready"
+    assert ranks[LATE]("1") == 1  # It has started.
     let_arrive(ranks[:LATE] + ranks[LATE + 1 :])
     del ranks[-2:]
     machines.power_off("first")

@@ -12,7 +12,7 @@ from place import CONTROL
 def scenario(job):
     *ranks, last = [job.spawn(rank, 6, f"n{rank}", waits=True) for rank in range(6)]
     let_arrive(ranks)
-    assert last.answer() == "ready"
+    assert last("1") == 1  # It has started.
     ranks[3].pause()
     last.start("open")
     time.sleep(10.7)

@@ -6,10 +6,7 @@ from losing import kill_together
 from network import Host
 
 A, B = [0, 1, 2, 3], [4, 5, 6]
-CALL = """
-try: result = eval(call)
-except holdfast.Error as error: result = type(error).__name__
-"""
+CALL = "eval(call)"
 # The rank's program runs under `ulimit -d` of 1 GiB, and takes all of that but 24 MiB.
 CROWD = """
 import mmap, resource
