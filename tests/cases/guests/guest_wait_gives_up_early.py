@@ -11,7 +11,7 @@ from job import CONTROL, run
 KEYS, BYTES = 20, 2 << 20
 SUBMIT = """
 queue, began = store.queue(), time.monotonic()
-queue.submit([holdfast.Call.wait(f"k{n}", 0, 60) for n in range(keys)])
+_ = queue.submit([holdfast.Call.wait(f"k{n}", 0, 60) for n in range(keys)])
 """
 COLLECT = """
 result = []

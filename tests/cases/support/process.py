@@ -1,5 +1,6 @@
 """A rank or guest that a case controls: requests go to its input, and answers come from its output."""
 
+import contextlib
 import io
 import os
 import pickle
@@ -7,6 +8,7 @@ import select
 import signal
 import subprocess
 import sys
+import time
 
 
 class Process:
@@ -56,7 +58,12 @@ class Process:
         self.process.wait()
 
     def pause(self):
+        """Its other threads run on until the one that gets the signal has had a processor."""
         self.process.send_signal(signal.SIGSTOP)
+        is_stopped, end = os.WSTOPPED | os.WNOHANG | os.WNOWAIT, time.monotonic() + 5
+        with contextlib.suppress(ChildProcessError):  # It has ended.
+            while not os.waitid(os.P_PID, self.process.pid, is_stopped) and time.monotonic() < end:
+                time.sleep(0.0002)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
