@@ -37,7 +37,7 @@ class Host {
   [[nodiscard]] virtual SaveStats save_stats() const { return {}; }
   // The least to another machine, or 0. It is known from start-up, so no queue is part of it.
   [[nodiscard]] virtual Duration least_round_trip() const { return {}; }
-  [[nodiscard]] virtual bool has_guest(uint64_t /*name*/) const { return false; }  // Op::kGuest.
+  // For Op::kGuest.
   [[nodiscard]] virtual bool has_guest_vanished(uint64_t /*name*/) const { return false; }
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
   // Whether the job's record, when last read, or a notice said that it has ended. Does not block.

@@ -79,10 +79,6 @@ void Gateway::adopt(ConnectionPtr connection) {
   };
 }
 
-bool Gateway::has_guest(uint64_t name) const {
-  return std::ranges::any_of(guests_, [&](const ClientPtr& guest) { return guest->name == name; });
-}
-
 bool Gateway::has_guest_vanished(uint64_t name) const {
   return std::ranges::count(vanished_, name) > 0;
 }

@@ -35,7 +35,6 @@ class Gateway {
   bool advance();
   // When to advance again at the latest.
   [[nodiscard]] Time due() const { return due_; }
-  [[nodiscard]] bool has_guest(uint64_t name) const;
   [[nodiscard]] bool has_guest_vanished(uint64_t name) const;
   void announce_end();  // Of the job.
   void close();

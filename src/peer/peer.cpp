@@ -312,10 +312,8 @@ class Peer::Parts final : private RouterHost {
     if (request.op == Op::kStats) {
       replier.answer(std::move(request.path), {.value = encode_value(stats())});
     } else if (request.op == Op::kGuest) {
-      const bool is_here = context.host.has_guest(request.argument);
-      replier.answer(std::move(request.path),
-                     {.status = is_here ? Status::kOk : Status::kNotFound,
-                      .number = context.host.has_guest_vanished(request.argument) ? 1 : 0});
+      const bool has_vanished = context.host.has_guest_vanished(request.argument);
+      replier.answer(std::move(request.path), {.number = has_vanished ? 1 : 0});
     } else if (request.op == Op::kLocate) {
       Location location = decode_value<Location>(request.value).value_or(Location{});
       location.route = {request.path.origin.rank};

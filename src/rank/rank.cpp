@@ -119,7 +119,6 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   }
 
   void cancel(CallId id) override { peer_->cancel(id); }
-  [[nodiscard]] bool has_guest(uint64_t name) const override { return gateway_.has_guest(name); }
   [[nodiscard]] bool has_guest_vanished(uint64_t name) const override {
     return gateway_.has_guest_vanished(name);
   }

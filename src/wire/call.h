@@ -51,7 +51,7 @@ enum class Op : uint8_t {
   kHome,    // The rank that a guest had best use; see guest/home_rank.h.
   kLocate,  // The Location of `key`.
   // With `target` kOwnGateway, a guest takes the name in `argument`, and learns its gateway's
-  // Member. Otherwise kNotFound unless a guest of that name is connected to rank `target`.
+  // Member. Otherwise `number` is 1 if rank `target` saw a guest of that name vanish.
   kGuest,
   // Membership.
   kJoin,     // `value` is a Join; see Joins for the answer.
