@@ -14,4 +14,7 @@ target_link_libraries(startup_bench PRIVATE holdfast_tools)
 add_executable(snapshot_bench snapshot_bench.cpp)
 target_link_libraries(snapshot_bench PRIVATE holdfast)
 
+add_executable(watching_bench watching_bench.cpp)
+target_link_libraries(watching_bench PRIVATE holdfast_tools)
+
 add_subdirectory(overload)

@@ -1,10 +1,11 @@
-// get, put, scan and snapshot: the public API, as a guest.
+// get, put, erase, scan and snapshot: the public API, as a guest.
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <optional>
 
+#include "api/boundary.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "config/options.h"
@@ -31,8 +32,12 @@ struct Arguments {
   std::optional<std::string> value;
   std::optional<uint64_t> if_version;
   std::string path;
+  bool is_prefix = false;
 
-  [[nodiscard]] Store attach() const { return Store::attach({.dir = guest.dir}).value(); }
+  [[nodiscard]] Store attach() const {
+    if (!guest.snapshot.empty()) return Store::open_snapshot(guest.snapshot).value();
+    return Store::attach({.dir = guest.dir}).value();
+  }
 };
 
 // Prints what became of a call on one key, and returns the exit code.
@@ -52,7 +57,7 @@ int report(const Arguments& arguments, const Result& result, const Json& more = 
   } else if (code != 0) {
     fmt::print(stderr, "holdfast: {}: {}\n", shown(arguments.key.bytes()),
                code == kExitNotFound ? "no such key"
-                                     : "the put may have happened; get the key to find out");
+                                     : "the write may have happened; get the key to find out");
   }
   return code;
 }
@@ -99,6 +104,30 @@ int put(const Arguments& arguments) {
   }
   if (result && !arguments.guest.json) fmt::print("version {}\n", result.version());
   return report(arguments, result);
+}
+
+int erase_all_with(Store& store, const std::string& prefix, bool as_json) {
+  // An unset variable of the shell must not empty the store.
+  if (prefix.empty()) throw std::invalid_argument("the prefix is empty, so nothing is erased");
+  const Task task = store.erase_prefix(prefix).value();
+  core::client_of(store.raw()).log_event("`holdfast erase` is erasing the prefix " + shown(prefix));
+  const int64_t erased = task.wait().check().number();
+  if (as_json) {
+    Json object{{"erased", erased}};
+    set_bytes(object, "prefix", prefix);
+    print_json(object);
+  } else {
+    fmt::print("erased {} keys\n", erased);
+  }
+  return 0;
+}
+
+int erase(const Arguments& arguments) {
+  const std::string key = arguments.key.bytes();
+  Store store = Store::attach({.dir = arguments.guest.dir, .retry_for = Seconds(30)}).value();
+  if (arguments.is_prefix) return erase_all_with(store, key, arguments.guest.json);
+  return report(arguments, arguments.if_version ? store.erase_if(key, *arguments.if_version)
+                                                : store.erase_array(key));
 }
 
 int scan(const Arguments& arguments) {
@@ -158,7 +187,7 @@ int snapshot(const Arguments& arguments) {
 
 void declare_get(CLI::App& app, Arguments& given) {
   given.key.declare(app, "key", "The key");
-  given.guest.declare(app);
+  given.guest.declare_with_snapshot(app);
 }
 
 void declare_put(CLI::App& app, Arguments& given) {
@@ -171,9 +200,19 @@ void declare_put(CLI::App& app, Arguments& given) {
   given.guest.declare(app);
 }
 
+void declare_erase(CLI::App& app, Arguments& given) {
+  given.key.declare(app, "key", "The key");
+  app.add_flag("--prefix", given.is_prefix,
+               "Erase all keys, checkpoints, ledgers and logs whose names start with the key");
+  app.add_option("--if-version", given.if_version, "Only at this version")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX))
+      ->excludes("--prefix");
+  given.guest.declare(app);
+}
+
 void declare_scan(CLI::App& app, Arguments& given) {
   given.key.declare(app, "prefix", "By default, all keys");
-  given.guest.declare(app);
+  given.guest.declare_with_snapshot(app);
 }
 
 void declare_snapshot(CLI::App& app, Arguments& given) {
@@ -185,6 +224,7 @@ void declare_snapshot(CLI::App& app, Arguments& given) {
 
 const Command kGet("get", "Write a key's value to standard output", declare_get, get);
 const Command kPut("put", "Store a value in a running job", declare_put, put);
+const Command kErase("erase", "Erase a key or a prefix from a running job", declare_erase, erase);
 const Command kScan("scan", "List the keys that start with a prefix", declare_scan, scan);
 const Command kSnapshot("snapshot", "Save a running job's data", declare_snapshot, snapshot);
 

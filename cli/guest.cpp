@@ -11,9 +11,16 @@ namespace holdfast::cli {
 void GuestOptions::declare(CLI::App& app) {
   app.add_option("--dir", dir, "The job's directory")->envname("HOLDFAST_DIR");
   app.callback([this] {
-    if (dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
+    if (!dir.empty() || !snapshot.empty()) return;
+    throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   });
   app.add_flag("--json", json, "Report as JSON");
+}
+
+void GuestOptions::declare_with_snapshot(CLI::App& app) {
+  declare(app);
+  app.add_option("--snapshot", snapshot, "Read this snapshot, or the newest in it, and no job")
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
 }
 
 void KeyArgument::declare(CLI::App& app, const char* name, const char* help) {
@@ -43,16 +50,6 @@ core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last) {
   } catch (const core::Failure& failure) {
     if (failure.status != HOLDFAST_UNAVAILABLE) throw;
     throw std::runtime_error("no rank answers; the job has ended, is paused or is cut off");
-  }
-}
-
-void set_bytes(Json& object, const std::string& name, std::string_view bytes) {
-  Json text = bytes;
-  try {
-    text.dump();
-    object[name] = std::move(text);
-  } catch (const Json::type_error&) {
-    object[name + "_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
   }
 }
 

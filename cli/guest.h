@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "membership/view/view.h"
+#include "policy/health.h"
 #include "runtime/endpoint.h"
 #include "wire/codec.h"
 
@@ -18,9 +19,11 @@ using Json = nlohmann::ordered_json;
 struct GuestOptions {
   std::string dir;
   bool json = false;
+  std::string snapshot;  // If it is not empty, this is read in place of the job.
 
   // Adds --dir, which defaults to HOLDFAST_DIR, and --json.
   void declare(CLI::App& app);
+  void declare_with_snapshot(CLI::App& app);  // Also --snapshot.
 };
 
 // A key on the command line, which cannot carry every byte as it is.
@@ -49,8 +52,7 @@ inline std::chrono::microseconds poll_pause(const core::View& view) {
   return std::chrono::milliseconds(100) + view.layout().size() * std::chrono::microseconds(100);
 }
 
-// Sets `name` if `bytes` are UTF-8, else `name`_base64.
-void set_bytes(Json& object, const std::string& name, std::string_view bytes);
+using core::set_bytes;
 // One line of ASCII.
 void print_json(const Json& object);
 

@@ -5,10 +5,12 @@
 #include <map>
 #include <thread>
 
+#include "base/user_name.h"
 #include "cli/guest.h"
 #include "directory/event_log.h"
 #include "guest/attach.h"
 #include "snapshot/retrier.h"
+#include "snapshot/saved_store.h"
 #include "tools/system/shown.h"
 #include "wire/usage.h"
 
@@ -44,11 +46,18 @@ int events(const Arguments& arguments) {
   return 0;
 }
 
+// The library's own keys count under the name of their array, checkpoints, ledger or log.
+void add_by_user_name(const core::UsagePage& page, std::map<std::string, core::Usage>& groups) {
+  for (const core::Usage& part : page.groups) {
+    groups[std::string(core::user_name_of(part.prefix))].add(part);
+  }
+}
+
 // Asks all ranges for their next page, until each has given its last.
 std::vector<core::Usage> measure(core::Endpoint& job, const std::string& prefix) {
   constexpr size_t kRangesAtOnce = 256;
   std::vector<core::Call> open;
-  const uint32_t ranges = fetch_view(job)->layout().size();
+  const size_t ranges = ask_for<core::ViewImage>(job, {.op = core::Op::kView}).ranks.size();
   for (uint32_t range = 0; range < ranges; ++range) {
     open.push_back({.op = core::Op::kUsage, .key = prefix, .target = range});
   }
@@ -65,7 +74,7 @@ std::vector<core::Usage> measure(core::Endpoint& job, const std::string& prefix)
       const auto page = core::decode_value<core::UsagePage>(outcomes[index].value);
       if (page) {
         retrier.renew();
-        for (const core::Usage& part : page->groups) groups[part.prefix].add(part);
+        add_by_user_name(*page, groups);
         if (page->last) continue;
         call.argument = page->next;
         call.value = core::Value::copy_of(page->next_key);
@@ -88,7 +97,10 @@ int du(const Arguments& arguments) {
   if (prefix.size() > core::kMaxKeyBytes) {
     throw std::invalid_argument(fmt::format("a prefix has at most {} bytes", core::kMaxKeyBytes));
   }
-  const std::vector<core::Usage> groups = measure(*core::attach(arguments.guest.dir), prefix);
+  const GuestOptions& source = arguments.guest;
+  const auto job =
+      source.snapshot.empty() ? core::attach(source.dir) : core::open_saved_store(source.snapshot);
+  const std::vector<core::Usage> groups = measure(*job, prefix);
   core::Usage total;
   for (const core::Usage& group : groups) total.add(group);
   if (arguments.guest.json) {
@@ -129,7 +141,7 @@ void declare_events(CLI::App& app, Arguments& given) {
 void declare_du(CLI::App& app, Arguments& given) {
   given.prefix.declare(app, "prefix", "By default, all keys");
   app.add_option("--top", given.rows, "How many prefixes the table shows")->capture_default_str();
-  given.guest.declare(app);
+  given.guest.declare_with_snapshot(app);
 }
 
 const Command kEvents("events", "List a job's recent events", declare_events, events);

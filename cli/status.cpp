@@ -1,3 +1,4 @@
+// status and top.
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include "cli/guest.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "tools/status/health_metrics.h"
 #include "tools/status/health_text.h"
 #include "tools/system/files.h"
 
@@ -19,21 +21,40 @@ namespace {
 constexpr int kExitKeysUnusable = 2;
 constexpr int kExitNotSaved = 3;
 
+constexpr size_t kKeysInStatus = 10;
+
 struct Arguments {
   GuestOptions guest;
   bool watch = false;
   bool prometheus = false;
+  bool nodes = false;
   double interval_seconds = 1;
+  size_t top_rows = 0;  // Only `top` has any.
 };
 
-void print(const Arguments& arguments, const tools::HealthReport& health) {
+std::string screen_of(const Arguments& arguments, const tools::HealthReport& health) {
+  const bool is_top = arguments.top_rows > 0;
+  std::string head = is_top ? tools::health_summary(health) : tools::health_text(health);
+  if (!arguments.nodes) return head;
+  return fmt::format("{}\n{}\n{}", head,
+                     tools::node_table(health["nodes"], is_top ? arguments.top_rows : SIZE_MAX),
+                     tools::key_table(health["keys"]));
+}
+
+void print(const Arguments& arguments, tools::HealthReport health, const core::Reading& earlier,
+           const core::Reading& now) {
+  if (arguments.nodes || arguments.prometheus) {
+    health["nodes"] = core::assess_nodes(earlier, now);
+    health["keys"] =
+        core::assess_keys(now, arguments.top_rows > 0 ? arguments.top_rows : kKeysInStatus);
+  }
   if (arguments.guest.json) {
     print_json(health);
   } else if (arguments.prometheus) {
-    fmt::print("{}", tools::health_metrics(health));
+    fmt::print("{}{}", tools::health_metrics(health), tools::node_metrics(health["nodes"], now));
   } else {
     const char* before = !arguments.watch ? "" : isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "\n";
-    fmt::print("{}{}", before, tools::health_text(health));
+    fmt::print("{}{}", before, screen_of(arguments, health));
   }
   tools::checked(std::fflush(stdout), "cannot write the output");
 }
@@ -43,8 +64,7 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
                                                const std::string& dir) {
   try {
     core::Reading reading = core::read_job(job, fetch_view(job, last));
-    const bool all_answered =
-        std::ranges::all_of(reading.ranks, [](const auto& stats) { return stats.has_value(); });
+    const bool all_answered = std::ranges::all_of(reading.answered, std::identity{});
     const core::ViewPtr after = all_answered ? reading.view : fetch_view(job, reading.view);
     if (!after->closing()) return reading;
   } catch (const core::Failure& failure) {
@@ -74,24 +94,41 @@ int status(const Arguments& arguments) {
                         : core::read_job(*job, fetch_view(*job, earlier.view));
     if (!now) break;
     const tools::HealthReport health = core::assess(earlier, *now);
-    print(arguments, health);
+    print(arguments, health, earlier, *now);
     exit_code = exit_code_of(health);
     earlier = std::move(*now);
   } while (arguments.watch);
   return exit_code;
 }
 
-void declare(CLI::App& app, Arguments& arguments) {
+void declare_shared(CLI::App& app, Arguments& arguments) {
   arguments.guest.declare(app);
-  app.add_flag("--prometheus", arguments.prometheus, "Report in Prometheus's text format")
-      ->excludes("--json");
-  app.add_flag("--watch", arguments.watch, "Report after every interval, until the job ends");
   app.add_option("--interval", arguments.interval_seconds, "Seconds over which rates are measured")
       ->check(seconds_between(0.05, 86400))
       ->capture_default_str();
 }
 
-const Command kStatus("status", "Say whether a job's data is safe now", declare, status);
+void declare_status(CLI::App& app, Arguments& arguments) {
+  declare_shared(app, arguments);
+  app.add_flag("--nodes", arguments.nodes, "Also list every node, and the busiest keys");
+  app.add_flag("--prometheus", arguments.prometheus, "Report in Prometheus's text format")
+      ->excludes("--json");
+  app.add_flag("--watch", arguments.watch, "Report after every interval, until the job ends");
+}
+
+void declare_top(CLI::App& app, Arguments& arguments) {
+  arguments = {.watch = true, .nodes = true, .interval_seconds = 2, .top_rows = 8};
+  declare_shared(app, arguments);
+  app.add_flag_callback(
+      "--once", [&arguments] { arguments.watch = false; }, "Report once, and exit");
+  app.add_option("--rows", arguments.top_rows, "How many nodes and keys to show")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
+}
+
+const Command kStatus("status", "Say whether a job's data is safe now", declare_status, status);
+const Command kTop("top", "Watch a job's slow and full nodes, and its hot keys", declare_top,
+                   status);
 
 }  // namespace
 }  // namespace holdfast::cli::status_command

@@ -117,6 +117,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |
 | [ledger-watchers](ledger-watchers.md) | Which idle ranks watch a ledger's last tasks | |
 | [followed-log](followed-log.md) | A log that can be followed, and a ledger's results in bulk | |
+| [watching-a-job](watching-a-job.md) | Surveys of a large job, and naming slow nodes and hot keys | |
 | [failed-tasks](failed-tasks.md) | A task that crashes its owners, and who may try it again | |
 | [installing](installing.md) | conda-forge, Spack, the static library, and Fortran's flags | |
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |

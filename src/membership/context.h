@@ -4,6 +4,7 @@
 #include <random>
 #include <string_view>
 
+#include "flow/call_meter.h"
 #include "flow/congestion.h"
 #include "flow/host.h"
 #include "flow/lateness.h"
@@ -40,6 +41,7 @@ struct Context {
   SilenceClock silence_clock;
   // When a call of this rank last failed to reach enough keepers.
   mutable Time keepers_missed_at = Time::min();
+  mutable CallMeter meter{stats, now, self.rank.value};
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {

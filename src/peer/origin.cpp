@@ -442,18 +442,12 @@ void Origin::add_to(Stats& stats) const {
 }
 
 void Origin::report(const Pending& pending, Outcome&& outcome) {
-  Stats& stats = context_.stats;
   if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
     refusals_.note(pending.call.key, pending.waited_before + (context_.now - pending.began),
                    context_.now);
   }
   if (is_user_call(pending.call.op)) {
-    if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown)
-      ++stats.errors;
-    if (outcome.status == Status::kFull) ++stats.full_writes;
-    const auto took = static_cast<uint64_t>((context_.now - pending.began).count());
-    const size_t bucket = std::min<size_t>(std::bit_width(took), stats.latency.size() - 1);
-    if (pending.call.op != Op::kWait) ++stats.latency[bucket];
+    context_.meter.on_end(pending.call, outcome, context_.now - pending.began);
   }
   context_.host.complete(pending.id, std::move(outcome));
 }

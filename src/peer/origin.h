@@ -119,7 +119,7 @@ class Origin : private CallGate::Caller {
   };
 
   static constexpr bool goes_to_rank(Op op) {
-    return op == Op::kStats || op == Op::kLocate || op == Op::kGuest;
+    return op == Op::kStats || op == Op::kSurvey || op == Op::kLocate || op == Op::kGuest;
   }
   static constexpr bool is_user_call(Op op) { return op <= Op::kAdd; }
 

@@ -5,6 +5,7 @@
 #include "peer/block_arrivals.h"
 #include "peer/origin.h"
 #include "peer/relay.h"
+#include "peer/surveyor.h"
 #include "replication/ranges.h"
 #include "replication/rank_transfer_host.h"
 #include "transfer/block_receiver.h"
@@ -92,7 +93,8 @@ class Peer::Parts final : private RouterHost {
       deliver_own();
       view_changed_ = false;
       next = std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(),
-                       origin_.tick(), context.stranded ? kNever : ranges.flush(), sender.tick()});
+                       origin_.tick(), context.stranded ? kNever : ranges.flush(), sender.tick(),
+                       surveyor_.tick()});
       context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
@@ -207,6 +209,7 @@ class Peer::Parts final : private RouterHost {
       context.count("answer_without_memory");
       reply.outcome = {Status::kUnavailable};
     }
+    if (is_own && Surveyor::has_asked(reply.path.number)) return surveyor_.on(reply);
     relay_.on(std::move(reply));
   }
 
@@ -311,6 +314,8 @@ class Peer::Parts final : private RouterHost {
     replier.note_epoch(request.epoch);
     if (request.op == Op::kStats) {
       replier.answer(std::move(request.path), {.value = encode_value(stats())});
+    } else if (request.op == Op::kSurvey) {
+      surveyor_.on(std::move(request));
     } else if (request.op == Op::kGuest) {
       const bool has_vanished = context.host.has_guest_vanished(request.argument);
       replier.answer(std::move(request.path), {.number = has_vanished ? 1 : 0});
@@ -321,6 +326,7 @@ class Peer::Parts final : private RouterHost {
       if (location.route.back() != context.self.rank) location.route.push_back(context.self.rank);
       replier.answer(std::move(request.path), {.value = encode_value(location)});
     } else if (request.op <= Op::kSnapshot) {
+      if (names_key(request.op)) ++context.stats.served;
       ranges.on(std::move(request));
     }
   }
@@ -339,6 +345,7 @@ class Peer::Parts final : private RouterHost {
 
   Origin origin_;
   Relay relay_;
+  Surveyor surveyor_{context, router, replier, [this] { return stats(); }};
   BlockArrivals arrivals_{
       context,
       receiver,

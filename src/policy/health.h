@@ -1,30 +1,25 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
-#include <optional>
-#include <string>
-#include <vector>
 
-#include "membership/view/view.h"
-#include "runtime/endpoint.h"
-#include "wire/stats.h"
+#include "policy/reading.h"
 
 // The answer to "is my data safe now?". docs/command.md describes its fields.
 namespace holdfast::core {
 
 using HealthReport = nlohmann::ordered_json;
 
-// A job at one moment.
-struct Reading {
-  ViewPtr view;
-  std::vector<std::optional<Stats>> ranks;  // Empty for those that are down or did not answer.
-  std::chrono::steady_clock::time_point time;
-};
-
-// Asks every rank that is up in `view`.
-Reading read_job(Endpoint& job, ViewPtr view);
-
 // Rates and latencies are those since `earlier`.
 HealthReport assess(const Reading& earlier, const Reading& now);
+
+// One row for each node, with those in trouble first.
+HealthReport assess_nodes(const Reading& earlier, const Reading& now);
+// The `most` keys that have the most calls.
+HealthReport assess_keys(const Reading& now, size_t most);
+// The part of `assess` that comes from the ranks' figures and not from the view.
+void assess_figures(const Reading& earlier, const Reading& now, HealthReport& health);
+
+// Sets `name` if `bytes` are UTF-8, else `name`_base64.
+void set_bytes(HealthReport& object, const std::string& name, std::string_view bytes);
 
 }  // namespace holdfast::core

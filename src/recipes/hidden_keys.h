@@ -3,12 +3,12 @@
 #include <string>
 #include <string_view>
 
+#include "base/user_name.h"
+
 // Arrays, checkpoints, barriers and ledgers keep their own keys behind the name that the user gave.
 // So erase_prefix and snapshots cover them, and scans leave them out.
 namespace holdfast::core {
 
-// The digit is the format of the values. Snapshots hold them: see docs/snapshot-format.md.
-inline constexpr std::string_view kHiddenMark{"\0holdfast1/", 11};
 inline constexpr size_t kMaxNameBytes = 900;  // Leaves room for two marks and their numbers.
 
 inline std::string hidden_key(std::string_view name, std::string_view rest) {

@@ -1,6 +1,7 @@
 #include "snapshot/saved_store.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -9,6 +10,7 @@
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
 #include "wire/excerpt.h"
+#include "wire/usage.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -62,6 +64,7 @@ class SavedStore final : public Endpoint {
       return got;
     }
     if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);
+    if (call.op == Op::kUsage) return usage(call.target, call.key);
     if (call.op != Op::kView) {
       throw std::invalid_argument(
           "a snapshot can only be read and scanned; for other calls, restore it into a job");
@@ -94,6 +97,19 @@ class SavedStore final : public Endpoint {
       if (page.last) break;
       page.items.push_back({place->key, place->version});
     }
+    return {.value = encode_value(page)};
+  }
+
+  // It keeps no index, so its memory does not grow with the snapshot.
+  [[nodiscard]] Outcome usage(size_t file, const std::string& prefix) const {
+    std::map<std::string, Usage> groups;
+    list_part(directory_, parts_[file], [&](const Item& item, SavedValue value) {
+      if (!item.key.starts_with(prefix)) return;
+      groups[std::string(usage_group(item.key, prefix))].add(
+          {.keys = 1, .bytes = item.key.size() + value.size});
+    });
+    UsagePage page{.last = true};
+    for (const auto& [name, sum] : groups) page.groups.push_back({name, sum.keys, sum.bytes});
     return {.value = encode_value(page)};
   }
 

@@ -47,6 +47,7 @@ enum class Op : uint8_t {
   kSnapshot,
   // Questions about the job.
   kStats,   // The Stats of rank `target`.
+  kSurvey,  // `value` is a SurveyQuestion for rank `target`.
   kView,    // The ViewImage that this rank holds.
   kHome,    // The rank that a guest had best use; see guest/home_rank.h.
   kLocate,  // The Location of `key`.

@@ -21,6 +21,10 @@ struct SaveStats {
   HOLDFAST_FIELDS(since_open, since_under_way, since_saved, since_failing, took, trouble)
 };
 
+inline bool is_more_recent(std::optional<Duration> ago, std::optional<Duration> other) {
+  return ago && (!other || *ago < *other);
+}
+
 // One rank's figures. Counts run from the start of its process.
 struct Stats {
   uint64_t reads = 0;  // Calls that this rank's user began.
@@ -53,10 +57,18 @@ struct Stats {
   std::vector<std::pair<std::string, uint64_t>> events;  // Rare paths, by name.
   SaveStats saves;
 
+  uint64_t unknown_writes = 0;  // These two are among the errors.
+  uint64_t lost_calls = 0;
+  uint64_t read_bytes = 0;  // Of the values of the user's calls that succeeded.
+  uint64_t written_bytes = 0;
+  uint64_t latency_sum_us = 0;
+  uint64_t served = 0;  // Users' requests that have reached this rank as their primary.
+
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
                   primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
-                  slow_unsent, slowest, slowest_range, events, saves)
+                  slow_unsent, slowest, slowest_range, events, saves, unknown_writes, lost_calls,
+                  read_bytes, written_bytes, latency_sum_us, served)
 };
 
 }  // namespace holdfast::core

@@ -19,6 +19,12 @@ struct Usage {
   }
 };
 
+// The group in which a key that starts with `prefix` is counted: up to its next slash.
+inline std::string_view usage_group(std::string_view key, std::string_view prefix) {
+  const size_t slash = key.find('/', prefix.size());
+  return slash == std::string_view::npos ? prefix : key.substr(0, slash + 1);
+}
+
 // The answer to Op::kUsage. It is paged as a Page is.
 struct UsagePage {
   std::vector<Usage> groups;

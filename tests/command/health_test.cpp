@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tools/launcher/job.h"
+#include "tools/status/health_metrics.h"
 #include "wire/codec.h"
 
 namespace holdfast::harness {
@@ -33,8 +34,9 @@ class FakeJob : public core::Endpoint {
     core::Stats stats{.reads = reads_, .primary_keys = 2};
     stats.latency[7] = reads_;
     for (size_t i = 0; i < calls.size(); ++i) {
+      const core::SurveyAnswer answer{{{.members = {{{calls[i].target}}}, .sum = stats}}};
       outcomes[i] = calls[i].target < first_ ? core::Outcome{.status = core::Status::kUnavailable}
-                                             : core::Outcome{.value = core::encode_value(stats)};
+                                             : core::Outcome{.value = core::encode_value(answer)};
     }
   }
   MOCK_METHOD(void, start, (const core::CallSource&, std::function<void(size_t, core::Outcome&&)>),
@@ -151,6 +153,24 @@ TEST(Health, PromisesNothingAboutHardwareThatItDoesNotKnow) {
   const tools::HealthReport one_host = health_of(launch(core::uniform_sites(1, 8, 1)));
   EXPECT_EQ(one_host["survives"]["any_domain"], false);
   EXPECT_THAT(tools::health_text(one_host), HasSubstr("ranks, but not the one host"));
+}
+
+TEST(Health, ANodeThatLosesARankShowsNoFalseRateAndNoFallingCounter) {
+  const core::ViewPtr view = launch(tools::Shape{4, 2, 1}.sites());
+  FakeJob whole(0, 100);
+  FakeJob without_first(1, 120);
+  const core::Reading earlier = core::read_job(whole, view);
+  core::Reading now = core::read_job(without_first, view);
+  now.time = earlier.time + 1s;
+  EXPECT_EQ(core::assess(earlier, now)["calls"]["reads_per_second"], 6 * 20);
+
+  const auto first_series = [&](const core::Reading& reading, const std::string& node) {
+    const std::string text = tools::node_metrics(core::assess_nodes(earlier, now), reading);
+    const size_t start = text.find("holdfast_calls_total{node=\"" + node);
+    return text.substr(start, text.find(' ', start) - start);
+  };
+  EXPECT_NE(first_series(earlier, "node0"), first_series(now, "node0"));
+  EXPECT_EQ(first_series(earlier, "node1"), first_series(now, "node1"));
 }
 
 TEST(Health, NamesStayText) {

@@ -1,9 +1,9 @@
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include "kademlia/odds.h"
 #include "tools/status/health_text.h"
+#include "tools/status/report_words.h"
 #include "tools/system/shown.h"
 
 namespace holdfast::tools {
@@ -19,12 +19,13 @@ uint64_t count(const HealthReport& health, const char* section, const char* name
   return static_cast<uint64_t>(std::llround(health[section][name].get<double>()));
 }
 
-std::string in_bytes(uint64_t bytes) {
-  auto amount = static_cast<double>(bytes);
-  size_t unit = 0;
-  for (; amount >= 1024 && unit < 5; ++unit) amount /= 1024;
-  return unit == 0 ? fmt::format("{} B", bytes)
-                   : fmt::format("{:.1f} {}iB", amount, std::string_view(" KMGTP")[unit]);
+std::string some_names(const HealthReport& names, size_t most = kNodesListed) {
+  std::vector<std::string> words;
+  for (size_t place = 0; place < std::min(names.size(), most); ++place) {
+    words.push_back(shown(names[place].get<std::string>()));
+  }
+  if (names.size() > most) words.push_back(fmt::format("and {} more", names.size() - most));
+  return fmt::format("{}", fmt::join(words, ", "));
 }
 
 std::string headline(const HealthReport& health) {
@@ -107,17 +108,9 @@ std::string odds(const HealthReport& health) {
 std::string down_list(const HealthReport& domains) {
   std::string text;
   for (size_t i = 0; i < std::min(domains.size(), kDomainsListed); ++i) {
-    const HealthReport& nodes = domains[i]["nodes"];
-    std::vector<std::string> names;
-    for (size_t n = 0; n < std::min(nodes.size(), kNodesListed); ++n) {
-      names.push_back(shown(nodes[n].get<std::string>()));
-    }
-    if (nodes.size() > kNodesListed) {
-      names.push_back(fmt::format("and {} more", nodes.size() - kNodesListed));
-    }
     text += fmt::format("            {}: {} silent, {} dead, on {}\n",
                         shown(domains[i]["domain"].get<std::string>()), domains[i]["silent"].size(),
-                        domains[i]["dead"].size(), fmt::join(names, ", "));
+                        domains[i]["dead"].size(), some_names(domains[i]["nodes"]));
   }
   if (domains.size() > kDomainsListed) {
     text += fmt::format("            and {} more domains; --json lists them\n",
@@ -167,11 +160,24 @@ std::string refusals(const HealthReport& health) {
   const uint64_t ranks = count(health, "memory", "full_ranks");
   const double rate = health["memory"]["full_writes_per_second"];
   if (ranks == 0 && rate == 0) return "";
+  const std::string nodes = some_names(health["trouble"]["full_nodes"]);
   return fmt::format(
-      "\nFULL: {} ranks are at their limit, and {:.0f} writes/s are refused. See `holdfast du`, "
-      "and "
-      "erase keys.",
-      ranks, rate);
+      "\nFULL: {} ranks are at their limit, and {:.0f} writes/s are refused{}. See `holdfast du` "
+      "and `holdfast erase`.",
+      ranks, rate, nodes.empty() ? "" : "; the ranks are on " + nodes);
+}
+
+std::string slow_nodes_and_hot_keys(const HealthReport& trouble) {
+  std::string text;
+  if (!trouble["slow_nodes"].empty()) {
+    text = fmt::format("\nSLOW: {}. See `holdfast status --nodes`.",
+                       some_names(trouble["slow_nodes"]));
+  }
+  for (const HealthReport& key : trouble["hot_keys"]) {
+    text += fmt::format("\nHOT: {} has about {:.0f}% of all calls.", shown(key_in(key)),
+                        100 * key["share"].get<double>());
+  }
+  return text;
 }
 
 std::string trouble_with_saves(const HealthReport& health) {
@@ -193,11 +199,7 @@ std::string last_snapshot(const HealthReport& health) {
 }
 
 std::string slow_calls(const HealthReport& slow) {
-  const auto names = [](const HealthReport& nodes) {
-    std::vector<std::string> words;
-    for (const HealthReport& node : nodes) words.push_back(shown(node.get<std::string>()));
-    return fmt::format("{}", fmt::join(words, ", "));
-  };
+  const auto names = [](const HealthReport& nodes) { return some_names(nodes, nodes.size()); };
   const HealthReport& oldest = slow["oldest"];
   const std::string silent = names(oldest["nodes_not_answering"]);
   return fmt::format(
@@ -208,15 +210,43 @@ std::string slow_calls(const HealthReport& slow) {
       silent.empty() ? "" : "; no answer from " + silent);
 }
 
+std::string findings(const HealthReport& health) {
+  return headline(health) + refusals(health) + trouble_with_saves(health) +
+         slow_nodes_and_hot_keys(health["trouble"]) + "\n\n";
+}
+
+std::string labelled(const char* label, const std::string& figures) {
+  return fmt::format("{:<10}{}\n", label, figures);
+}
+
+std::string load_lines(const HealthReport& health) {
+  const auto of = [&](const char* name) { return count(health, "calls", name); };
+  std::string text =
+      labelled("calls", fmt::format("{} reads/s, {} writes/s, {} errors/s; {}/s read, {}/s written",
+                                    of("reads_per_second"), of("writes_per_second"),
+                                    of("errors_per_second"), in_bytes(of("read_bytes_per_second")),
+                                    in_bytes(of("written_bytes_per_second"))));
+  if (of("p50_microseconds") > 0) {
+    text += labelled("latency", fmt::format("half under {} us, 99% under {} us",
+                                            of("p50_microseconds"), of("p99_microseconds")));
+  }
+  if (health["slow_calls"]["oldest"].is_null()) return text;
+  return text + labelled("held up", slow_calls(health["slow_calls"]));
+}
+
 }  // namespace
+
+std::string health_summary(const HealthReport& health) {
+  return findings(health) + load_lines(health);
+}
 
 std::string health_text(const HealthReport& health) {
   const auto of = [&](const char* section, const char* name) {
     return count(health, section, name);
   };
-  std::string text = headline(health) + refusals(health) + trouble_with_saves(health) + "\n\n";
+  std::string text = findings(health);
   const auto line = [&](const char* label, const std::string& figures) {
-    text += fmt::format("{:<10}{}\n", label, figures);
+    text += labelled(label, figures);
   };
   line("job",
        fmt::format("{} ranks on {} nodes in {} domains, {} copies, view {}{}", of("job", "ranks"),
@@ -242,37 +272,7 @@ std::string health_text(const HealthReport& health) {
   if (!health["snapshots"]["directory"].get<std::string>().empty()) {
     line("snapshot", last_snapshot(health));
   }
-  line("calls", fmt::format("{} reads/s, {} writes/s, {} errors/s", of("calls", "reads_per_second"),
-                            of("calls", "writes_per_second"), of("calls", "errors_per_second")));
-  if (of("calls", "p50_microseconds") > 0) {
-    line("latency", fmt::format("half under {} us, 99% under {} us",
-                                of("calls", "p50_microseconds"), of("calls", "p99_microseconds")));
-  }
-  if (!health["slow_calls"]["oldest"].is_null()) line("held up", slow_calls(health["slow_calls"]));
-  return text;
-}
-
-std::string health_metrics(const HealthReport& health) {
-  std::string text = "# TYPE holdfast_verdict gauge\n";
-  for (const char* verdict : {"safe", "degraded", "unavailable", "lost"}) {
-    text += fmt::format("holdfast_verdict{{verdict=\"{}\"}} {:d}\n", verdict,
-                        health["verdict"] == verdict);
-  }
-  for (const auto& [section, figures] : health.items()) {
-    for (const auto& [name, figure] : figures.items()) {
-      if (!figure.is_number() && !figure.is_boolean()) continue;
-      text += fmt::format("# TYPE holdfast_{0}_{1} gauge\nholdfast_{0}_{1} {2}\n", section, name,
-                          figure.is_boolean() ? std::to_string(figure == true) : figure.dump());
-    }
-  }
-  text += "# TYPE holdfast_domain_ranks_down gauge\n";
-  for (const HealthReport& domain : health["ranks"]["down_by_domain"]) {
-    const std::string label = absl::StrReplaceAll(shown(domain["domain"].get<std::string>()),
-                                                  {{"\\", "\\\\"}, {"\"", "\\\""}});
-    text += fmt::format("holdfast_domain_ranks_down{{domain=\"{}\"}} {}\n", label,
-                        domain["silent"].size() + domain["dead"].size());
-  }
-  return text;
+  return text + load_lines(health);
 }
 
 }  // namespace holdfast::tools

@@ -9,7 +9,9 @@ namespace holdfast::tools {
 using core::HealthReport;
 
 std::string health_text(const HealthReport& health);
-// In Prometheus's text format.
-std::string health_metrics(const HealthReport& health);
+// The verdict, what is wrong, and the load: the head of `top`'s screen.
+std::string health_summary(const HealthReport& health);
+std::string node_table(const HealthReport& nodes, size_t most);
+std::string key_table(const HealthReport& keys);
 
 }  // namespace holdfast::tools

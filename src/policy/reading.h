@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "membership/view/view.h"
+#include "runtime/endpoint.h"
+#include "wire/survey.h"
+
+namespace holdfast::core {
+
+// A job at one moment.
+struct Reading {
+  ViewPtr view;
+  std::vector<bool> answered;      // By rank. Those that are down are not asked.
+  std::vector<NodeFigures> nodes;  // By NodeId. Each rank that answered is in its node's, once.
+  std::vector<KeyLoad> keys;       // The busiest first.
+  std::chrono::steady_clock::time_point time;
+};
+
+// Surveys every rank that is up in `view`.
+Reading read_job(Endpoint& job, ViewPtr view);
+
+}  // namespace holdfast::core

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <string>
+
+#include "policy/health.h"
+#include "tools/system/shown.h"
+
+// What the forms of a health report share.
+namespace holdfast::tools {
+
+inline std::string in_bytes(uint64_t bytes) {
+  auto amount = static_cast<double>(bytes);
+  size_t unit = 0;
+  for (; amount >= 1024 && unit < 5; ++unit) amount /= 1024;
+  return unit == 0 ? fmt::format("{} B", bytes)
+                   : fmt::format("{:.1f} {}iB", amount, std::string_view(" KMGTP")[unit]);
+}
+
+// The bytes of the key in a row of assess_keys.
+inline std::string key_in(const core::HealthReport& row) {
+  std::string key = row.value("key", "");
+  if (row.contains("key_base64")) absl::Base64Unescape(row["key_base64"].get<std::string>(), &key);
+  return key;
+}
+
+}  // namespace holdfast::tools
