@@ -73,3 +73,9 @@ Hops merge reads, so a primary sees few of a hot key's. Keys are therefore count
 
 Counters summed over the job would fall when a rank dies, and Prometheus would read that as a reset followed by a burst. They are by node, with a label that names the set of processes.
 `promtool` refuses microseconds in a name, so two gauges were renamed.
+
+## Snapshots, and erasing
+
+`du`, `scan` and `get` use the reader behind `open_snapshot`. On 505 MB in 500,500 keys, from the page cache, `du` took 0.14 to 0.23 s and `scan` 0.45 to 0.53 s.
+Both read every byte in one thread, so 4 TB would take 20 minutes or more. Skipping large values would be far quicker, but only the hash of a whole file ties it to its manifest, so that was left.
+`erase --prefix` took 0.5 s for 500,000 keys on one rank.

@@ -554,3 +554,6 @@ Numbers are not consecutive. All testers were models.
 | [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
 | [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |
 | [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |
+| [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
+| [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
+| [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |

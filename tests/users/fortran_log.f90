@@ -4,12 +4,11 @@ program fortran_log
   use holdfast
   implicit none
   type(holdfast_store) :: store
-  type(holdfast_log) :: log
+  type(holdfast_log) :: log, finished
   type(holdfast_ledger) :: ledger
   type(holdfast_claim) :: task
   type(holdfast_result) :: r
   type(holdfast_record), allocatable :: records(:)
-  integer, allocatable :: arrived(:)
   integer(int64) :: next, own, total
   integer :: i
 
@@ -35,7 +34,11 @@ program fortran_log
   if (r%status /= HOLDFAST_TIMEOUT .or. size(records) /= 0 .or. r%number /= next) &
     error stop "no timeout"
 
-  r = store%barrier("read", arrived); call r%check()
+  ! Unlike a barrier, this also waits for a rank that is paused.
+  r = store%log("finished", finished); call r%check()
+  r = finished%append(""); call r%check()
+  r = finished%read(store%size - 1, records); call r%check()
+  call finished%free()
   r = log%trim(2); call r%check()
   r = log%read(1, records)
   if (r%status /= HOLDFAST_TRIMMED) error stop "not trimmed"

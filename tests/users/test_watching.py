@@ -38,7 +38,11 @@ class Watching(JobTest):
         store.put("diagnosis", b"kept")
         self.fill(store)
         self.start_program(READER)
-        screen = eventually(lambda: re.match(r"(?s).*\nHOT: .*", self.command("top", "--once")))[0]
+        screen = eventually(
+            lambda: re.match(
+                r"(?s)(SAFE|DEGRADED).*\nHOT: .*", self.command("top", "--once", code=None)
+            )
+        )[0]
         self.assertIn(r'HOT "hot\n\"} 1\x1b[2J\xff"', screen)
         self.assertEqual(screen.count("\nHOT: "), 1)
         self.assertRegex(screen, r"\nFULL: .* on node\d")
