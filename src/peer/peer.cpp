@@ -92,9 +92,9 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next = std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(),
-                       origin_.tick(), context.stranded ? kNever : ranges.flush(), sender.tick(),
-                       surveyor_.tick()});
+      next =
+          std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(), origin_.tick(),
+                    context.stranded ? kNever : ranges.flush(), sender.tick(), surveyor_.tick()});
       context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());

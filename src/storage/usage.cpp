@@ -21,9 +21,7 @@ UsagePage usage_of(const Table& table, std::string_view prefix, Cursor from) {
       return page.last = false;
     }
     if (!key.starts_with(prefix)) return true;
-    const size_t slash = key.find('/', prefix.size());
-    const auto [group, is_new] =
-        groups.try_emplace(slash == std::string_view::npos ? prefix : key.substr(0, slash + 1));
+    const auto [group, is_new] = groups.try_emplace(usage_group(key, prefix));
     if (is_new) name_bytes += group->first.size() + kBytesPerGroup;
     group->second.add({.keys = 1, .bytes = key.size() + row.whole_size()});
     return true;
