@@ -47,6 +47,12 @@ It cost 40 lines in `replication`. The price is that a log lies in one range, so
 - **A repeat is known by its bytes.** A ticket would need code in every program, and state in the handle would miss `store.log("x").append(r)` in a loop.
   The cost: a program that gives up on a record after `Unknown`, and later appends the same bytes anew, may get only one.
 
+## Under load
+
+512 threads in 8 guests appended for 14 s to a job of 40 ranks on 10 nodes, with no `retry_for`, while one guest followed and trimmed. The primary's node was killed twice, all holders were paused for 3 s,
+and two guests were killed. Three runs had 248,000 to 252,000 records, and 640 to 832 appends that ended `Unknown` and were repeated.
+The follower saw each acknowledged record at its position, and each thread's records once and in order.
+
 ## Speed
 
 `bench/following.py`, with 8 Python ranks on 3 cores of a machine that was building; three runs.
