@@ -32,8 +32,8 @@ def measure(case: Case, way: str, options: argparse.Namespace, setup: Setup) -> 
     ranks = case.nodes * case.ranks
     data = ranks * case.count * case.size
     settings = {"coding": "off" if way == "copies" else "on"}
-    if way == "primary":
-        settings["links"] = str(2 * ranks - 1)
+    if way != "copies":
+        settings["links"] = str(2 * ranks - (way == "primary"))
     line, missed = f"{case.link:>8} {case.size / MIB:4g} MiB {way:7}", 0
     with staged(case, setup) as job:
         job.launch(**settings)

@@ -3,22 +3,16 @@
 namespace holdfast::core {
 namespace {
 
-// A larger fragment is pulled, as a block of that size would be.
-constexpr size_t kMostPushedBytes = kMostLoggedBytes;
-// After this the rest are only offered, as silent keepers may be what holds the window.
-constexpr Duration kAwaitPushWindow = 2 * kMostQueueDelay;
 // A safe stripe does without the keepers that have been silent for so long.
 constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
-// It waits for the last keeper for this part of the time that the others took, and at least for
-// the queue that the windows aim for.
-constexpr int kLastKeeperShare = 8;
+// It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
 
 }  // namespace
 
-Scatter::Scatter(CodingParts& parts, Window& window, Task task)
+Scatter::Scatter(CodingParts& parts, PushWindow& pushes, Task task)
     : parts_(parts),
-      window_(window),
+      pushes_(pushes),
       task_(std::move(task)),
       began_(parts.context.now),
       due_(began_) {
@@ -26,7 +20,7 @@ Scatter::Scatter(CodingParts& parts, Window& window, Task task)
 }
 
 Scatter::~Scatter() {
-  for (Row& row : rows_) window_.abandon(row.ticket);
+  for (Row& row : rows_) pushes_.abandon(row.ticket);
 }
 
 bool Scatter::serves_stragglers() const {
@@ -66,13 +60,14 @@ void Scatter::on(Member from, const Kept& kept) {
   if (!is_from_keeper(from, kept.name.row) || task_.head.sure.has(kept.name.row)) return;
   Row& row = rows_[kept.name.row];
   due_ = parts_.context.now;
-  window_.on_answer(row.ticket, due_);
+  pushes_.on_answer(row.ticket);
   note_word(row);
   if (kept.result == KeepResult::kFull) end(ScatterResult::kFull);
   if (kept.result != KeepResult::kKept) return;
   task_.head.sure.add(kept.name.row);
   row.fragment = {};
   last_kept_ = due_;
+  pushes_.on_kept(from, due_ - row.first_sent);
 }
 
 // A keeper whose pieces are stuck on their way still sends empty pulls.
@@ -86,14 +81,13 @@ void Scatter::on_link_lost(Member peer) {
   for (uint32_t number = 0; number < rows_.size(); ++number) {
     if (keeper_of(number) != peer) continue;
     Row& row = rows_[number];
-    window_.abandon(row.ticket);
+    pushes_.abandon(row.ticket);
     row.send_at = std::min(row.send_at, parts_.context.now + kSetbackPause);
     due_ = std::min(due_, row.send_at);
   }
 }
 
-// Returns when to send it again, or to try again. A fragment that its keeper may have already is
-// only offered.
+// Returns when to send it again. A fragment that its keeper may have already is only offered.
 Time Scatter::send(uint32_t number) {
   const Context& context = parts_.context;
   const Member keeper = keeper_of(number);
@@ -103,15 +97,9 @@ Time Scatter::send(uint32_t number) {
   Value pushed;
   if (keeper == context.self) {
     pushed = Value::or_refused(bytes.size(), [&] { return bytes.compact(); });
-  } else if (is_first && !task_.is_repeat && bytes.size() <= kMostPushedBytes &&
-             context.now < began_ + kAwaitPushWindow && !window_.is_stuck(keeper.rank.value)) {
-    if (const Time room_at = window_.room_at(Track::kBulk, bytes.size()); room_at > context.now) {
-      awaits_window_ = true;
-      return std::min(room_at, began_ + kAwaitPushWindow);
-    }
-    row.ticket = window_.take({.bulk = bytes.size()}, keeper.rank.value, context.now,
-                              context.path_to(keeper.rank));
-    pushed = bytes;
+  } else if (is_first && !task_.is_repeat) {
+    row.ticket = pushes_.admit(keeper, bytes.size());
+    if (row.ticket != Window::kNoTicket) pushed = bytes;
   }
   if (is_first) row.first_sent = row.quiet_from = context.now;
   parts_.send(keeper, Keep{.name = {task_.head.name, static_cast<uint8_t>(number)},
@@ -155,8 +143,7 @@ Time Scatter::judge() {
   }
   bool waits = kept_or_heard_within(kAwaitSilentKeeper) != head.sure;
   if (waits && head.sure.size() + 1 == head.rows.size()) {
-    const Time until =
-        last_kept_ + std::max(kAwaitLastKeeper, (last_kept_ - began_) / kLastKeeperShare);
+    const Time until = last_kept_ + kAwaitLastKeeper;
     waits = context.now < until;
     next = std::min(next, until);
   }
@@ -169,15 +156,14 @@ Time Scatter::judge() {
 Time Scatter::tick(int64_t& work) {
   const Context& context = parts_.context;
   if (result_ && !serves_stragglers()) return kNever;
-  if (context.now < due_ && !awaits_window_) return due_;
+  if (context.now < due_) return due_;
   if (rows_.empty()) encode(work);
   if (rows_.empty()) return result_ ? kNever : context.now;
   const Head& head = task_.head;
   due_ = kNever;
-  awaits_window_ = false;
   for (uint32_t row = 0; row < rows_.size(); ++row) {
     if (head.sure.has(row) || !context.view->is_up(keeper_of(row))) {
-      window_.abandon(rows_[row].ticket);
+      pushes_.abandon(rows_[row].ticket);
     } else {
       due_ = std::min(due_, context.now >= rows_[row].send_at ? send(row) : rows_[row].send_at);
     }

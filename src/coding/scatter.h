@@ -4,12 +4,12 @@
 
 #include "coding/parts.h"
 #include "coding/policy.h"
+#include "coding/push_window.h"
 
 namespace holdfast::core {
 
 // Codes one block, and gets its fragments to the keepers that its primary has chosen. It runs at
-// the primary or at the write's origin. Small fragments are sent under a window, and keepers pull
-// the others.
+// the primary or at the write's origin.
 //
 // It ends once the stripe is safe and no keeper is worth waiting for, or when it cannot be made
 // safe. Timers decide only which of those it is.
@@ -23,7 +23,7 @@ class Scatter {
     Time deadline = kNever;
   };
 
-  Scatter(CodingParts& parts, Window& window, Task task);
+  Scatter(CodingParts& parts, PushWindow& pushes, Task task);
   Scatter(const Scatter&) = delete;
   Scatter& operator=(const Scatter&) = delete;
   ~Scatter();
@@ -63,7 +63,7 @@ class Scatter {
   void end(ScatterResult result);
 
   CodingParts& parts_;
-  Window& window_;
+  PushWindow& pushes_;
   Task task_;
   std::optional<FragmentEncoder> encoder_;
   std::vector<Row> rows_;  // None until the block has been coded.
@@ -73,7 +73,6 @@ class Scatter {
   Time ended_;
   Duration slowest_word_{};  // From a fragment's sending to its keeper's first answer.
   Time due_;
-  bool awaits_window_ = false;
 };
 
 }  // namespace holdfast::core

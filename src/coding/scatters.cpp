@@ -8,16 +8,10 @@ constexpr uint64_t kMostStragglerBytes = uint64_t{32} << 20;
 
 }  // namespace
 
-Scatters::Scatters(CodingParts& parts, BlockSender& blocks)
-    : parts_(parts),
-      blocks_(blocks),
-      window_(parts.context.ranks_per_node(), /*crossings=*/2, parts.context.lateness,
-              parts.context.now, std::make_shared<BaseDelays>(parts.context.least_round_trip)) {}
-
 std::shared_ptr<const Scatter> Scatters::begin(Scatter::Task task) {
   Scatter*& named = by_name_[task.head.name];
   std::erase_if(line_, [&](const auto& earlier) { return earlier.get() == named; });
-  named = line_.emplace_back(std::make_shared<Scatter>(parts_, window_, std::move(task))).get();
+  named = line_.emplace_back(std::make_shared<Scatter>(parts_, pushes_, std::move(task))).get();
   parts_.has_news = true;
   return line_.back();
 }
@@ -93,13 +87,12 @@ void Scatters::forget_unwanted() {
 Time Scatters::tick() {
   if (line_.empty() && orders_.empty()) return kNever;
   forget_unwanted();
-  window_.review(parts_.context.now);
   Time next = kNever;
   int64_t work = kCodedBytesPerTurn;
   for (const auto& scatter : line_) next = std::min(next, scatter->tick(work));
   std::erase_if(orders_, [&](const auto& each) { return report(each.first, each.second); });
   // Owners drop their scatters without a word, so look again even if nothing is due.
-  return std::min({next, window_.review(parts_.context.now), parts_.context.now + kSetbackPause});
+  return std::min(next, parts_.context.now + kSetbackPause);
 }
 
 }  // namespace holdfast::core

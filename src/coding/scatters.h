@@ -11,7 +11,7 @@ namespace holdfast::core {
 // have ordered for the blocks that this rank is writing.
 class Scatters {
  public:
-  Scatters(CodingParts& parts, BlockSender& blocks);
+  Scatters(CodingParts& parts, BlockSender& blocks) : parts_(parts), blocks_(blocks) {}
 
   // It is given up when the result is dropped, which must not outlive this object.
   [[nodiscard]] std::shared_ptr<const Scatter> begin(Scatter::Task task);
@@ -39,7 +39,7 @@ class Scatters {
 
   CodingParts& parts_;
   BlockSender& blocks_;
-  Window window_;  // For the fragments that are not pulled.
+  PushWindow pushes_{parts_.context};
   std::vector<std::shared_ptr<Scatter>> line_;
   std::map<StripeName, Scatter*> by_name_;
   std::map<WriteId, Order> orders_;
