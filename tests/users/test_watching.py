@@ -2,10 +2,12 @@
 
 import json
 import re
+import shutil
 import signal
 import subprocess
 import threading
 import time
+import unittest
 
 import holdfast
 from jobs import HOLDFAST, SOURCE, JobTest, eventually, shell
@@ -103,6 +105,7 @@ class Watching(JobTest):
         path.write_text(json.dumps({"rule_files": [str(RULES)], "tests": [test]}))
         shell("promtool", "test", "rules", path)
 
+    @unittest.skipUnless(shutil.which("promtool"), "it needs promtool, from prometheus")
     def test_promtool_accepts_the_metrics_and_each_alert_fires(self):
         store = self.open(memory="8MiB", retry_for=60)
         calm = eventually(
