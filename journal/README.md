@@ -32,6 +32,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [codec](codec.md) | Reed-Solomon by one formula on ISA-L, and a stand-in for static programs | |
 | [coding](coding.md) | A small head in the log, and fragments that the caller or the primary scatters and gathers | |
 | [crews](crews.md) | Fragments live on fixed crews of the closest ranks, in a code chosen for the odds | |
+| [keepers-leave](keepers-leave.md) | A keeper asks the primaries whether their blocks can spare it | |
 | [fills-checked](fills-checked.md) | Fills, checked from outside | |
 | [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |
 | [moving-blocks](moving-blocks.md) | One way to move a block, and readers that pull from each other | [fast-blocks](fast-blocks.md): the order of blocks |

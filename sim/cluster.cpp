@@ -188,7 +188,7 @@ void Cluster::on_view(const Process& process) {
   if (view.epoch() > view_->epoch()) {
     view_ = View::from_image(view.image(), layout_);
     for (RangeId range; range.value < layout_->size(); range = range.next()) {
-      if (view.lost_before(range) != kWholeLog) last_lost_in_[range] = view.epoch();
+      if (view.lost_before(range) != kWholeLog) note_lost(range);
     }
   }
   for (Observer* observer : observers_) observer->on_view(process);

@@ -84,7 +84,8 @@ class Cluster {
   void note_thinning(const Thinning& thinning) { thinnings_.push_back(thinning); }
   [[nodiscard]] const std::vector<Lowering>& lowerings() const { return lowerings_; }
   void note_lowering(const Lowering& lowering) { lowerings_.push_back(lowering); }
-  // Whether the range was lost in view `epoch` or a later one.
+  void note_lost(RangeId range) { last_lost_in_[range] = view_->epoch(); }
+  // Whether some of the range was lost in view `epoch` or a later one.
   [[nodiscard]] bool was_lost_since(RangeId range, Epoch epoch) const {
     return last_lost_in_.contains(range) && last_lost_in_.at(range) >= epoch;
   }

@@ -1,5 +1,6 @@
 #include "sim/system_memory.h"
 
+#include "coding/keeper.h"
 #include "replication/replica.h"
 
 namespace holdfast::sim {
@@ -7,6 +8,7 @@ namespace holdfast::sim {
 void SystemMemory::review(const Peer& peer) {
   spare_ = limit_.value_or(SpareMemory{});
   if (!limit_) return;
+  spare_.bytes -= std::min(spare_.bytes, peer.keeper().memory_bytes());
   for (RangeId id; id.value < peer.view().layout().size(); id = id.next()) {
     const Replica* replica = peer.replica(id);
     if (replica != nullptr) spare_.bytes -= std::min(spare_.bytes, replica->memory_bytes());
@@ -24,6 +26,7 @@ void SystemMemory::admit(Envelope& envelope) const {
   if (auto* reply = std::get_if<Reply>(&message)) admit(reply->outcome.value);
   if (auto* stage = std::get_if<Stage>(&message)) admit(stage->value);
   if (auto* piece = std::get_if<Piece>(std::get_if<TransferMessage>(&message))) admit(piece->bytes);
+  if (auto* keep = std::get_if<Keep>(std::get_if<CodingMessage>(&message))) admit(keep->bytes);
   if (auto* page = std::get_if<CopyPage>(&message)) {
     for (Item& item : page->items) admit(item.value);
   }

@@ -127,7 +127,7 @@ class Trial final : Observer {
   // Ranges that were lost or went back must be as good as any other from then on.
   void live_again() {
     for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
-      if (aftermath_.is_lost(id)) lives_.note_reset(id);
+      if (aftermath_.has_lost_keys(id)) lives_.note_reset(id);
     }
     if (lives_.empty()) return;
     for (const std::string& key : history_.keys()) {
@@ -172,6 +172,7 @@ class Trial final : Observer {
     check_copies_agree(cluster_);
     if (!plan_.short_of_memory)
       check_nothing_lingers(cluster_, cluster_.layout().range_of(hot_key));
+    aftermath_.demand_no_leaks();
     check_lookup(cluster_, clients_, dice_);
     if (!plan_.closes) return;
     if (dice_.chance(0.3) &&

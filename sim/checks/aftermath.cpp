@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "kademlia/capacity.h"
 #include "kademlia/placement.h"
 #include "replication/replica.h"
+#include "sim/checks/fragments.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -27,6 +29,17 @@ bool is_in_place(const View& view, RangeId range) {
   // A holder that is not wanted stays while nobody takes its place.
   return std::ranges::all_of(wanted, [&](Member who) { return contains(holders, who); }) &&
          std::ranges::all_of(holders, [&](Member who) { return view.is_up(who); });
+}
+
+// Copies that were refused for want of room, and rewrites that may have been.
+uint64_t count_refusals_of_room(Cluster& cluster) {
+  const auto is_full = [](const Process& process) {
+    const Stats stats = process.stats();
+    return process.live() &&
+           stats.memory_bytes + 2 * kMostLoggedBytes >= for_user_data(stats.memory_budget);
+  };
+  const bool any_is_full = std::ranges::any_of(cluster.processes(), is_full);
+  return cluster.count("learner_full") + (any_is_full ? cluster.count("rewrite_failed") : 0);
 }
 
 }  // namespace
@@ -65,6 +78,7 @@ bool Aftermath::is_lost(RangeId range) {
 // Durability checks that a filler knows every key that it should.
 bool Aftermath::is_key_lost(const std::string& key) {
   const RangeId range = cluster_.layout().range_of(key);
+  if (lost_blocks(cluster_, range).contains(key)) return true;
   return is_lost(range) &&
          std::ranges::none_of(cluster_.view().range(range).fillers, [&](const Filler& filler) {
            const Process* process = cluster_.find(filler.member);
@@ -72,9 +86,13 @@ bool Aftermath::is_key_lost(const std::string& key) {
          });
 }
 
+bool Aftermath::has_lost_keys(RangeId range) {
+  return is_lost(range) || !lost_blocks(cluster_, range).empty();
+}
+
 bool Aftermath::any_lost() {
   for (RangeId id; id.value < probes_.size(); id = id.next()) {
-    if (is_lost(id)) return true;
+    if (has_lost_keys(id)) return true;
   }
   return false;
 }
@@ -198,7 +216,10 @@ bool Aftermath::restart_awaits_word() {
         joiner.has_exited(old, view.state(rank).address)) {
       return false;
     }
-    return std::ranges::any_of(view.ranges_of(old), [&](RangeId id) { return is_lost(id); });
+    const auto may_need_fragment = [&](Rank mate) { return has_lost_keys({mate.value}); };
+    return std::ranges::any_of(view.ranges_of(old), [&](RangeId id) { return is_lost(id); }) ||
+           (view.codes_blocks() &&
+            std::ranges::any_of(view.layout().crew_of({rank.value}), may_need_fragment));
   });
 }
 
@@ -252,7 +273,7 @@ void Aftermath::demand_everyone_back() {
   uint64_t refusals_at_half_time = 0;
   demand("everyone back", kPatience, [&]() -> std::string {
     if (cluster_.now() < began + kPatience / 2)
-      refusals_at_half_time = cluster_.count("learner_full");
+      refusals_at_half_time = count_refusals_of_room(cluster_);
     restart_the_dead();
     act_on_lack_of_hardware();
     const View& view = cluster_.view();
@@ -261,7 +282,7 @@ void Aftermath::demand_everyone_back() {
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
       }
-      if (process->leaving() && cluster_.count("learner_full") > refusals_at_half_time) {
+      if (process->leaving() && count_refusals_of_room(cluster_) > refusals_at_half_time) {
         throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
@@ -280,8 +301,13 @@ void Aftermath::demand_full_copies() {
       if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
       return fmt::format("range {} has holders {}", id.value, describe(cluster_.view().range(id)));
     }
-    return "";
+    return find_unsafe_block(cluster_);
   });
+}
+
+void Aftermath::demand_no_leaks() {
+  if (!cluster_.view().codes_blocks()) return;
+  demand("no leaks", kPatience, [&] { return find_leaked_fragment(cluster_); });
 }
 
 void Aftermath::demand_rest() {
@@ -350,6 +376,19 @@ void Aftermath::audit_what_is_left(const std::vector<std::string>& keys) {
   }
 }
 
+// As `holdfast recover --reset-lost` does, it erases those that their primaries report.
+void Aftermath::erase_lost_blocks() {
+  BlockStats reported;
+  for (const Process& process : cluster_.processes()) {
+    if (process.live()) reported.add(process.peer().stats().blocks);
+  }
+  for (const auto& [key, version] : reported.lost_keys) {
+    if (!lost_blocks(cluster_, cluster_.layout().range_of(key)).contains(key)) continue;
+    any_survivor().call({.op = Op::kEraseIf, .key = key, .argument = version},
+                        [](const std::optional<Outcome>& /*outcome*/) {});
+  }
+}
+
 void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
   if (!any_lost()) return;
   const auto read = [&](const std::string& key) {
@@ -360,7 +399,10 @@ void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
     expected[key] = is_key_lost(key) ? 0 : read(key).version;
   }
   recover(true);
-  demand("reset", kPromisedRecovery, [&] { return any_lost() ? "a range is still lost" : ""; });
+  demand("reset", kPromisedRecovery, [&] {
+    erase_lost_blocks();
+    return any_lost() ? "a range is still lost" : "";
+  });
   for (RangeId id; id.value < probes_.size(); id = id.next()) expected.erase(probe_key(id));
   demand_usable();
   for (const auto& [key, version] : expected) {

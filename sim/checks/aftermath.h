@@ -24,9 +24,10 @@ class Aftermath {
   // Promise 5, for every range that still has a holder.
   void demand_usable();
   void demand_everyone_back();
-  void demand_full_copies();
-  void demand_rest();     // Calls and copying have ended.
-  void demand_settled();  // No write can land any more. Lost ranges must have been reset.
+  void demand_full_copies();  // And that every block would survive any promised fault.
+  void demand_no_leaks();     // Of fragments.
+  void demand_rest();         // Calls and copying have ended.
+  void demand_settled();      // No write can land any more. Lost ranges must have been reset.
   // Reads every key for the history. A key of a lost range must be unavailable.
   void audit(const std::vector<std::string>& keys);
   // After BeyondRecovery: a job that has ended has done so on every rank, and one that runs is
@@ -35,8 +36,9 @@ class Aftermath {
   // Then every key of theirs must be absent, and every other as it was.
   void reset_lost_ranges(const std::vector<std::string>& keys);
 
-  [[nodiscard]] bool council_is_lost();       // Half of it or more has no process.
-  [[nodiscard]] bool is_lost(RangeId range);  // No process has its oldest rows.
+  [[nodiscard]] bool council_is_lost();             // Half of it or more has no process.
+  [[nodiscard]] bool is_lost(RangeId range);        // No process has its oldest rows.
+  [[nodiscard]] bool has_lost_keys(RangeId range);  // That, or a block has too few fragments.
   [[nodiscard]] bool is_key_lost(const std::string& key);
   [[nodiscard]] bool any_lost();
   [[nodiscard]] std::string probe_key(RangeId range) const {
@@ -50,6 +52,7 @@ class Aftermath {
   // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
+  void erase_lost_blocks();
   void stop_if_ended() const;
   [[nodiscard]] bool restart_awaits_word();
   void act_on_lack_of_hardware();

@@ -34,7 +34,10 @@ Contents contents_of(const Table* table) {
   Contents contents;
   if (table == nullptr) return contents;
   table->walk(0, [&](uint64_t /*position*/, const Row& row) {
-    contents[std::string(row.key())] = {row.version(), row.value().checksum()};
+    // Blocks may be rewritten at any time. FragmentRules checks that no head is out of date.
+    const std::optional<Head> head = row.head();
+    contents[std::string(row.key())] = {row.version(),
+                                        head ? head->checksum : row.value().checksum()};
     return true;
   });
   return contents;
@@ -204,7 +207,8 @@ void Durability::on_send(const Process& /*from*/, Member /*to*/, const Envelope&
   for (const Entry& entry : append->entries) {
     for_each_key(entry, [&](const std::string& key) {
       Written& written = keys_[key];
-      written.places[entry.result.version] = place;
+      written.was_rewritten |= is_rewrite(entry.id);
+      if (!is_rewrite(entry.id)) written.places[entry.result.version] = place;
       if (!stores(entry.effect)) written.erased = std::max(written.erased, entry.result.version);
     });
     ++place;
@@ -251,7 +255,7 @@ void Durability::check(const std::string& key, const Written& written) {
     if (first <= place) require(who, first);
   }
   // A copy that was given up may have left a reserve without a key that was written again.
-  if (std::next(found) != written.places.end()) return;
+  if (std::next(found) != written.places.end() || written.was_rewritten) return;
   for (const auto& [who, first, last] : state.reserves) {
     if (first <= place && place <= last) require(who, first);
   }
@@ -272,13 +276,18 @@ void FreshVersions::on_call(const Process& /*at*/, const Call& call, const Outco
 }
 
 Invariants::Invariants(Cluster& cluster)
-    : lists_(cluster), processes_(cluster), durability_(cluster), way_out_(cluster) {
+    : lists_(cluster),
+      processes_(cluster),
+      durability_(cluster),
+      way_out_(cluster),
+      fragments_(cluster) {
   cluster.watch(agreement_);
   cluster.watch(lists_);
   cluster.watch(processes_);
   cluster.watch(durability_);
   cluster.watch(versions_);
   cluster.watch(way_out_);
+  if (cluster.view().codes_blocks()) cluster.watch(fragments_);
 }
 
 void check_history(const harness::History& history) {
@@ -318,7 +327,8 @@ void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
                                                       describe(process.member()), what, id.value));
       };
       if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
-      if (!replica->tail().empty()) fail("an uncommitted tail");
+      if (!std::ranges::all_of(replica->tail(), is_rewrite, &Entry::id))
+        fail("an uncommitted tail");
       if (id == just_written && replica->records.size() > cluster.layout().size()) {
         fail("released results");
       }

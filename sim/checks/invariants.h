@@ -5,6 +5,7 @@
 #include <string>
 
 #include "harness/history/history.h"
+#include "sim/checks/fragments.h"
 #include "sim/checks/one_way_out.h"
 #include "sim/cluster.h"
 
@@ -75,6 +76,7 @@ class Durability final : public Observer {
     std::map<Version, Sequence> places;  // In the log, of the writes that were sent to a follower.
     Version erased = 0;        // The latest erase that was answered, or sent to a follower.
     uint32_t open_erases = 0;  // Under way, or of unknown outcome.
+    bool was_rewritten = false;
   };
   void note_lone_holders();
   void check(const std::string& key, const Written& written);
@@ -107,6 +109,7 @@ class Invariants {
   Durability durability_;
   FreshVersions versions_;
   OneWayOut way_out_;
+  FragmentRules fragments_;
 };
 
 // Every key is linearizable. Clients and Aftermath check the time limits, as only they know which

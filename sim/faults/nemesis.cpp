@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/checks/fragments.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -317,7 +318,7 @@ bool Nemesis::can_spare(const Ranks& victims) {
     if (plan_.spares_data && view.range(id).first_among(survives) != kWholeLog) return false;
     anyone_left = anyone_left || survives(view.member({id.value}));
   }
-  return anyone_left;
+  return anyone_left && (!plan_.spares_data || keeps_all_blocks(cluster_, survives));
 }
 
 }  // namespace holdfast::sim

@@ -10,6 +10,16 @@
 #include "runtime/socket.h"
 
 namespace holdfast::core {
+namespace {
+
+std::string describe_last_copy(Rank rank) {
+  return fmt::format(
+      "the process that was rank {0} may only be cut off, and hold the last copy of some keys; "
+      "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
+      rank.value);
+}
+
+}  // namespace
 
 ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   ViewPtr view = join(job, gateway);
@@ -61,10 +71,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
         "died, see `holdfast status`, and otherwise give each process its own HOLDFAST_RANK",
         rank_.value, address_text(old_address));
   } else if (admission == Admission::kLastCopy) {
-    start_.obstacle = fmt::format(
-        "the process that was rank {0} may only be cut off, and hold the last copy of some keys; "
-        "bring it back, or if it is gone for good, run `holdfast recover --dead-ranks {0}`",
-        rank_.value);
+    start_.obstacle = describe_last_copy(rank_);
   } else if (needs_force(join.replaces, *view) && !join.exited) {
     start_.obstacle = fmt::format(
         "only two ranks decide for this job, and neither can tell the other's death from a "
@@ -92,6 +99,7 @@ bool Rejoining::claim(Channel& gateway, const Join& join) {
   const auto outcome =
       ask_gateway(start_.net.reactor, gateway, {.op = Op::kJoin, .value = encode_value(join)},
                   start_.config.interrupted);
+  if (outcome && outcome->status == Status::kCancelled) start_.obstacle = describe_last_copy(rank_);
   return outcome && outcome->status == Status::kOk;
 }
 

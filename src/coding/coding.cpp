@@ -40,7 +40,8 @@ void Coding::on_link_lost(Member peer) {
 
 Time Coding::tick() {
   parts_.has_news = false;
-  return std::min({scatters.tick(), gathers.tick(), parts_.receiver.tick(), keeper.tick()});
+  return std::min(
+      {scatters.tick(), gathers.tick(), parts_.receiver.tick(), keeper.tick(), polls.tick()});
 }
 
 }  // namespace holdfast::core

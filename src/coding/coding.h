@@ -2,6 +2,7 @@
 
 #include "coding/gathers.h"
 #include "coding/keeper.h"
+#include "coding/need_polls.h"
 #include "coding/scatters.h"
 
 namespace holdfast::core {
@@ -18,6 +19,7 @@ class Coding {
   Keeper keeper{parts_};
   Scatters scatters;
   Gathers gathers{parts_, keeper};
+  NeedPolls polls{parts_, keeper};
 
   [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
   void set_room(std::function<uint64_t(bool)> room) { parts_.room = std::move(room); }
@@ -27,6 +29,7 @@ class Coding {
 
   void on(Member from, Keep&& keep) { keeper.on(from, std::move(keep)); }
   void on(Member /*from*/, const Drop& drop) { keeper.on(drop); }
+  void on(Member /*from*/, const NeedAnswer& answer) { polls.on(answer); }
   void on(Member from, const Kept& kept) { scatters.on(from, kept); }
   void on(Member from, ScatterOrder&& order) { scatters.on(from, std::move(order)); }
   // Returns whether the message was for this object alone.

@@ -18,6 +18,12 @@ const Value* Keeper::find(FragmentName name) const {
                                                                     : nullptr;
 }
 
+bool Keeper::has_any_of(RangeId range) const {
+  const auto shelf = shelves_.find(range);
+  return shelf != shelves_.end() &&
+         !(shelf->second.stored.empty() && shelf->second.doubtful.empty());
+}
+
 void Keeper::on(Member from, Keep&& keep) {
   const Context& context = parts_.context;
   if (keep.terms.range.value >= context.layout().size() || keep.size == 0 ||
@@ -88,6 +94,8 @@ void Keeper::on_pulled(StripeName name, const Value& bytes, BlockReceiver::Arriv
   }
   if (how != BlockReceiver::Arrival::kWhole) return end(arrival, std::nullopt);
   if (bytes.is_refused()) return end(arrival, KeepResult::kFull);
+  // It may have been cleared to go already, and the stripe's primary may not know that it leaves.
+  if (parts_.context.view->is_leaving(parts_.context.self.rank)) return end(arrival, std::nullopt);
   store(arrival->second.keep, bytes);
   end(arrival, KeepResult::kKept);
 }

@@ -26,6 +26,7 @@ class Keeper {
 
   [[nodiscard]] const Fragments& fragments() const { return fragments_; }
   [[nodiscard]] const Value* find(FragmentName name) const;
+  [[nodiscard]] bool has_any_of(RangeId range) const;
   // What the fragments will take once the writes under way have replaced older ones.
   [[nodiscard]] uint64_t memory_bytes() const { return bytes_ - std::min(bytes_, replaced_bytes_); }
 

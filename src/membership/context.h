@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 #include <string_view>
@@ -42,6 +43,8 @@ struct Context {
   // When a call of this rank last failed to reach enough keepers.
   mutable Time keepers_missed_at = Time::min();
   mutable CallMeter meter{stats, now, self.rank.value};
+  // As NeedPolls::need_for. The rank is flushed whenever the answer may have changed.
+  std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {

@@ -33,7 +33,9 @@ class Peer::Parts final : private RouterHost {
         coding(context, sender, receiver),
         ranges(context, membership, replier, sender, coding, context.congestion),
         origin_(context, router, sender, seed),
-        relay_(context, router, replier, sender, origin_) {}
+        relay_(context, router, replier, sender, origin_) {
+    context.need_for_keeper = [this](Member keeper) { return coding.polls.need_for(keeper); };
+  }
 
   void submit(CallId id, Call&& call, Time began) {
     switch (call.op) {

@@ -25,6 +25,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       serves_(services.context.view->serves(term.range)),
       pipeline_(services, replica, term),
       stripes_(services, replica, pipeline_, term),
+      census_(services, replica, pipeline_, stripes_, term.range),
       coded_writes_(services, replica, stripes_, term),
       rewrites_(services, replica, stripes_, coded_writes_, term,
                 [this](const Request& each) { return ask_for_room(each, each.value.size()); }),
@@ -216,6 +217,7 @@ void Primary::advance() {
     reads_.on_commit(replica_.at(replica_.committed() + 1));
     repair_.on_commit(replica_.at(replica_.committed() + 1));
     rewrites_.on_commit(replica_.at(replica_.committed() + 1));
+    census_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
   }
   for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
@@ -277,7 +279,7 @@ Time Primary::flush(Time leases_end) {
   // The receiver begins a block that has got its room in the next turn.
   const bool made_room = !block_room_.is_idle() && block_room_.review(block_limit());
   return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
-                   coded_writes_.due(), held_answers_.tick(), stripes_.tick(),
+                   coded_writes_.due(), held_answers_.tick(), stripes_.tick(), census_.tick(),
                    made_room ? services_.context.now : kNever});
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "replication/block_census.h"
 #include "replication/reads.h"
 #include "replication/repair.h"
 #include "replication/staging.h"
@@ -20,6 +21,7 @@ class Primary {
   [[nodiscard]] bool serves() const { return serves_; }
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
+  [[nodiscard]] const BlockCensus& census() const { return census_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
 
   void on(Request&& request);  // Only if serves().
@@ -37,6 +39,7 @@ class Primary {
                        const std::function<void()>& pull);
   void on(Member from, Scattered&& scattered) { coded_writes_.on(from, std::move(scattered)); }
   void on(Member from, const Inventory& inventory);
+  void on(Member from, const NeedQuery& query) { census_.on(from, query); }
   void on_link_lost(Member peer);
   // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
   Time flush(Time leases_end);
@@ -70,6 +73,7 @@ class Primary {
   bool serves_;
   Pipeline pipeline_;
   Stripes stripes_;
+  BlockCensus census_;
   CodedWrites coded_writes_;
   Rewrites rewrites_;
   HeldAnswers held_answers_;

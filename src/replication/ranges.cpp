@@ -208,6 +208,8 @@ uint64_t Ranges::largest_value() const {
 }
 
 void Ranges::add_to(Stats& stats) const {
+  const Keeper& keeper = services_.coding.keeper;
+  stats.blocks = {.fragments = keeper.fragments().size(), .fragment_bytes = keeper.memory_bytes()};
   stats.memory_bytes = memory_bytes();
   stats.memory_budget = std::min(
       stats.memory_budget,
@@ -220,6 +222,7 @@ void Ranges::add_to(Stats& stats) const {
     if (const Primary* primary = range->primary()) {
       stats.primary_keys += table.size();
       stats.primary_bytes += table.whole_bytes();
+      primary->census().add_to(stats.blocks);
       stats.learners += primary->repair().learners();
     }
   }

@@ -7,6 +7,7 @@
 #include "coding/coding.h"
 #include "flow/window.h"
 #include "kademlia/capacity.h"
+#include "kademlia/codes.h"
 #include "membership/membership.h"
 #include "replication/last_chain.h"
 #include "replication/last_exit.h"
@@ -100,11 +101,22 @@ struct Services {
     return std::max(limit - std::min(limit, used), room().now);
   }
 
+  // How much more this rank would store if its crew's blocks were in whole copies, as they may have
+  // to be after a failure.
+  [[nodiscard]] uint64_t bytes_saved_by_coding() const {
+    const uint64_t bytes = coding.keeper.memory_bytes();
+    if (bytes == 0) return 0;
+    const Layout& layout = context.layout().at_launch();
+    const auto choice = choose_code(layout, {context.self.rank.value}, [](Rank) { return true; });
+    return choice ? bytes * layout.copies() * choice->code.data / choice->code.rows() - bytes : 0;
+  }
+
   [[nodiscard]] Room room() const {
     const uint64_t used = memory_bytes();
     uint64_t limit = for_user_data(obtainable(context.settings.memory_budget, used));
     if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
-      limit = std::min(limit, capacity / context.layout().size() * ranges_kept);
+      const uint64_t share = capacity / context.layout().size() * ranges_kept;
+      limit = std::min(limit, share - std::min(share, bytes_saved_by_coding()));
     }
     // A full store has overshot the limit a little, and its keys may now fall differently. So a
     // restore may also use the part of the budget that is kept for repair. With large values the

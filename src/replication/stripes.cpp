@@ -54,12 +54,12 @@ bool Stripes::is_safe(const Head& head) const {
   return core::is_safe(*services_.context.view, head, confirmed(head));
 }
 
-bool Stripes::is_within_reach(const Head& head) const {
+RowSet Stripes::rows_within_reach(const Head& head) const {
   const RowSet known = confirmed(head);
   const auto is_there = [&](uint32_t row) {
     return known.has(row) && services_.context.view->is_up(head.rows[row].keeper);
   };
-  return head.rows_where(is_there).size() >= head.data_rows;
+  return head.rows_where(is_there);
 }
 
 bool Stripes::is_lost(const Head& head) const {
@@ -78,6 +78,7 @@ void Stripes::on_denied(const Head& head, RowSet rows) {
   if (rows.size() == 0 || !is_in_table(head.name)) return;
   Reports& reports = reports_[head.name];
   if ((rows.bits & ~reports.denied.bits) == 0) return;
+  ++denials_;
   reports.denied.bits |= rows.bits;
   reports.round = pipeline_.want_round();
 }

@@ -35,10 +35,14 @@ class Stripes {
   // The rows that their keepers have confirmed, to the coder or since. Those may be down now.
   [[nodiscard]] RowSet confirmed(const Head& head) const;
   [[nodiscard]] bool is_safe(const Head& head) const;
-  [[nodiscard]] bool is_within_reach(const Head& head) const;  // Enough of its keepers are up.
+  [[nodiscard]] RowSet rows_within_reach(const Head& head) const;  // Those on keepers that are up.
+  [[nodiscard]] bool is_within_reach(const Head& head) const {
+    return rows_within_reach(head).size() >= head.data_rows;
+  }
   // Whether too few fragments of a committed head remain, on any process that might return.
   [[nodiscard]] bool is_lost(const Head& head) const;
-  void on_denied(const Head& head, RowSet rows);  // As a gather found.
+  void on_denied(const Head& head, RowSet rows);               // As a gather found.
+  [[nodiscard]] uint64_t denials() const { return denials_; }  // How often that has been news.
 
   void on_commit(const Entry& entry);  // Before it is applied.
   void on(Member from, const Inventory& inventory);
@@ -73,6 +77,7 @@ class Stripes {
   std::map<StripeName, Watched> watched_;
   std::map<StripeName, Reports> reports_;
   uint64_t undropped_bytes_ = 0;  // Of the blocks replaced since the last review.
+  uint64_t denials_ = 0;
   Time review_at_;
   Time due_ = kNever;
 };

@@ -96,7 +96,32 @@ struct Drop {
   HOLDFAST_FIELDS(range, names, inventory, stored)
 };
 
-using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop>;
+// What a range's blocks need of a keeper that is leaving or suspended.
+enum class KeeperNeed : uint8_t {
+  kNone,
+  kForSafety,          // Some would not survive every promised fault without it.
+  kUnlessLeaversStay,  // Some could not be read from the keepers that are up and staying.
+  kForReads,           // Some could not be read from all that are up.
+  kUnknown,
+  kLast = kUnknown,
+};
+
+// To a primary, which answers by view `since` or a later one.
+struct NeedQuery {
+  Term term;
+  Member keeper;
+  Epoch since;
+  HOLDFAST_FIELDS(term, keeper, since)
+};
+
+struct NeedAnswer {
+  NeedQuery query;
+  KeeperNeed need = KeeperNeed::kUnknown;
+  HOLDFAST_FIELDS(query, need)
+};
+
+using CodingMessage =
+    std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery, NeedAnswer>;
 
 // The others go with the bytes, so that a coder needs only one connection to each keeper.
 inline bool is_between_primary_and_keeper(const CodingMessage& message) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "wire/block_stats.h"
 
 namespace holdfast::core {
 
@@ -63,12 +64,13 @@ struct Stats {
   uint64_t written_bytes = 0;
   uint64_t latency_sum_us = 0;
   uint64_t served = 0;  // Users' requests that have reached this rank as their primary.
+  BlockStats blocks;
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
                   primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
                   slow_unsent, slowest, slowest_range, events, saves, unknown_writes, lost_calls,
-                  read_bytes, written_bytes, latency_sum_us, served)
+                  read_bytes, written_bytes, latency_sum_us, served, blocks)
 };
 
 }  // namespace holdfast::core

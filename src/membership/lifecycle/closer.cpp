@@ -38,14 +38,15 @@ void Closer::on_call(CallId id, const Call& call) {
   on_view();
 }
 
-// A rank leaves in three views: Departure::kAsked, Departure::kConfirmed, and, once it has no copy
-// and no seat, one that declares it dead at its own request. It has no vote in that last one. So
-// the ranks that stay must know the earlier views, which are then not lost when all who decided
-// them have gone.
+// A rank leaves in three views: Departure::kAsked, Departure::kConfirmed, and, once it has no copy,
+// no seat and no fragment that is needed, one that declares it dead at its own request. It has no
+// vote in that last one. So the ranks that stay must know the earlier views, which are then not
+// lost when all who decided them have gone.
 void Closer::on_view() {
   const View& view = *context_.view;
   const Member self = context_.self;
   if (view.closing() && !std::exchange(saw_closing_, true)) log_absentees();
+  awaits_rewrites_ = false;
   if (view.is_sealed()) return;  // A leaver may have to save the job, or a range of it.
   const RankState& state = view.state(self.rank);
   if (state.drained) asked_ = std::max(asked_, Departure::kAsked);
@@ -55,7 +56,10 @@ void Closer::on_view() {
     council_client_.request({.leaves = {{self, asked_}}});
   }
   left_ = false;
+  const KeeperNeed need = context_.need_for_keeper(self);
   if (!view.has_handed_over(self)) return;
+  awaits_rewrites_ = need != KeeperNeed::kNone;
+  if (awaits_rewrites_) return;
   // A drained process may run on, so it needs a view that puts it out for good.
   if (state.drained) {
     if (!std::exchange(context_.is_parting, true)) part_by_ = context_.now + kTimeForOpenWrites;
@@ -143,7 +147,9 @@ Time Closer::hurry_hand_over() {
   const Time now = context_.now;
   if (now >= release_at_) {
     release_at_ = now + kReleaseRetry;
-    council_client_.request({.leaves = {{context_.self, Departure::kReleased}}});
+    if (context_.need_for_keeper(context_.self) <= KeeperNeed::kForSafety) {
+      council_client_.request({.leaves = {{context_.self, Departure::kReleased}}});
+    }
     return now;  // For the request to be sent.
   }
   if (now >= report_at_) {
@@ -178,6 +184,11 @@ Time Closer::expire_calls() {
 }
 
 Time Closer::tick() {
+  if (awaits_rewrites_ && context_.need_for_keeper(context_.self) == KeeperNeed::kNone) {
+    context_.count("fragments_handed_over");
+    on_view();
+    return context_.now;  // For the request to be sent.
+  }
   Time next = context_.job_ended() ? kNever : look_for_end();
   if (context_.job_ended()) {
     next = farewells_.tick();

@@ -71,6 +71,7 @@ class Closer {
   bool finished_ = false;
   bool leaving_ = false;
   bool left_ = false;
+  bool awaits_rewrites_ = false;  // It has handed over all but its fragments.
   bool saw_closing_ = false;
   Departure asked_ = Departure::kNone;
   // RankState::since when this rank last asked to be declared dead.

@@ -31,7 +31,8 @@ Time ExitReports::tick() {
     const Member who = view.member(rank);
     if (!view.is_dead(who) || view.is_gone(who)) continue;
     const bool holds_up_close = is_closing && !view.state(rank).finished;
-    if (!holds_up_close && !view.holds_last_copy(who)) continue;
+    // The view does not show whether a block is lost with it.
+    if (!holds_up_close && !view.holds_last_copy(who) && !view.codes_blocks()) continue;
     due_ = context_.now + kExitCheckPeriod;
     if (context_.has_exited(who)) report.exited.push_back(who);
   }

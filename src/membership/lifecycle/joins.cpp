@@ -21,12 +21,24 @@ void Joins::on_call(CallId id, const Call& call) {
   if (pending_.size() == kMaxPendingJoins)
     return context_.host.complete(id, {Status::kUnavailable});
   pending_.push_back({id, *join, context_.now + context_.settings.call_deadline});
-  council_client_.request({.joins = {*join}});
+  request_if_spared(pending_.back());
   on_view();
   const View& view = *context_.view;
   if (join->exited && needs_force(join->replaces, view) && !is_settled(*join, view)) {
     recoveries_.force_join(*join);
   }
+}
+
+// Without proof of its end, the old process may yet return with its fragments.
+bool Joins::request_if_spared(Pending& pending) {
+  const Join& join = pending.join;
+  if (pending.is_requested ||
+      (!join.exited && context_.need_for_keeper(join.replaces) >= KeeperNeed::kForReads)) {
+    return false;
+  }
+  pending.is_requested = true;
+  council_client_.request({.joins = {join}});
+  return true;
 }
 
 void Joins::on_view() {
@@ -62,8 +74,13 @@ Time Joins::tick() {
     pending_.erase(pending_.begin());
     if (std::ranges::count(pending_, late.join, &Pending::join) == 0)
       council_client_.withdraw(late.join);
-    context_.host.complete(late.id, {Status::kUnavailable});
+    if (!late.is_requested) context_.count("join_kept_from_last_fragments");
+    context_.host.complete(late.id,
+                           {late.is_requested ? Status::kUnavailable : Status::kCancelled});
   }
+  bool has_requested = false;
+  for (Pending& pending : pending_) has_requested |= request_if_spared(pending);
+  if (has_requested) return context_.now;  // For the request to be sent.
   return pending_.empty() ? kNever : pending_.front().deadline;
 }
 

@@ -10,8 +10,8 @@ class CouncilClient;
 class Recoveries;
 
 // Serves Op::kJoin for restarted processes that have attached to this rank. The call ends kOk with
-// a ViewImage once that includes the process, kOk with nothing once its claim is granted, or
-// kConflict if the view rules the join out.
+// a ViewImage once that includes the process, kOk with nothing once its claim is granted,
+// kConflict if the view rules the join out, or kCancelled if blocks may need the old process.
 class Joins {
  public:
   Joins(const Context& context, CouncilClient& council_client, Recoveries& recoveries)
@@ -27,7 +27,10 @@ class Joins {
     CallId id;
     Join join;
     Time deadline;
+    bool is_requested = false;
   };
+
+  bool request_if_spared(Pending& pending);  // Returns whether it has asked the council just now.
 
   const Context& context_;
   CouncilClient& council_client_;

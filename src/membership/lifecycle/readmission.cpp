@@ -21,7 +21,8 @@ void Readmission::on_view() {
   const View& view = *context_.view;
   const Time now = context_.now;
   if (view.is_up(context_.self) ||
-      (view.is_dead(context_.self) && view.has_handed_over(context_.self))) {
+      (view.is_dead(context_.self) && view.has_handed_over(context_.self) &&
+       context_.need_for_keeper(context_.self) == KeeperNeed::kNone)) {
     waiting_ = false;
     proof_.reset();
     return;

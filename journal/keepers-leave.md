@@ -1,0 +1,48 @@
+# How a rank that keeps fragments leaves
+
+## The problem
+
+The view lists who holds each range, so the council can tell whether a rank may go. It does not list who keeps which fragments. Without a further rule, five of sixteen ranks could leave
+a 10+6 block unable to survive a failure, and seven could destroy it, with no crash at all.
+
+| Option | Verdict |
+|---|---|
+| List keepers in the view | Every put would change it |
+| A leaver waits until it keeps nothing | Each leave would rewrite its whole crew's blocks: 124 GB at 4 TB (computed), though a first leave needs none |
+| A new read through the caller's usual path | That path answers only the application, and a rank that is taken for dead must be able to ask too |
+| **Ask the primaries directly** | Two small messages, on links that the crew already has |
+
+## The rules
+
+Each primary counts its heads (`BlockCensus`), 256 in a turn, so that a large range does not delay heartbeats. The same count feeds `status`. A keeper's need is the worst of the heads that name it.
+
+| Who asks | Goes on when every head that names the keeper is |
+|---|---|
+| A rank that leaves or is drained | Safe on the keepers that are up and staying |
+| A rank whose program failed, after 5 s | Readable from those |
+| A restart with no proof that the old process has ended | Readable from the keepers that are up |
+
+- The count is from a view that shows the keeper leaving, and includes the log's tail. Later heads are safe without it, or they are not ordered.
+- No leaver counts on another. So two that ask at once cannot each be spared because of the other.
+- The primary answers after a round, as a follower's tail may have a head that it has never seen. A restart does without the round if the range does not serve, since the range may be waiting for that restart.
+- A leaver asks only the ranges of which it has fragments, so that an unrelated range that is down does not hold it. It therefore stores no new fragment, which a primary with an old view might count.
+- Lost blocks need nobody. A block is lost only if its keepers are proved gone, so a job that codes blocks reports every exit that a node's kernel can confirm.
+
+A head that only a snapshot's cut still holds is not counted. If more keepers leave than it has parity, that attempt at the snapshot fails.
+
+## What the simulator checks
+
+`sim/checks/fragments` looks into every process, and counts nodes and domains with its own code.
+
+| Check | When |
+|---|---|
+| No latest head of a listed member has been dropped, or lacks a confirmed fragment on a keeper that runs | At every drop, answer and view |
+| A put's block would survive any promised fault, by its primary's view | When the primary sends `Ok` to another rank |
+| No keeper leaves, is released or is replaced while a block needs it | As it goes |
+| Every readable block is safe again, and no fragment is left that no head names | Within two minutes of healing |
+| `Lost` is answered for exactly the blocks that are, and a reset erases exactly those | At the audit |
+
+The second check failed in 110 of the first 6,001 seeds. A repeated put whose result was on record was answered as a `settle` is, which did not wait for a rewrite.
+
+Three older checks had to learn of rewrites. A rewrite keeps its key's version but has a later place in the log, and may be under way when the job is otherwise at rest.
+A leaver that stays is excused if rewrites keep failing while some rank is full, as it already was if copies are refused.

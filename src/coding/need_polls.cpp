@@ -1,0 +1,82 @@
+#include "coding/need_polls.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr Duration kNeedPollPeriod = milliseconds(200);
+constexpr Duration kUnwantedPollLife = seconds(3);
+
+}  // namespace
+
+bool NeedPolls::is_valid(Member keeper, Epoch since) const {
+  const View& view = *parts_.context.view;
+  if (!view.is_current(keeper) || since.era != view.epoch().era) return false;
+  if (keeper == parts_.context.self) return view.is_leaving(keeper.rank);
+  return !view.is_up(keeper) && view.state(keeper.rank).since <= since;
+}
+
+// A keeper that is leaving takes no more fragments, so only the ranges that it has matter.
+std::vector<RangeId> NeedPolls::ranges_to_ask(Member keeper) const {
+  const View& view = *parts_.context.view;
+  std::vector<RangeId> ranges;
+  for (const Rank rank : view.layout().crew_of({keeper.rank.value})) {
+    const RangeId range{rank.value};
+    if (!view.is_lost(range) && (keeper != parts_.context.self || keeper_.has_any_of(range))) {
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
+
+KeeperNeed NeedPolls::need_for(Member keeper) {
+  const Context& context = parts_.context;
+  const View& view = *context.view;
+  if (!view.codes_blocks() || view.is_gone(keeper)) return KeeperNeed::kNone;
+  if (!is_valid(keeper, view.epoch())) return KeeperNeed::kUnknown;
+  const auto [entry, is_new] = polls_.try_emplace(keeper);
+  Poll& poll = entry->second;
+  if (is_new || !is_valid(keeper, poll.since)) {
+    poll = {.since = view.epoch(), .ask_at = context.now};
+    parts_.has_news = true;
+  }
+  poll.wanted_until = keeper == context.self ? kNever : context.now + kUnwantedPollLife;
+  KeeperNeed most = KeeperNeed::kNone;
+  for (const RangeId range : ranges_to_ask(keeper)) {
+    most = std::max(most, poll.answers.try_emplace(range, KeeperNeed::kUnknown).first->second);
+  }
+  return most;
+}
+
+// No head that is ordered later counts on the keeper, so a range that needs none of its fragments
+// is not asked again.
+void NeedPolls::on(const NeedAnswer& answer) {
+  const auto poll = polls_.find(answer.query.keeper);
+  if (poll == polls_.end() || poll->second.since != answer.query.since) return;
+  const auto known = poll->second.answers.find(answer.query.term.range);
+  if (known != poll->second.answers.end() && known->second != KeeperNeed::kNone) {
+    known->second = answer.need;
+  }
+}
+
+Time NeedPolls::tick() {
+  const Context& context = parts_.context;
+  const View& view = *context.view;
+  std::erase_if(polls_, [&](const auto& each) {
+    return context.now >= each.second.wanted_until || !is_valid(each.first, each.second.since);
+  });
+  Time next = kNever;
+  for (auto& [keeper, poll] : polls_) {
+    if (context.now >= poll.ask_at) {
+      poll.ask_at = context.now + kNeedPollPeriod;
+      for (const auto& [range, need] : poll.answers) {
+        const std::optional<Member> primary = view.primary(range);
+        if (need == KeeperNeed::kNone || !primary) continue;
+        parts_.send(*primary, NeedQuery{{range, view.range(range).generation}, keeper, poll.since});
+      }
+    }
+    next = std::min(next, poll.ask_at);
+  }
+  return next;
+}
+
+}  // namespace holdfast::core

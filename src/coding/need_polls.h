@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "coding/keeper.h"
+
+namespace holdfast::core {
+
+// Asks primaries whether their blocks still need a keeper, which the view cannot tell. It is for
+// this rank while it is leaving, and for a suspended process that a restart is to replace.
+class NeedPolls {
+ public:
+  NeedPolls(CodingParts& parts, const Keeper& keeper) : parts_(parts), keeper_(keeper) {}
+
+  // The greatest need of any range. Asking begins a poll, or keeps it going.
+  [[nodiscard]] KeeperNeed need_for(Member keeper);
+
+  void on(const NeedAnswer& answer);
+  Time tick();
+
+ private:
+  struct Poll {
+    Epoch since;  // This view, and every later one so far, has the keeper leaving or suspended.
+    std::map<RangeId, KeeperNeed> answers;
+    Time ask_at;
+    Time wanted_until;
+  };
+
+  [[nodiscard]] bool is_valid(Member keeper, Epoch since) const;
+  [[nodiscard]] std::vector<RangeId> ranges_to_ask(Member keeper) const;
+
+  CodingParts& parts_;
+  const Keeper& keeper_;
+  std::map<Member, Poll> polls_;
+};
+
+}  // namespace holdfast::core
