@@ -8,6 +8,7 @@
 #include "config/topology/host_lists.h"
 #include "guest/attach.h"
 #include "membership/council/requests.h"
+#include "policy/reading.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/system/shown.h"
 
@@ -96,6 +97,14 @@ size_t ranges_left(const core::Drain& drain, const core::View& view) {
   return count;
 }
 
+// A rank is released only once no block needs it, but one that is merely suspended has not asked.
+bool may_need_fragments(core::Endpoint& job, const core::Drain& drain, const core::ViewPtr& view) {
+  const auto is_gone = [&](core::Member who) { return view->is_gone(who); };
+  if (!view->codes_blocks() || std::ranges::all_of(drain.members, is_gone)) return false;
+  const core::BlockStats blocks = core::blocks_in(core::read_job(job, view));
+  return blocks.unsafe + blocks.uncounted > 0;
+}
+
 bool is_done(const core::Drain& drain, const core::View& view) {
   const auto is_in = [&](core::Member who) { return view.is_up(who) || view.is_seated(who); };
   return std::ranges::none_of(drain.members, is_in) && ranges_left(drain, view) == 0;
@@ -116,6 +125,9 @@ core::ViewPtr next_view(core::Endpoint& job, const core::ViewPtr& last) {
 std::string describe_delay(const core::Drain& drain, const core::View& view) {
   if (!core::is_granted(drain, view)) {
     return "the council has yet to decide on the drain; see `holdfast status`";
+  }
+  if (view.codes_blocks() && ranges_left(drain, view) == 0) {
+    return "blocks have yet to be rewritten without those ranks; `holdfast status` says how many";
   }
   return fmt::format(
       "{} ranges have yet to move or to get all their copies; the ranks go on handing over, and "
@@ -162,7 +174,9 @@ int drain(const Arguments& arguments) {
     view = next_view(*job, view);
     for (const core::Rank rank : add_processes(drain, nodes, *view))
       notes.note_draining(view->member(rank));
-    if (core::is_granted(drain, *view) ? is_done(drain, *view) : !view->can_grant(drain)) {
+    if (core::is_granted(drain, *view)
+            ? is_done(drain, *view) && !may_need_fragments(*job, drain, view)
+            : !view->can_grant(drain)) {
       break;
     }
     if (seconds() >= arguments.timeout) {

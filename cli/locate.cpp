@@ -23,6 +23,25 @@ std::vector<uint32_t> numbers_of(const std::vector<core::Rank>& ranks) {
   return numbers;
 }
 
+Json describe_fragments(const core::View& view, const core::Head& head) {
+  const core::Layout& layout = view.layout();
+  Json keepers = Json::array();
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    const core::Member keeper = head.rows[row].keeper;
+    keepers.push_back({{"rank", keeper.rank.value},
+                       {"node", layout.name_of(layout.node_of(keeper.rank))},
+                       {"domain", layout.name_of(layout.domain_of(keeper.rank))},
+                       {"state", view.is_gone(keeper)  ? "gone"
+                                 : !view.is_up(keeper) ? "down"
+                                 : head.sure.has(row)  ? "up"
+                                                       : "unconfirmed"}});
+  }
+  const auto is_up = [](const Json& keeper) { return keeper["state"] == "up"; };
+  return {{"needed", head.data_rows},
+          {"up", std::count_if(keepers.begin(), keepers.end(), is_up)},
+          {"keepers", keepers}};
+}
+
 // The view names the holders even if none of them answers, which is when an operator needs them.
 Json describe(core::Endpoint& job, const std::string& key) {
   const core::ViewPtr view = fetch_view(job);
@@ -55,13 +74,15 @@ Json describe(core::Endpoint& job, const std::string& key) {
   }
   const auto found =
       core::decode_value<core::Location>(outcomes[0].value).value_or(core::Location{});
-  return {{"range", range.value},
-          {"id", id_of(range)},
-          {"generation", state.generation.value},
-          {"available", available},
-          {"holders", holders},
-          {"route", numbers_of(found.route)},
-          {"closest", numbers_of(found.closest)}};
+  Json place{{"range", range.value},
+             {"id", id_of(range)},
+             {"generation", state.generation.value},
+             {"available", available},
+             {"holders", holders},
+             {"route", numbers_of(found.route)},
+             {"closest", numbers_of(found.closest)}};
+  if (found.head) place["fragments"] = describe_fragments(*view, *found.head);
+  return place;
 }
 
 void print_text(std::string_view key, const Json& place) {
@@ -76,6 +97,16 @@ void print_text(std::string_view key, const Json& place) {
   }
   if (place["available"] == false) {
     fmt::print("\nThe key is unavailable until these holders return or are replaced.\n");
+  }
+  if (place.contains("fragments")) {
+    const Json& fragments = place["fragments"];
+    fmt::print("\nIts value needs any {} of {} fragments, and {} are up.\n\n",
+               fragments["needed"].dump(), fragments["keepers"].size(), fragments["up"].dump());
+    fmt::print(kRow, "keeper", "fragment", "node", "domain", "state");
+    for (size_t row = 0; const Json& keeper : fragments["keepers"]) {
+      fmt::print(kRow, keeper["rank"].dump(), row++, text(keeper["node"]), text(keeper["domain"]),
+                 text(keeper["state"]));
+    }
   }
   if (place["route"].empty()) return;
   fmt::print("\nroute    {}\nclosest  {}\n",

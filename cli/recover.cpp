@@ -17,6 +17,7 @@
 #include "guest/attach.h"
 #include "membership/lifecycle/old_values.h"
 #include "membership/view/announcements.h"
+#include "policy/reading.h"
 #include "tools/system/shown.h"
 
 namespace holdfast::cli::recover_command {
@@ -135,8 +136,56 @@ std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
       names);
 }
 
+struct BlockReport {
+  core::BlockStats left;
+  uint64_t erased = 0;
+};
+
+// Waits until the primaries have counted their blocks, and erases the lost ones if told to. Each is
+// erased by its version, so one that has been written again stays.
+BlockReport settle_blocks(core::Endpoint& job, core::ViewPtr view, const Arguments& arguments) {
+  BlockReport report;
+  auto last_progress = std::chrono::steady_clock::now();
+  for (; view->codes_blocks() && !view->closing(); view = fetch_view(job, view)) {
+    report.left = core::blocks_in(core::read_job(job, view));
+    std::vector<core::Call> erases;
+    for (const auto& [key, version] : report.left.lost_keys) {
+      if (arguments.reset_lost)
+        erases.push_back({.op = core::Op::kEraseIf, .key = key, .argument = version});
+    }
+    const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - last_progress;
+    if ((erases.empty() && report.left.uncounted == 0) || waited.count() >= arguments.timeout)
+      break;
+    std::vector<core::Outcome> outcomes(erases.size());
+    job.run(erases, outcomes);
+    const auto erased = std::ranges::count(outcomes, core::Status::kOk, &core::Outcome::status);
+    report.erased += erased;
+    if (erased > 0) {
+      last_progress = std::chrono::steady_clock::now();
+    } else {
+      std::this_thread::sleep_for(poll_pause(*view));
+    }
+  }
+  return report;
+}
+
+void check_blocks(const core::BlockStats& blocks) {
+  if (blocks.out_of_reach > 0) {
+    throw std::runtime_error(fmt::format(
+        "{} blocks need fragments of ranks that are down but may return; if those that `holdfast "
+        "status` lists as silent are gone for good, add them to --dead, and run this again",
+        blocks.out_of_reach));
+  }
+  if (blocks.lost > 0) {
+    throw std::runtime_error(fmt::format(
+        "the recovery took effect, but {} blocks are lost; restart from a snapshot, or add "
+        "--reset-lost to carry on without those",
+        blocks.lost));
+  }
+}
+
 void report(const Arguments& arguments, const core::Recovery& recovery, const core::View& before,
-            const core::View& after) {
+            const core::View& after, const BlockReport& blocks) {
   const std::vector<Rank>& dead = recovery.dead;
   std::vector<core::Restart> unseen = unseen_restarts(recovery, before);
   std::erase_if(unseen, [&](const core::Restart& each) { return after.is_current(each.member); });
@@ -162,12 +211,15 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
          {"reset_ranges", reset},
          {"unavailable_ranges", outage.unavailable},
          {"lost_ranges", outage.lost},
+         {"erased_blocks", blocks.erased},
+         {"lost_blocks", blocks.left.lost},
          {"ranges_in_doubt", outage.in_doubt}});
   }
   if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
   if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
   if (arguments.reset_lost)
     fmt::print("reset          {} lost ranges, whose lost keys are now erased\n", reset);
+  if (blocks.erased > 0) fmt::print("erased         {} lost blocks\n", blocks.erased);
   fmt::print("a write needs  {} node(s) in {} domain(s)\n", after.floor().nodes,
              after.floor().domains);
   fmt::print("serving        {} of {} ranges\n", after.layout().size() - outage.unavailable,
@@ -246,8 +298,10 @@ int recover(const Arguments& arguments) {
     throw std::runtime_error(text);
   }
   const core::ViewPtr after = await_ranges(*job, before, arguments.timeout);
-  report(arguments, recovery, *before, *after);
+  const BlockReport blocks = settle_blocks(*job, after, arguments);
+  report(arguments, recovery, *before, *after, blocks);
   check_all_serve(arguments, *after);
+  check_blocks(blocks.left);
   return 0;
 }
 

@@ -156,7 +156,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     return started;
   });
   if (config.rank == 0 && !rank->rejoined()) {
-    config.log(describe_survival(*rank->layout()));
+    config.log(describe_survival(*rank->layout(), config.codes_blocks && config.copies == 0));
     if (const std::string line = outset.describe(plan.source); !line.empty()) config.log(line);
     if (options.leaves_series_to_job) {
       config.log("this store does not save itself, as HOLDFAST_SNAPSHOT_DIR is for the job's own");

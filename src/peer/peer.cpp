@@ -52,7 +52,7 @@ class Peer::Parts final : private RouterHost {
       case Op::kView:
         return context.host.complete(id, {.value = encode_value(context.view->image())});
       case Op::kLocate:
-        return locate(id, context.layout().range_of(call.key), began);
+        return locate(id, call.key, began);
       default:
         origin_.submit(id, std::move(call), began);
     }
@@ -323,6 +323,7 @@ class Peer::Parts final : private RouterHost {
       replier.answer(std::move(request.path), {.number = has_vanished ? 1 : 0});
     } else if (request.op == Op::kLocate) {
       Location location = decode_value<Location>(request.value).value_or(Location{});
+      location.head = ranges.head_of(location.key);
       location.route = {request.path.origin.rank};
       std::ranges::copy(request.path.hops, std::back_inserter(location.route));
       if (location.route.back() != context.self.rank) location.route.push_back(context.self.rank);
@@ -334,11 +335,12 @@ class Peer::Parts final : private RouterHost {
   }
 
   // Looks the range up, and then sends a request to its primary to see which way it goes.
-  void locate(CallId id, RangeId range, Time began) {
+  void locate(CallId id, const std::string& key, Time began) {
+    const RangeId range = context.layout().range_of(key);
     router.lookup(context.layout().id_of(range), [=, this](const auto& closest) {
       const RangeState& state = context.view->range(range);
-      const Location location{
-          range, state.generation, {state.holders.begin(), state.holders.end()}, {}, closest};
+      const Location location{range, state.generation, {state.holders.begin(), state.holders.end()},
+                              {},    closest,          key};
       const Rank target = context.view->primary(range).value_or(context.self).rank;
       origin_.submit(
           id, {.op = Op::kLocate, .value = encode_value(location), .target = target.value}, began);

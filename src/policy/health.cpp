@@ -26,10 +26,13 @@ HealthReport silent_hardware(const Reading& now) {
   std::set<NodeId> lone_nodes;
   std::vector<uint32_t> ranks;
   const std::vector<Rank> doubtful = doubtful_holders(*now.view);
+  const bool lacks_fragments = blocks_in(now).out_of_reach > 0;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (now.answered[rank.value]) continue;
-    if (now.view->is_dead(now.view->member(rank)) && !std::ranges::binary_search(doubtful, rank))
-      continue;
+    const Member member = now.view->member(rank);
+    const bool may_be_needed = std::ranges::binary_search(doubtful, rank) ||
+                               (lacks_fragments && !now.view->is_gone(member));
+    if (now.view->is_dead(member) && !may_be_needed) continue;
     const NodeId node = layout.node_of(rank);
     const DomainId domain = layout.domain_of(rank);
     if (node_answers[node.value]) {
@@ -178,6 +181,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
                           return now.view->is_up(member) && now.answered[member.rank.value];
                         })}};
   assess_ranges(now, health);
+  assess_blocks(now, health);
   assess_figures(earlier, now, health);
   return health;
 }

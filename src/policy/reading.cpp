@@ -81,4 +81,10 @@ Reading read_job(Endpoint& job, ViewPtr view) {
   return reading;
 }
 
+BlockStats blocks_in(const Reading& reading) {
+  BlockStats blocks;
+  for (const NodeFigures& node : reading.nodes) blocks.add(node.sum.blocks);
+  return blocks;
+}
+
 }  // namespace holdfast::core

@@ -21,4 +21,6 @@ struct Reading {
 // Surveys every rank that is up in `view`.
 Reading read_job(Endpoint& job, ViewPtr view);
 
+BlockStats blocks_in(const Reading& reading);  // Of the whole job.
+
 }  // namespace holdfast::core

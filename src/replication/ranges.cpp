@@ -189,6 +189,15 @@ const Replica* Ranges::replica(RangeId id) const {
   return range != nullptr ? &range->replica() : nullptr;
 }
 
+std::optional<Head> Ranges::head_of(std::string_view key) const {
+  const Range* range = find(services_.context.layout().range_of(key));
+  if (range == nullptr || range->primary() == nullptr) return std::nullopt;
+  const std::optional<Row> row = range->replica().table.find(key);
+  std::optional<Head> head = row ? row->head() : std::nullopt;
+  if (head) head->sure = range->primary()->stripes().confirmed(*head);
+  return head;
+}
+
 uint64_t Ranges::memory_bytes() const {
   uint64_t bytes = services_.coding.keeper.memory_bytes();
   for (const auto& range : ranges_) bytes += range->replica().memory_bytes();

@@ -39,6 +39,7 @@ class Ranges {
   Time flush();
 
   [[nodiscard]] const Replica* replica(RangeId id) const;
+  [[nodiscard]] std::optional<Head> head_of(std::string_view key) const;  // As in Location.
   [[nodiscard]] uint64_t memory_bytes() const;
   void add_to(Stats& stats) const;
 

@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "base/value.h"
+#include "wire/head.h"
 
 namespace holdfast::core {
 
@@ -180,7 +181,10 @@ struct Location {
   std::vector<Member> holders;  // Closest first.
   std::vector<Rank> route;      // The ranks that a request really passed, from the asker on.
   std::vector<Rank> closest;    // What a FIND_NODE lookup of the range's ID found.
-  HOLDFAST_FIELDS(range, generation, holders, route, closest)
+  std::string key;
+  std::optional<Head>
+      head;  // If the key is a coded block. Its sure rows are all those confirmed so far.
+  HOLDFAST_FIELDS(range, generation, holders, route, closest, key, head)
 };
 
 }  // namespace holdfast::core

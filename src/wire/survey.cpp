@@ -35,6 +35,7 @@ void add_stats(Stats& sum, const Stats& more) {
     sum.slowest = more.slowest;
     sum.slowest_range = more.slowest_range;
   }
+  sum.blocks.add(more.blocks);
   add_save_news(sum.saves, more.saves);
 }
 

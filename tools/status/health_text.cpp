@@ -28,7 +28,37 @@ std::string some_names(const HealthReport& names, size_t most = kNodesListed) {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
+// Empty unless the blocks are worse off than the ranges.
+std::string headline_of_blocks(const HealthReport& health) {
+  if (!health.contains("blocks") || health["ranges"]["lost"] != 0) return "";
+  const auto blocks = [&](const char* name) {
+    return fmt::format("{} of {} blocks", count(health, "blocks", name),
+                       count(health, "blocks", "coded"));
+  };
+  if (health["blocks"]["lost"] != 0) {
+    return fmt::format(
+        "LOST: too few fragments of {} are left. Restart from a snapshot, write them again, or "
+        "erase them with `holdfast recover --reset-lost`.",
+        blocks("lost"));
+  }
+  if (health["ranges"]["unavailable"] != 0) return "";
+  if (health["blocks"]["unavailable"] != 0) {
+    return fmt::format(
+        "UNAVAILABLE: {} need fragments that are on the silent nodes. If those are gone for good, "
+        "say so with `holdfast recover`.",
+        blocks("unavailable"));
+  }
+  if (health["ranges"]["refusing_values"] != 0) return "";
+  if (health["blocks"]["unsafe"] != 0) {
+    return fmt::format("DEGRADED: every key is usable, but {} are short of fragments.",
+                       blocks("unsafe"));
+  }
+  if (health["blocks"]["uncounted"] == 0) return "";
+  return fmt::format("DEGRADED: the fragments of {} have yet to be counted.", blocks("uncounted"));
+}
+
 std::string headline(const HealthReport& health) {
+  if (std::string text = headline_of_blocks(health); !text.empty()) return text;
   const auto ranges = [&](const char* name) {
     return fmt::format("{} of {} ranges", count(health, "ranges", name),
                        count(health, "job", "ranks"));
@@ -78,8 +108,9 @@ std::string headline(const HealthReport& health) {
     return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
                        ranges("short_of_copies"));
   }
-  return fmt::format("SAFE: every key is usable and has all its {} copies.",
-                     count(health, "job", "copies"));
+  return fmt::format("SAFE: every key is usable and has all its {} copies{}.",
+                     count(health, "job", "copies"),
+                     health.contains("blocks") ? ", or enough fragments" : "");
 }
 
 std::string survival(const HealthReport& health) {
@@ -148,6 +179,10 @@ std::string repair(const HealthReport& health) {
   const uint64_t missing = count(health, "ranges", "missing_copies");
   const uint64_t under_way = count(health, "repair", "copies_under_way");
   if (missing == 0 && under_way == 0) {
+    if (health.contains("blocks") && health["blocks"]["unsafe"] != 0) {
+      return fmt::format("{} blocks to rewrite, {}/s", count(health, "blocks", "unsafe"),
+                         in_bytes(count(health, "repair", "bytes_per_second")));
+    }
     return health["ranges"]["in_one_domain"] == 0 ? "nothing to do"
                                                   : "waiting for more ranks in another domain";
   }
@@ -261,6 +296,13 @@ std::string health_text(const HealthReport& health) {
   line("ranges", fmt::format("{} short of copies, {} unavailable, {} lost; the weakest has {} up",
                              of("ranges", "short_of_copies"), of("ranges", "unavailable"),
                              of("ranges", "lost"), of("ranges", "fewest_copies")));
+  if (health.contains("blocks")) {
+    line("blocks",
+         fmt::format("{} coded, {} in {} of fragments; {} unsafe, {} unavailable, {} lost",
+                     of("blocks", "coded"), in_bytes(of("blocks", "coded_bytes")),
+                     in_bytes(of("blocks", "fragment_bytes")), of("blocks", "unsafe"),
+                     of("blocks", "unavailable"), of("blocks", "lost")));
+  }
   line("repair", repair(health));
   line("survives", survival(health));
   line("odds", odds(health));
