@@ -112,6 +112,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [checkpoint-lives](checkpoint-lives.md) | How checkpoints name a life, and why none is inferred | |
 | [checkpoint-counting](checkpoint-counting.md) | How a step of 16,000 parts becomes whole | |
 | [checkpoint-room](checkpoint-room.md) | Keeping room for the oldest unfinished step | |
+| [checkpoint-parts](checkpoint-parts.md) | Named fields, files, background puts, and another number of parts | |
+| [zarr](zarr.md) | The store for Zarr, xarray and Dask, and the assimilation example | |
 | [slices](slices.md) | `stat`, byte ranges, and slices that are cut where the bytes are | |
 | [confined-handles](confined-handles.md) | Handles with a prefix, or that only read | |
 | [freeing-chunks](freeing-chunks.md) | A guarded put commits a large array, and one sweep frees chunks | |

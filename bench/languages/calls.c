@@ -8,28 +8,15 @@
 
 enum { kKeys = 6 };
 enum { kBarrier, kPut, kGetInto, kGet, kPutArray, kGetArray, kSave, kLoad, kLatest };
-enum {
-  kPutIf = kLatest + 1,
-  kAdd,
-  kClaim,
-  kClaimAndFinish,
-  kResults,
-  kAppend,
-  kRead,
-  kTrim,
-  kSlice,
-  kStat,
-  kConfine,
-  kConfinedPut,
-  kRange,
-  kRangeInto,
-  kWaitVersion,
-  kKinds
-};
+enum { kPutIf = kLatest + 1, kAdd, kClaim, kClaimAndFinish, kStart, kStartFields };
+enum { kPutFields = kStartFields + 1, kGetField, kGetFile, kGetBytes, kNames, kParts, kPutFile };
+enum { kResults = kPutFile + 1, kAppend, kRead, kTrim, kSlice, kStat, kConfine, kConfinedPut };
+enum { kRange = kConfinedPut + 1, kRangeInto, kWaitVersion, kKinds };
 
 static holdfast_store* store;
 static holdfast_store* inner;
 static holdfast_checkpoints* saved;
+static holdfast_fields* fields;
 static holdfast_ledger* ledger;
 static holdfast_log* output;
 static int64_t first_done;
@@ -74,7 +61,31 @@ static holdfast_result call_on_parts(int kind, const char* key, size_t size) {
   return result;
 }
 
+static holdfast_result call_on_fields(int kind) {
+  if (kind == kStart) return holdfast_checkpoints_start_put(saved, ++step, 0, &array);
+  if (kind == kGetField)
+    return holdfast_checkpoints_get_field(saved, step, 0, "h", 1, NULL, 0, &array);
+  if (kind == kGetFile) return holdfast_checkpoints_get_file(saved, step, 0, "restart", "h", 1);
+  if (kind == kGetBytes) return holdfast_checkpoints_get_bytes(saved, step, 0, "note", 4);
+  if (kind == kNames) return holdfast_checkpoints_field_names(saved, step, 0);
+  if (kind == kParts) return holdfast_checkpoints_parts_of(saved, step);
+  if (kind == kPutFile) return holdfast_checkpoints_put_file(saved, ++step, 0, "restart");
+  holdfast_fields_add(fields, "h", 1, &array);
+  holdfast_fields_add_bytes(fields, "note", 4, "calm", 4);
+  if (kind == kPutFields) return holdfast_checkpoints_put_fields(saved, ++step, 0, fields);
+  return holdfast_checkpoints_start_put_fields(saved, ++step, 0, fields);
+}
+
+/* Returns the seconds that it has waited. */
+static double await_background(int kind) {
+  if (kind != kStart && kind != kStartFields) return 0;
+  const double started = now();
+  check(holdfast_checkpoints_wait(saved, HOLDFAST_FOREVER));
+  return now() - started;
+}
+
 static holdfast_result call(int kind, long number) {
+  if (kind >= kStart && kind <= kPutFile) return call_on_fields(kind);
   const char key[] = {'k', (char)('0' + number % kKeys)};
   const size_t size = (size_t)array.shape[0];
   char name[24];
@@ -108,16 +119,22 @@ int main(int argc, char** argv) {
   check(holdfast_open(NULL, &store));
   check(holdfast_checkpoints_open(store, "saved", 5, 1, 2, &saved));
   check(holdfast_ledger_open(store, "tasks", 5, 40000000, 600, &ledger));
+  check(holdfast_fields_create(&fields));
   check(holdfast_log_open(store, "log", 3, &output));
   check(holdfast_confine(store, "c/", 2, 0, &inner));
   first_done = kKeys + count;
   for (int kind = 0; kind < (holdfast_rank(store) == 0 ? kKinds : 1); ++kind) {
     for (long number = 0; number < kKeys; ++number) check(call(kind, number));
-    const double start = now();
-    for (long number = kKeys; number < kKeys + count; ++number) check(call(kind, number));
+    await_background(kind);
+    double start = now();
+    for (long number = kKeys; number < kKeys + count; ++number) {
+      check(call(kind, number));
+      start += await_background(kind);
+    }
     if (holdfast_rank(store) == 0) printf("%f\n", now() - start);
   }
   holdfast_checkpoints_free(saved);
+  holdfast_fields_free(fields);
   holdfast_ledger_free(ledger);
   holdfast_log_free(output);
   holdfast_free(inner);

@@ -19,10 +19,17 @@ int main(int argc, char** argv) {
   size_t number = 0;
   int64_t step = 0;
   const auto key = [&] { return std::string{'k', static_cast<char>('0' + number % kKeys)}; };
-  const auto measure = [&](const auto& call) {
+  const auto measure = [&](const auto& call, bool is_start = false) {
     for (number = 0; number < kKeys; ++number) call();
-    const auto start = std::chrono::steady_clock::now();
-    for (; number < kKeys + count; ++number) call();
+    saved.wait().check();
+    auto start = std::chrono::steady_clock::now();
+    for (; number < kKeys + count; ++number) {
+      call();
+      if (!is_start) continue;
+      const auto started = std::chrono::steady_clock::now();
+      saved.wait().check();
+      start += std::chrono::steady_clock::now() - started;
+    }
     const holdfast::Seconds taken = std::chrono::steady_clock::now() - start;
     if (store.rank() == 0) std::printf("%f\n", taken.count());
   };
@@ -40,6 +47,17 @@ int main(int argc, char** argv) {
   measure([&] { store.add("count").check(); });
   measure([&] { ledger.claim().value(); });
   measure([&] { ledger.claim().value().finish("done").value(); });
+  holdfast::Fields fields;
+  const auto filled = [&]() -> auto& { return fields.add("h", array).add_bytes("note", "calm"); };
+  measure([&] { saved.start_put(++step, 0, array).check(); }, /*is_start=*/true);
+  measure([&] { saved.start_put_fields(++step, 0, filled()).check(); }, /*is_start=*/true);
+  measure([&] { saved.put_fields(++step, 0, filled()).check(); });
+  measure([&] { saved.get_field(step, 0, "h", array).check(); });
+  measure([&] { saved.get_file(step, 0, "restart", "h").check(); });
+  measure([&] { saved.get_bytes(step, 0, "note").check(); });
+  measure([&] { saved.field_names(step, 0).value(); });
+  measure([&] { saved.parts_of(step).check(); });
+  measure([&] { saved.put_file(++step, 0, "restart").check(); });
   const auto first_done = static_cast<int64_t>(count + kKeys);
   measure([&] {
     for (const auto [task, result] : ledger.results(first_done, first_done + 6)) step += task;

@@ -3,14 +3,14 @@ program calls
   use, intrinsic :: iso_fortran_env, only: int8, int64
   use holdfast
   implicit none
-  integer, parameter :: keys = 6, kinds = 24
+  integer, parameter :: keys = 6, kinds = 33
   type(holdfast_store) :: store, inner, other
   type(holdfast_checkpoints) :: saved
   type(holdfast_ledger) :: ledger
   type(holdfast_log) :: log
   character(:), allocatable :: record
   integer(int8), allocatable :: block(:)
-  integer(int64) :: start, finish, rate
+  integer(int64) :: start, started, finish, rate
   integer :: kind, number, first_done, step = 0
 
   allocate (block(argument(1)), source=1_int8)
@@ -24,7 +24,8 @@ program calls
   do kind = 1, merge(kinds, 1, store%rank == 0)
     do number = 0, keys + argument(2) - 1
       if (number == keys) call system_clock(start, rate)
-      call make_call()
+      if (kind <= 13 .or. kind > 22) call make_call()
+      if (kind > 13 .and. kind <= 22) call make_call_on_fields()
     end do
     call system_clock(finish)
     if (store%rank == 0) print *, dble(finish - start)/rate
@@ -58,18 +59,39 @@ contains
     if (kind == 11) call holdfast_check(store%add("count", 1_int64))
     if (kind == 12 .or. kind == 13) call holdfast_check(ledger%claim(task))
     if (kind == 13) call holdfast_check(task%finish("done"))
-    if (kind == 14) call holdfast_check(ledger%results(first_done, records, first_done + 6))
-    if (kind == 15) call holdfast_check(log%append(record))
-    if (kind == 16) call holdfast_check(log%read(0, records, most=6))
-    if (kind == 17) call holdfast_check(log%trim(number + 1))
-    if (kind == 18) call holdfast_check(store%get_array(key, block(:100), start=[51]))
-    if (kind == 19) call holdfast_check(store%stat(key))
-    if (kind == 20) call holdfast_check(store%confined("c/", other))
-    if (kind == 20) call holdfast_check(other%close())
-    if (kind == 21) call holdfast_check(inner%put(key, block))
-    if (kind == 22) call holdfast_check(inner%get_range(key, 50, 100))
-    if (kind == 23) call holdfast_check(inner%get_range_into(key, 50, block(:size(block)/2)))
-    if (kind == 24) call holdfast_check(inner%wait_version(key))
+    if (kind == 23) call holdfast_check(ledger%results(first_done, records, first_done + 6))
+    if (kind == 24) call holdfast_check(log%append(record))
+    if (kind == 25) call holdfast_check(log%read(0, records, most=6))
+    if (kind == 26) call holdfast_check(log%trim(number + 1))
+    if (kind == 27) call holdfast_check(store%get_array(key, block(:100), start=[51]))
+    if (kind == 28) call holdfast_check(store%stat(key))
+    if (kind == 29) call holdfast_check(store%confined("c/", other))
+    if (kind == 29) call holdfast_check(other%close())
+    if (kind == 30) call holdfast_check(inner%put(key, block))
+    if (kind == 31) call holdfast_check(inner%get_range(key, 50, 100))
+    if (kind == 32) call holdfast_check(inner%get_range_into(key, 50, block(:size(block)/2)))
+    if (kind == 33) call holdfast_check(inner%wait_version(key))
+  end subroutine
+
+  subroutine make_call_on_fields()
+    type(holdfast_fields) :: fields
+    if (kind <= 16 .or. kind == 22) step = step + 1
+    if (kind == 15 .or. kind == 16) call fields%add("h", block)
+    if (kind == 15 .or. kind == 16) call fields%add_bytes("note", "calm")
+    if (kind == 14) call holdfast_check(saved%start_put(step, 0, block))
+    if (kind == 15) call holdfast_check(saved%start_put_fields(step, 0, fields))
+    if (kind == 16) call holdfast_check(saved%put_fields(step, 0, fields))
+    if (kind == 17) call holdfast_check(saved%get_field(step, 0, "h", block))
+    if (kind == 18) call holdfast_check(saved%get_file(step, 0, "restart", "h"))
+    if (kind == 19) call holdfast_check(saved%get_bytes(step, 0, "note"))
+    if (kind == 20) call holdfast_check(saved%field_names(step, 0))
+    if (kind == 21) call holdfast_check(saved%parts_of(step))
+    if (kind == 22) call holdfast_check(saved%put_file(step, 0, "restart"))
+    if (kind > 15) return
+    call system_clock(started)
+    call holdfast_check(saved%wait())
+    call system_clock(finish)
+    start = start + finish - started
   end subroutine
 
   integer function argument(position)

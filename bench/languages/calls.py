@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import sys
 import time
 from collections.abc import Callable
@@ -13,6 +14,8 @@ import holdfast
 KEYS = [f"k{number}" for number in range(6)]
 size, count = map(int, sys.argv[1:])
 block = numpy.full(size, ord("x"), "i1")
+fields = {"h": block, "note": b"calm"}
+steps, last = itertools.count(len(KEYS) + count), 4 * (len(KEYS) + count) - 1
 
 with holdfast.open() as store:
     saved = store.checkpoints("saved")
@@ -35,6 +38,15 @@ with holdfast.open() as store:
         lambda number: store.add("count", 1),
         lambda number: next(ledger),
         lambda number: next(ledger).finish(b"done"),
+        lambda number: saved.start_put(next(steps), 0, block),
+        lambda number: saved.start_put_fields(next(steps), 0, fields),
+        lambda number: saved.put_fields(next(steps), 0, fields),
+        lambda number: saved.get_field(last, 0, "h", out=block),
+        lambda number: saved.get_file(last, 0, "restart", "h"),
+        lambda number: saved.get_field(last, 0, "note"),
+        lambda number: saved.field_names(last, 0),
+        lambda number: saved.parts_of(last),
+        lambda number: saved.put_file(next(steps), 0, "restart"),
         lambda number: list(ledger.results(count + 6, count + 12)),
         lambda number: log.append(record),
         lambda number: list(log.read(0, 6)),
@@ -47,11 +59,17 @@ with holdfast.open() as store:
         lambda number: inner.get_range_into(KEYS[number % 6], 50, half),
         lambda number: inner.wait_version(KEYS[number % 6]),
     ]
+    starts = calls[13:15]
     for call in calls if store.rank == 0 else calls[:1]:
         for number in range(len(KEYS)):
             call(number)
-        start = time.perf_counter()
+        saved.wait()
+        start, is_start = time.perf_counter(), call in starts
         for number in range(len(KEYS), len(KEYS) + count):
             call(number)
+            if is_start:
+                started = time.perf_counter()
+                saved.wait()
+                start += time.perf_counter() - started
         if store.rank == 0:
             print(time.perf_counter() - start)

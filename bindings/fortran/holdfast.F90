@@ -4,6 +4,7 @@
 ! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
 ! is stored as it lies in memory. A matrix or a batch that is put must be of an intrinsic type.
 ! Times are in seconds, as reals or integers of any kind.
+#include "holdfast_fields.inc"
 #include "holdfast_checkpointing.inc"
 
 module holdfast
@@ -13,6 +14,7 @@ module holdfast
   use holdfast_handles
   use holdfast_logs
   use holdfast_ensemble
+  use holdfast_field_sets
   use holdfast_checkpointing
   implicit none
   private
@@ -44,6 +46,13 @@ module holdfast
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed, &
             holdfast_claim, holdfast_claim_renew, holdfast_claim_finish
+  public :: holdfast_checkpoints_put_fields, holdfast_checkpoints_put_file, &
+            holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
+            holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
+            holdfast_checkpoints_get_field, holdfast_checkpoints_get_bytes, &
+            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names
+  public :: holdfast_fields, holdfast_fields_add, holdfast_fields_add_bytes, &
+            holdfast_fields_add_file, holdfast_fields_free
 
   ! A field left as it is comes from the environment.
   type, public :: holdfast_options

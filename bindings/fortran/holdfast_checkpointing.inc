@@ -5,6 +5,7 @@ module holdfast_checkpointing
   use holdfast_numbers
   use holdfast_handles
   use holdfast_ensemble, only: find_section
+  use holdfast_field_sets
   implicit none
   private
   public :: raw_checkpoints_open, holdfast_checkpoints_resume, holdfast_checkpoints_put, &
@@ -12,6 +13,11 @@ module holdfast_checkpointing
             holdfast_checkpoints_resume_alone, holdfast_checkpoints_resume_all, &
             holdfast_checkpoints_resume_member, holdfast_checkpoints_resume_group, &
             holdfast_checkpoints_ranks
+  public :: holdfast_checkpoints_put_fields, holdfast_checkpoints_put_file, &
+            holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
+            holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
+            holdfast_checkpoints_get_field, holdfast_checkpoints_get_bytes, &
+            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names
 
   type, bind(c) :: raw_group
     integer(c_int) :: rank, size
@@ -28,6 +34,14 @@ module holdfast_checkpointing
       resume_all => holdfast_checkpoints_resume_all, &
       resume_member => holdfast_checkpoints_resume_member, &
       resume_group => holdfast_checkpoints_resume_group
+    procedure :: put_fields => holdfast_checkpoints_put_fields
+    procedure :: start_put_fields => holdfast_checkpoints_start_put_fields
+    procedure :: put_file => holdfast_checkpoints_put_file
+    procedure :: wait => holdfast_checkpoints_wait
+    procedure :: parts_of => holdfast_checkpoints_parts_of
+    procedure :: get_bytes => holdfast_checkpoints_get_bytes
+    procedure :: get_file => holdfast_checkpoints_get_file
+    procedure :: field_names => holdfast_checkpoints_field_names
     procedure, private :: ranks32, ranks64
     generic :: ranks => ranks32, ranks64
 #define SECTION CHECKPOINT_METHODS
@@ -120,6 +134,87 @@ module holdfast_checkpointing
       type(raw_array), intent(inout) :: array
     end function
 
+    type(raw_result) function raw_checkpoints_start_put(saved, step, part, array) &
+        bind(c, name="holdfast_checkpoints_start_put")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+      type(raw_array), intent(in) :: array
+    end function
+
+    type(raw_result) function raw_checkpoints_put_fields(saved, step, part, fields) &
+        bind(c, name="holdfast_checkpoints_put_fields")
+      import
+      type(c_ptr), value :: saved, fields
+      integer(c_int64_t), value :: step, part
+    end function
+
+    type(raw_result) function raw_checkpoints_start_put_fields(saved, step, part, fields) &
+        bind(c, name="holdfast_checkpoints_start_put_fields")
+      import
+      type(c_ptr), value :: saved, fields
+      integer(c_int64_t), value :: step, part
+    end function
+
+    type(raw_result) function raw_checkpoints_put_file(saved, step, part, path) &
+        bind(c, name="holdfast_checkpoints_put_file")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+
+    type(raw_result) function raw_checkpoints_wait(saved, timeout) &
+        bind(c, name="holdfast_checkpoints_wait")
+      import
+      type(c_ptr), value :: saved
+      real(c_double), value :: timeout
+    end function
+
+    type(raw_result) function raw_checkpoints_parts_of(saved, step) &
+        bind(c, name="holdfast_checkpoints_parts_of")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step
+    end function
+
+    type(raw_result) function &
+        raw_checkpoints_get_field(saved, step, part, name, length, slices, count, into) &
+        bind(c, name="holdfast_checkpoints_get_field")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+      type(c_ptr), value :: name
+      integer(c_size_t), value :: length, count
+      type(raw_slice), intent(in) :: slices(*)
+      type(raw_array), intent(inout) :: into
+    end function
+
+    type(raw_result) function raw_checkpoints_get_bytes(saved, step, part, name, length) &
+        bind(c, name="holdfast_checkpoints_get_bytes")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_checkpoints_get_file(saved, step, part, path, name, length) &
+        bind(c, name="holdfast_checkpoints_get_file")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+      character(kind=c_char), intent(in) :: path(*), name(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_checkpoints_field_names(saved, step, part) &
+        bind(c, name="holdfast_checkpoints_field_names")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), value :: step, part
+    end function
+
     subroutine raw_checkpoints_free(saved) bind(c, name="holdfast_checkpoints_free")
       import
       type(c_ptr), value :: saved
@@ -139,19 +234,68 @@ contains
     outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., "a step must be an integer")
   end subroutine
 
-  type(holdfast_result) function put_part(saved, step, part, values, declared) result(outcome)
+  type(holdfast_result) function put_part(saved, step, part, values, declared, in_background) &
+      result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     type(*), intent(in), target :: values(..)
     type(declared_type), intent(in) :: declared
+    logical, intent(in) :: in_background
     type(raw_array) :: array
     type(raw_bytes) :: packed
     call check_step(step, outcome)
     if (.not. outcome%ok) return
     packed = pack_bytes(values, filled, declared)
     call describe(values, declared%kind, packed, array)
-    call adopt(raw_checkpoints_put(saved%raw, whole(step), whole(part), array), outcome)
+    if (in_background) then
+      call adopt(raw_checkpoints_start_put(saved%raw, whole(step), whole(part), array), outcome)
+    else
+      call adopt(raw_checkpoints_put(saved%raw, whole(step), whole(part), array), outcome)
+    end if
     call drop_bytes(values, packed)
+  end function
+
+  function holdfast_checkpoints_put_fields(saved, step, part, fields) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    type(holdfast_fields), intent(inout) :: fields
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call open_fields(fields)
+    call adopt(raw_checkpoints_put_fields(saved%raw, whole(step), whole(part), &
+               fields%raw), outcome)
+    if (outcome%ok) call fields%free()
+  end function
+
+  function holdfast_checkpoints_start_put_fields(saved, step, part, fields) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    type(holdfast_fields), intent(inout) :: fields
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call open_fields(fields)
+    call adopt(raw_checkpoints_start_put_fields(saved%raw, whole(step), whole(part), &
+               fields%raw), outcome)
+    if (outcome%ok) call fields%free()
+  end function
+
+  function holdfast_checkpoints_put_file(saved, step, part, path) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    character(*), intent(in) :: path
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_put_file(saved%raw, whole(step), whole(part), &
+               trim(path)//c_null_char), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_checkpoints_wait(saved, timeout) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in), optional :: timeout
+    call adopt(raw_checkpoints_wait(saved%raw, seconds(timeout)), outcome)
   end function
 
   ! For each resume, and for latest, the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
@@ -212,13 +356,14 @@ contains
     call adopt(raw_checkpoints_latest(saved%raw), outcome)
   end function
 
-  type(holdfast_result) function get_part(saved, step, part, values, declared, start) &
+  type(holdfast_result) function get_part(saved, step, part, values, declared, start, field) &
       result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     type(*), intent(inout), target :: values(..)
     type(declared_type), intent(in) :: declared
     type(*), intent(in), target, optional :: start(..)
+    type(raw_bytes), intent(in), optional :: field  ! Its name.
     type(raw_array) :: array
     type(raw_slice), allocatable :: slices(:)
     type(raw_bytes) :: packed
@@ -227,9 +372,62 @@ contains
     packed = pack_bytes(values, unfilled, declared)
     call describe(values, declared%kind, packed, array)
     call find_section(array, start, slices)
-    call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
-                                   size(slices, kind=c_size_t), array), outcome)
+    if (present(field)) then
+      call adopt(raw_checkpoints_get_field(saved%raw, whole(step), whole(part), field%data, &
+                                           field%size, slices, size(slices, kind=c_size_t), array), &
+                 outcome)
+    else
+      call adopt(raw_checkpoints_get(saved%raw, whole(step), whole(part), slices, &
+                                     size(slices, kind=c_size_t), array), outcome)
+    end if
     call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
+  end function
+
+  ! The bytes are outcome%value.
+  function holdfast_checkpoints_get_bytes(saved, step, part, name) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    character(*), intent(in) :: name
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_get_bytes(saved%raw, whole(step), whole(part), &
+               name, len_trim(name, c_size_t)), outcome)
+  end function
+
+  function holdfast_checkpoints_get_file(saved, step, part, path, name) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    character(*), intent(in) :: path
+    character(*), intent(in), optional :: name
+    character(:), allocatable :: field
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    field = ""
+    if (present(name)) field = name
+    call adopt(raw_checkpoints_get_file(saved%raw, whole(step), whole(part), &
+               trim(path)//c_null_char, field, len_trim(field, c_size_t)), outcome)
+  end function
+
+  ! In outcome%value, each name is followed by c_null_char.
+  function holdfast_checkpoints_field_names(saved, step, part) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_field_names(saved%raw, whole(step), whole(part)), outcome)
+  end function
+
+  ! The count is outcome%number.
+  function holdfast_checkpoints_parts_of(saved, step) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_parts_of(saved%raw, whole(step)), outcome)
   end function
 
   subroutine holdfast_checkpoints_free(saved)

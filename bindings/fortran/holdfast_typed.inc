@@ -8,6 +8,9 @@
 #define CHECKPOINT_METHODS 5
 #define CHECKPOINT_INTERFACES 6
 #define CHECKPOINT_PROCEDURES 7
+#define FIELD_METHODS 8
+#define FIELD_INTERFACES 9
+#define FIELD_PROCEDURES 10
 #define DECLARED(values) declared_type(kind(values), storage_size(values, c_size_t)/8)
 
 #if SECTION == STORE_METHODS
@@ -103,13 +106,21 @@ type(holdfast_result) function TYPED(holdfast_matrix_put_if)(store, key, value, 
 end function
 
 #elif SECTION == CHECKPOINT_METHODS
-    procedure, private :: TYPED(put_part), TYPED(get_part)
+    procedure, private :: TYPED(put_part), TYPED(start_part), TYPED(get_part), TYPED(get_field)
+    generic :: start_put => TYPED(start_part)
+    generic :: get_field => TYPED(get_field)
     generic :: put => TYPED(put_part)
     generic :: get => TYPED(get_part)
 
 #elif SECTION == CHECKPOINT_INTERFACES
   interface holdfast_checkpoints_put
     module procedure TYPED(put_part)
+  end interface
+  interface holdfast_checkpoints_start_put
+    module procedure TYPED(start_part)
+  end interface
+  interface holdfast_checkpoints_get_field
+    module procedure TYPED(get_field)
   end interface
   interface holdfast_checkpoints_get
     module procedure TYPED(get_part)
@@ -120,7 +131,14 @@ end function
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: step, part
     ELEMENT, intent(in), target :: values(..)
-    outcome = put_part(saved, step, part, values, DECLARED(values))
+    outcome = put_part(saved, step, part, values, DECLARED(values), .false.)
+  end function
+
+  type(holdfast_result) function TYPED(start_part)(saved, step, part, values) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    ELEMENT, intent(in), target :: values(..)
+    outcome = put_part(saved, step, part, values, DECLARED(values), .true.)
   end function
 
   type(holdfast_result) function TYPED(get_part)(saved, step, part, values, start) result(outcome)
@@ -130,6 +148,34 @@ end function
     type(*), intent(in), target, optional :: start(..)
     outcome = get_part(saved, step, part, values, DECLARED(values), start)
   end function
+
+  function TYPED(get_field)(saved, step, part, name, values, start) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    character(*), intent(in), target :: name
+    ELEMENT, intent(inout), target :: values(..)
+    type(*), intent(in), target, optional :: start(..)
+    type(holdfast_result) :: outcome
+    outcome = get_part(saved, step, part, values, DECLARED(values), &
+                       start, trimmed(name))
+  end function
+
+#elif SECTION == FIELD_METHODS
+    procedure, private :: TYPED(add_field)
+    generic :: add => TYPED(add_field)
+
+#elif SECTION == FIELD_INTERFACES
+  interface holdfast_fields_add
+    module procedure TYPED(add_field)
+  end interface
+
+#elif SECTION == FIELD_PROCEDURES
+  subroutine TYPED(add_field)(fields, name, values)
+    class(holdfast_fields), intent(inout) :: fields
+    character(*), intent(in) :: name
+    ELEMENT, intent(in), target :: values(..)
+    call add_field(fields, name, values, DECLARED(values))
+  end subroutine
 #endif
 
 #undef ELEMENT

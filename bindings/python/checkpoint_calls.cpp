@@ -27,6 +27,31 @@ struct Communicator {
   std::exception_ptr failure;
 };
 
+struct Fields {
+  static Fields make() { return {create(holdfast_fields_free, holdfast_fields_create)}; }
+
+  template <class Add, class... Rest>
+  void add_by(Add add, std::string_view name, Rest... rest) const {
+    checked(without_gil([&] { return add(raw.get(), name.data(), name.size(), rest...); }));
+  }
+
+  void add(const std::string& name, const Description& description) const {
+    const holdfast_array array = array_of(description);
+    add_by(holdfast_fields_add, name, &array);
+  }
+
+  void add_bytes(const std::string& name, const py::bytes& value) const {
+    const std::string_view bytes = value;
+    add_by(holdfast_fields_add_bytes, name, bytes.data(), bytes.size());
+  }
+
+  void add_file(const std::string& name, const std::string& path) const {
+    add_by(holdfast_fields_add_file, name, path.c_str());
+  }
+
+  Handle<holdfast_fields> raw;
+};
+
 struct Checkpoints {
   static Checkpoints open(const py::capsule& store, py::handle name, int64_t parts, int64_t keep) {
     return {open_handle(holdfast_checkpoints_free, holdfast_checkpoints_open, store, name, parts,
@@ -72,9 +97,32 @@ struct Checkpoints {
     return met;
   }
 
+  template <class Call, class... Rest>
+  holdfast_result run(Call call, Rest... rest) const {
+    return without_gil([&] { return call(raw.get(), rest...); });
+  }
+
+  template <auto kPut>
   void put(int64_t step, int64_t part, const Description& description) const {
     const holdfast_array array = array_of(description);
-    checked(without_gil([&] { return holdfast_checkpoints_put(raw.get(), step, part, &array); }));
+    checked(run(kPut, step, part, &array));
+  }
+
+  template <auto kPut>
+  void put_fields(int64_t step, int64_t part, const Fields& fields) const {
+    checked(run(kPut, step, part, fields.raw.get()));
+  }
+
+  void put_file(int64_t step, int64_t part, const std::string& path) const {
+    checked(run(holdfast_checkpoints_put_file, step, part, path.c_str()));
+  }
+
+  void wait(py::handle timeout) const {
+    checked(run(holdfast_checkpoints_wait, seconds_of(timeout)));
+  }
+
+  [[nodiscard]] std::optional<int64_t> parts_of(int64_t step) const {
+    return step_in(run(holdfast_checkpoints_parts_of, step));
   }
 
   [[nodiscard]] std::optional<int64_t> latest() const {
@@ -88,15 +136,48 @@ struct Checkpoints {
     });
   }
 
+  [[nodiscard]] py::object get_field(int64_t step, int64_t part, const std::string& name,
+                                     const Slices& slices, const Description& into) const {
+    return read(slices, into, [&](auto... rest) {
+      return holdfast_checkpoints_get_field(raw.get(), step, part, name.data(), name.size(),
+                                            rest...);
+    });
+  }
+
+  [[nodiscard]] bool get_file(int64_t step, int64_t part, const std::string& path,
+                              const std::string& name) const {
+    return step_in(run(holdfast_checkpoints_get_file, step, part, path.c_str(), name.data(),
+                       name.size()))
+        .has_value();
+  }
+
+  [[nodiscard]] py::object field_names(int64_t step, int64_t part) const {
+    return returned(HOLDFAST_GET, run(holdfast_checkpoints_field_names, step, part));
+  }
+
   Handle<holdfast_checkpoints> raw;
 };
 
 }  // namespace
 
 void define_checkpoints(py::module_& module) {
+  py::class_<Fields>(module, "Fields")
+      .def(py::init(&Fields::make))
+      .def("add", &Fields::add)
+      .def("add_bytes", &Fields::add_bytes)
+      .def("add_file", &Fields::add_file);
   py::class_<Checkpoints>(module, "Checkpoints")
       .def(py::init(&Checkpoints::open))
-      .def("put", &Checkpoints::put)
+      .def("put", &Checkpoints::put<holdfast_checkpoints_put>)
+      .def("start_put", &Checkpoints::put<holdfast_checkpoints_start_put>)
+      .def("put_fields", &Checkpoints::put_fields<holdfast_checkpoints_put_fields>)
+      .def("start_put_fields", &Checkpoints::put_fields<holdfast_checkpoints_start_put_fields>)
+      .def("put_file", &Checkpoints::put_file)
+      .def("wait", &Checkpoints::wait)
+      .def("parts_of", &Checkpoints::parts_of)
+      .def("get_field", &Checkpoints::get_field)
+      .def("get_file", &Checkpoints::get_file)
+      .def("field_names", &Checkpoints::field_names)
       .def("resume", &Checkpoints::resume)
       .def("resume_alone", &Checkpoints::resume_alone)
       .def("resume_all", &Checkpoints::resume_all)

@@ -45,6 +45,15 @@ py::object get_as_one_value(const py::capsule& store, py::handle key) {
   return returned(HOLDFAST_GET, on_name(holdfast_get_as_one_value, store, key));
 }
 
+py::tuple source_of(const py::capsule& store) {
+  auto* raw = store.get_pointer<holdfast_store>();
+  holdfast_source source{};
+  checked(without_gil([&] { return holdfast_source_of(raw, &source); }));
+  return py::make_tuple(py::bytes(source.directory), source.id, source.is_snapshot != 0,
+                        py::bytes(source.prefix, source.prefix_size), source.is_read_only != 0,
+                        source.retry_for);
+}
+
 std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle timeout) {
   std::vector<int> ranks(holdfast_size(store.get_pointer<holdfast_store>()));
   const holdfast_result result =
@@ -134,6 +143,7 @@ void define_ensemble(py::module_& module) {
       .def("stat", stat_key)
       .def("erase_array", erase_array)
       .def("get_as_one_value", get_as_one_value)
+      .def("source_of", source_of)
       .def("barrier", barrier);
   py::class_<holdfast_claim>(module, "Claim").def_readonly("index", &holdfast_claim::index);
   py::class_<Ledger>(module, "Ledger")

@@ -30,6 +30,20 @@ HOLDFAST_API int holdfast_retries(const holdfast_store* store);
 HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key,
                                                        size_t key_size);
 
+/* What another process needs in order to open the same data. The texts last as long as the handle.
+ */
+typedef struct holdfast_source {
+  const char* directory; /* Of the job, or of the one snapshot that is open. */
+  uint64_t id;           /* Differs for each launch of a job, and for each snapshot. */
+  int is_snapshot;
+  int is_read_only;
+  const char* prefix; /* Of a confined handle. */
+  size_t prefix_size;
+  double retry_for; /* 0 if calls are not repeated. */
+} holdfast_source;
+
+HOLDFAST_API holdfast_result holdfast_source_of(holdfast_store* store, holdfast_source* source);
+
 /* For a claim that the binding could not hand to the program, as when a signal's handler raised.
  * The store's next holdfast_ledger_claim of that ledger returns it, if it still stands. */
 HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,

@@ -16,7 +16,8 @@ struct holdfast_slice;
 typedef struct holdfast_checkpoints holdfast_checkpoints;
 
 /* Each step has 1 to 131,072 `parts`, and the newest `keep` whole steps are kept. With `keep` 0 the
- * handle only reads. */
+ * handle only reads. All writers of a life give the same `parts`; the next life may give another.
+ */
 HOLDFAST_API holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* name,
                                                        size_t name_size, int64_t parts,
                                                        int64_t keep,
@@ -62,8 +63,54 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const struct holdfast_array* array);
+
+/* Named arrays and byte strings, which are saved together as one part. For one thread at a time. */
+typedef struct holdfast_fields holdfast_fields;
+
+HOLDFAST_API holdfast_result holdfast_fields_create(holdfast_fields** fields);
+/* Each add copies its data. A part has up to 65,536 fields, whose names differ, and have 1 to 255
+ * bytes and no NUL. Once an add has failed, every later add or put of the set gives its error. */
+HOLDFAST_API holdfast_result holdfast_fields_add(holdfast_fields* fields, const char* name,
+                                                 size_t name_size,
+                                                 const struct holdfast_array* array);
+/* To holdfast_checkpoints_get_field, these two are arrays of one axis and the type "V1[bytes]". */
+HOLDFAST_API holdfast_result holdfast_fields_add_bytes(holdfast_fields* fields, const char* name,
+                                                       size_t name_size, const void* bytes,
+                                                       size_t size);
+HOLDFAST_API holdfast_result holdfast_fields_add_file(holdfast_fields* fields, const char* name,
+                                                      size_t name_size, const char* path);
+HOLDFAST_API void holdfast_fields_free(holdfast_fields* fields);
+
+/* Like holdfast_checkpoints_put. OK empties the set; an error leaves it for a repeat. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_put_fields(holdfast_checkpoints* checkpoints,
+                                                             int64_t step, int64_t part,
+                                                             holdfast_fields* fields);
+/* The same for one file, as a field named "file". */
+HOLDFAST_API holdfast_result holdfast_checkpoints_put_file(holdfast_checkpoints* checkpoints,
+                                                           int64_t step, int64_t part,
+                                                           const char* path);
+
+/* These return once the library has a copy, which it then puts in the handle's present life,
+ * repeating for 30 s after UNAVAILABLE or UNKNOWN. Every put first waits for the handle's
+ * background puts of other steps, and of the same part. If one has failed, the next put does
+ * nothing but give its error; so does holdfast_checkpoints_wait, or else holdfast_close, as FAILED.
+ * Close waits for them, also if the handle is freed. A leave, an exit without close or a resume in
+ * a new life does not. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_start_put(holdfast_checkpoints* checkpoints,
+                                                            int64_t step, int64_t part,
+                                                            const struct holdfast_array* array);
+HOLDFAST_API holdfast_result holdfast_checkpoints_start_put_fields(
+    holdfast_checkpoints* checkpoints, int64_t step, int64_t part, holdfast_fields* fields);
+/* OK once the handle's background puts have stored their parts. After TIMEOUT they go on. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_wait(holdfast_checkpoints* checkpoints,
+                                                       double timeout);
+
 /* OK with the highest step that has all its parts as `number`, or NOT_FOUND. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints);
+/* OK with the number of parts of a whole step as `number`, or NOT_FOUND. If that is not the
+ * handle's own number, the gets refuse the step until this has been called. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_parts_of(holdfast_checkpoints* checkpoints,
+                                                           int64_t step);
 /* Like holdfast_get_array. NOT_FOUND unless the step is whole and still kept. LOST if a
  * reset has taken the part, until holdfast_checkpoints_latest has discarded the step. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints,
@@ -71,6 +118,27 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* chec
                                                       const struct holdfast_slice* slices,
                                                       size_t slice_count,
                                                       struct holdfast_array* array);
+/* The same for one field, without moving the others. A name that the part lacks is refused. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_get_field(holdfast_checkpoints* checkpoints,
+                                                            int64_t step, int64_t part,
+                                                            const char* name, size_t name_size,
+                                                            const struct holdfast_slice* slices,
+                                                            size_t slice_count,
+                                                            struct holdfast_array* array);
+/* Like holdfast_get, for the bytes of a field of up to 64 MiB. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_get_bytes(holdfast_checkpoints* checkpoints,
+                                                            int64_t step, int64_t part,
+                                                            const char* name, size_t name_size);
+/* Replaces the file at `path` with a field's `size` bytes, all at once. With `name_size` 0 the
+ * field is "file". After NOT_FOUND or an error the file is as it was. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_get_file(holdfast_checkpoints* checkpoints,
+                                                           int64_t step, int64_t part,
+                                                           const char* path, const char* name,
+                                                           size_t name_size);
+/* Like holdfast_get. The value has the names of the part's fields, each followed by a NUL.
+ * `version` differs for each save of the step. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_field_names(holdfast_checkpoints* checkpoints,
+                                                              int64_t step, int64_t part);
 HOLDFAST_API void holdfast_checkpoints_free(holdfast_checkpoints* checkpoints);
 
 #ifdef __cplusplus

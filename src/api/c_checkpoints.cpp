@@ -1,19 +1,14 @@
-// The C API: checkpoints.
+// The C API: opening and resuming checkpoints.
 #include <absl/strings/numbers.h>
 
 #include <cstdlib>
 
 #include "api/boundary.h"
-#include "api/c_arrays.h"
+#include "api/checkpoint_handle.h"
 #include "api/translate.h"
-#include "recipes/checkpoints.h"
+#include "holdfast/ensemble.h"
 
 using namespace holdfast::core;
-
-struct holdfast_checkpoints {
-  std::shared_ptr<Session> session;
-  Checkpoints checkpoints;
-};
 
 namespace {
 
@@ -84,15 +79,9 @@ holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* nam
                                           holdfast_checkpoints** checkpoints) {
   return create(checkpoints, [&] {
     return new holdfast_checkpoints{
-        session_of(store), {client_of(store), name_in(store, name, name_size), parts, keep}};
-  });
-}
-
-holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints, int64_t step,
-                                         int64_t part, const holdfast_array* array) {
-  return guarded([&] {
-    const char* elements = elements_of(array);
-    usable(checkpoints).checkpoints.put(step, part, shape_of(*array), elements);
+        session_of(store),
+        std::make_shared<OpenCheckpoints>(*session_of(store), client_of(store),
+                                          name_in(store, name, name_size), parts, keep)};
   });
 }
 
@@ -160,13 +149,10 @@ holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
   return guarded([&] { return found_step(usable(checkpoints).checkpoints.latest()); });
 }
 
-holdfast_result holdfast_checkpoints_get(holdfast_checkpoints* checkpoints, int64_t step,
-                                         int64_t part, const holdfast_slice* slices,
-                                         size_t slice_count, holdfast_array* array) {
+holdfast_result holdfast_checkpoints_parts_of(holdfast_checkpoints* checkpoints, int64_t step) {
   return guarded([&] {
-    return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
-      return usable(checkpoints).checkpoints.get(step, part, read);
-    });
+    const std::optional<uint32_t> parts = usable(checkpoints).checkpoints.parts_of(step);
+    return parts ? numbered(*parts) : result_of(HOLDFAST_NOT_FOUND, kNoWholeStep);
   });
 }
 

@@ -9,7 +9,9 @@
 #include "config/options.h"
 #include "holdfast/binding.h"
 #include "policy/health.h"
+#include "snapshot/format.h"
 #include "snapshot/saved_store.h"
+#include "snapshot/series_entries.h"
 
 using namespace holdfast::core;
 
@@ -149,9 +151,31 @@ holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks, size_t ca
 holdfast_result holdfast_open_snapshot(const char* path, holdfast_store** store) {
   return create(store, [&] {
     if (required(path, "the path") == '\0') throw std::invalid_argument("the path is empty");
-    const auto session = std::make_shared<Session>(open_saved_store(path), nullptr, nullptr);
+    const std::filesystem::path given = std::filesystem::absolute(path);
+    const std::filesystem::path directory = newest_in_series(given).value_or(given);
+    const auto session = std::make_shared<Session>(open_saved_store(directory), nullptr, nullptr);
+    session->set_place({directory});
     session->set_call_options({.is_snapshot = true});
     return new holdfast_store{session};
+  });
+}
+
+holdfast_result holdfast_source_of(holdfast_store* store, holdfast_source* source) {
+  return guarded([&] {
+    Session& session = *session_of(store);
+    session.check_not_forked();
+    const CallOptions& options = session.call_options();
+    const std::string& directory = session.place().dir;
+    const Duration retry_for = is_patient(options.retry_for) ? options.retry_for : Duration{};
+    required(source, "the source") = {
+        .directory = directory.c_str(),
+        .id = options.is_snapshot ? id_of(read_manifest(directory))
+                                  : session.fetch_view()->plan().lineage.launch,
+        .is_snapshot = options.is_snapshot ? 1 : 0,
+        .is_read_only = client_of(store).is_read_only() ? 1 : 0,
+        .prefix = store->scope.prefix().data(),
+        .prefix_size = store->scope.prefix().size(),
+        .retry_for = std::chrono::duration<double>(retry_for).count()};
   });
 }
 

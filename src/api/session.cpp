@@ -133,7 +133,8 @@ std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> j
       [](const Job& old) { return old.result.wait_for(0s) == std::future_status::ready; });
   if (jobs_.size() >= kMaxJobs) {
     throw Failure(HOLDFAST_UNAVAILABLE,
-                  "64 snapshots and prefix erases are already running; wait for one to end");
+                  "64 snapshots and prefix erases are already running, counting handles with "
+                  "background puts; wait for one to end");
   }
   std::shared_future<int64_t> result = task->get_future();
   std::list<Job> started;  // Allocated first, so that nothing fails once the job runs.
@@ -153,21 +154,26 @@ void Session::close(Duration timeout) {
   if (forked() || stopped_) return;
   // An exit handler or a destructor is calling, and the other ranks may be waiting for this one.
   if (leaving_at_exit() != Leaving::kNo) return leave();
-  closing_ = true;
   const auto deadline = Clock::now() + timeout;
   const bool gave_up_before = way_out_.is_leaving();
   const auto left = [&] { return std::max(time_until(deadline), Duration(1)); };
   if (autosaver_) autosaver_->expect_end();
   bool closed = false;
+  bool has_put_all = false;
   try {
+    // Background puts make the user's calls, which closing would refuse.
+    has_put_all = gave_up_before ||
+                  block(timeout, [&](Duration slice) { return before_close_.wait_for(slice); });
+    closing_ = true;
     if (gave_up_before) {
       closed = stop_when_let_go(left(), /*interruptible=*/true);
-    } else if (finish_work(timeout)) {
+    } else if (has_put_all && finish_work(left())) {
       client_.give_up_seat();
       way_out_.ask_to_close(left());
       closed = stop_when_let_go(left(), /*interruptible=*/true);
     }
   } catch (...) {
+    closing_ = true;
     way_out_.ask_to_leave(Leaving::kInGoodOrder);
     throw;
   }
@@ -177,12 +183,20 @@ void Session::close(Duration timeout) {
       local_->inspect(
           [&](const Peer& peer) { was_put_out = peer.replaced() && !peer.job_ended(); });
     }
-    if (!was_put_out) return check_last_snapshot();
+    if (!was_put_out) {
+      check_last_snapshot();
+      return before_close_.report_failure();
+    }
     throw Failure(HOLDFAST_CLOSED,
                   "this rank was drained or replaced, so the job goes on without it, and has yet "
                   "to save its last snapshot");
   }
   way_out_.ask_to_leave(Leaving::kInGoodOrder);
+  if (!has_put_all) {
+    throw Failure(HOLDFAST_TIMEOUT,
+                  "background puts did not end in time, and are given up, as this process is "
+                  "leaving; give close a longer timeout");
+  }
   throw Failure(HOLDFAST_TIMEOUT,
                 gave_up_before ? "this rank is still handing its copies over; wait for longer"
                 : autosaver_   ? "not every rank called close in time, or the last snapshot is not "

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <vector>
 
+#include "api/pending_work.h"
 #include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
@@ -96,6 +97,7 @@ class Session {
   // If the system refuses a thread, vital jobs take turns on one from the reserve.
   std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
 
+  [[nodiscard]] PendingWorkList& before_close() { return before_close_; }
   // If it fails, the rank goes on to hand its copies over. Another close, or leave, waits for that.
   void close(Duration timeout);
   // Hands this rank's copies over, and stops. With `interruptible`, the user can end the wait,
@@ -134,6 +136,7 @@ class Session {
   SessionClient client_{*this};
   SessionClient read_only_client_{*this, SessionClient::Caller::kReadOnlyUser};
 
+  PendingWorkList before_close_;
   std::atomic<bool> closing_ = false;
   std::atomic<size_t> work_ = 0;
   std::atomic<bool> stopped_ = false;

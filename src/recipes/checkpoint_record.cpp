@@ -67,11 +67,12 @@ void CheckpointRecord::drop(StepId id) {
   drop_if([&](const SavedStep& step) { return step.id == id; });
 }
 
-void CheckpointRecord::begin(ModelLife next) {
+void CheckpointRecord::begin(ModelLife next, uint32_t its_parts) {
   drop_if([](const SavedStep& step) { return !step.is_whole; });
   if (const SavedStep* newest = newest_whole()) next.base = newest->id;
   if (life.job == next.job) next.number = std::max(next.number, life.number);
   life = next;
+  parts = its_parts;
 }
 
 void CheckpointRecord::replace_part(StepId key, uint64_t new_save) {

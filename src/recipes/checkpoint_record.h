@@ -95,7 +95,7 @@ struct CheckpointRecord {
   void drop_if(absl::FunctionRef<bool(const SavedStep&)> goes);
   void drop(StepId id);
   // Drops all that is not whole, and fills in the new life's base.
-  void begin(ModelLife next);
+  void begin(ModelLife next, uint32_t its_parts);
   // Makes a key that `only_part` lists the part of its step's unfinished save, or of a new one.
   void replace_part(StepId key, uint64_t new_save);
   void make_whole(StepId id, uint32_t keep);

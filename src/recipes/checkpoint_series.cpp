@@ -28,20 +28,13 @@ std::string CheckpointSeries::key_of(StepId id, uint32_t part) const {
 
 CheckpointSeries::Record CheckpointSeries::read() const {
   Record record(client_, hidden_key(name_, "steps"));
-  check_parts(record.read());
+  record.read();
   return record;
-}
-
-void CheckpointSeries::check_parts(const CheckpointRecord& state) const {
-  if (state.parts == 0 || state.parts == parts_) return;
-  throw std::invalid_argument(
-      fmt::format("the checkpoints {:?} have {} parts, not {}", name_, state.parts, parts_));
 }
 
 void CheckpointSeries::change(Record& record, absl::FunctionRef<bool(CheckpointRecord&)> edit,
                               Room room) const {
   record.update([&](CheckpointRecord& state) {
-    check_parts(state);
     const bool may_grow = room == Room::kMore || record.version() == 0;
     const size_t size = may_grow ? SIZE_MAX : encoded_size(state);
     if (!edit(state)) return false;
@@ -98,11 +91,14 @@ bool CheckpointSeries::erase_late_part(const CheckpointRecord& state,
                                        std::span<const SavedStep> saves, uint32_t part) const {
   std::vector<std::string> keys;
   for (const SavedStep& save : saves) {
-    if (save.only_part.value_or(part) != part || state.holder_of(save.id, part) != nullptr)
-      continue;
-    keys.push_back(key_of(save.id, part));
-    if (!save.only_part) PartTally(client_, name_, save).list_keys(part, 1, keys);
+    for (uint32_t old = part; old < save.parts; old += parts_) {
+      if (save.only_part.value_or(old) != old || state.holder_of(save.id, old) != nullptr) continue;
+      keys.push_back(key_of(save.id, old));
+      if (!save.only_part) PartTally(client_, name_, save).list_keys(old, 1, keys);
+    }
   }
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   return !keys.empty() && erase_arrays_for_good(client_, keys) > 0;
 }
 

@@ -30,7 +30,7 @@ class CheckpointSeries {
   // Erases the keys of dropped saves, or waits for a process that is doing so.
   void erase_dropped(Record& record) const;
   // Erases what a writer of the part stored for those saves after they had been erased. Returns
-  // whether there was anything.
+  // whether there was anything. The parts that a model no longer has are shared among those it has.
   bool erase_late_part(const CheckpointRecord& state, std::span<const SavedStep> saves,
                        uint32_t part) const;
   // After a reset, drops the whole steps that have lost a part.
@@ -38,7 +38,6 @@ class CheckpointSeries {
   [[nodiscard]] bool has_all_parts(const SavedStep& step) const;
 
  private:
-  void check_parts(const CheckpointRecord& state) const;
   // For work on every part of a step. Returns false if another process has done it.
   bool take_on(Record& record, absl::FunctionRef<bool()> is_left) const;
 

@@ -115,9 +115,10 @@ CheckpointWriter::Record CheckpointWriter::claim(uint32_t part) {
     }
     // The part's last writer may have stored it after its life had ended, and then died.
     for (const SavedStep& save : record->given_up) {
-      if (save.life == (is_alone_ ? record->given_up.back().life : last.life) &&
-          save.only_part.value_or(part) == part &&
-          client_.get(series_.key_of(save.id, part)).status == Status::kOk) {
+      if (save.parts != series_.parts() ||
+          (save.life == (is_alone_ ? record->given_up.back().life : last.life) &&
+           save.only_part.value_or(part) == part &&
+           client_.get(series_.key_of(save.id, part)).status == Status::kOk)) {
         series_.erase_late_part(*record, {&save, 1}, part);
       }
     }

@@ -16,6 +16,14 @@ uint32_t in_range(int64_t number, uint32_t least, uint32_t most, std::string_vie
   throw std::invalid_argument(fmt::format("{} is {}; give {} to {}", what, number, least, most));
 }
 
+void check_parts_of_life(const CheckpointSeries& series, const CheckpointRecord& state) {
+  if (state.parts == 0 || state.parts == series.parts()) return;
+  throw std::invalid_argument(
+      fmt::format("the checkpoints {:?} have {} parts, not {}; only a resume that begins a new "
+                  "life changes that",
+                  series.name(), state.parts, series.parts()));
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_t keep)
@@ -23,7 +31,7 @@ Checkpoints::Checkpoints(Client& client, std::string name, int64_t parts, int64_
       series_(client, std::move(name), in_range(parts, 1, kMostParts, "parts")),
       keep_(in_range(keep, 0, kMostKept, "keep")) {
   check_name(series_.name(), "checkpoints");
-  std::ignore = series_.read();  // Checks the number of parts.
+  std::ignore = series_.read();  // Fails early if the store is closed or the record is damaged.
 }
 
 void Checkpoints::check_may_write() const {
@@ -33,8 +41,20 @@ void Checkpoints::check_may_write() const {
       "only be read");
 }
 
-uint32_t Checkpoints::checked(int64_t part) const {
-  return in_range(part, 0, series_.parts() - 1, "the part");
+void Checkpoints::check_may_put(int64_t part) const {
+  in_range(part, 0, series_.parts() - 1, "the part");
+  check_may_write();
+}
+
+uint32_t Checkpoints::checked(int64_t part, const SavedStep& step) {
+  const std::scoped_lock lock(told_mutex_);
+  if (step.parts != series_.parts() && !told_parts_.contains(step.parts)) {
+    throw std::invalid_argument(
+        fmt::format("step {} of the checkpoints {:?} has {} parts, not {}; to read it, ask "
+                    "parts_of(step) first",
+                    step.id.number, series_.name(), step.parts, series_.parts()));
+  }
+  return in_range(part, 0, step.parts - 1, "the part");
 }
 
 ModelLife Checkpoints::new_life(Kind kind) {
@@ -51,7 +71,7 @@ Checkpoints::Record Checkpoints::begin(const ModelLife& next,
   series_.drop_broken_steps(record);
   series_.change(record, [&](CheckpointRecord& state) {
     if (state.life.job == next.job && stays(state.life)) return false;
-    state.begin(next);
+    state.begin(next, series_.parts());
     return true;
   });
   Record later = record;
@@ -76,7 +96,7 @@ void Checkpoints::write_in(uint64_t life, bool is_alone) {
   if (!writer_ || writer_->life() != life) {
     writer_ = std::make_shared<CheckpointWriter>(series_, keep_, life, is_alone);
   }
-  has_resumed_ = true;
+  resumed_life_ = life;
   awaited_life_ = 0;
   ranks_.clear();
 }
@@ -94,6 +114,7 @@ ModelLife Checkpoints::resume(int64_t number) {
                                  "begun; a new start of the model needs a number above {}",
                                  number, series_.name(), record->life.number));
   }
+  check_parts_of_life(series_, *record);
   return enter(*record);
 }
 
@@ -145,6 +166,7 @@ std::optional<ModelLife> Checkpoints::resume_all(Time deadline) {
       return life.id == awaited_life_ || !has_barrier_opened(client_, barrier_of(life));
     };
     const Record record = begin(new_life(Kind::kAllRanks), is_gathering);
+    check_parts_of_life(series_, *record);
     awaited_life_ = record->life.id;
     auto met = pass_barrier(client_, barrier_of(record->life),
                             std::min(deadline, client_.now() + kLifeCheckPeriod));
@@ -163,17 +185,28 @@ std::vector<Rank> Checkpoints::ranks() {
   return ranks_;
 }
 
+bool Checkpoints::has_resumed_since(uint64_t life) const {
+  const uint64_t resumed = resumed_life_;
+  return resumed != 0 && resumed != life;
+}
+
 void Checkpoints::put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements) {
-  const uint32_t index = checked(part);
-  check_may_write();
-  std::unique_lock lock(mutex_);
+  put(*writer_for(part), step, part, shape, elements);
+}
+
+std::shared_ptr<CheckpointWriter> Checkpoints::writer_for(int64_t part) {
+  check_may_put(part);
+  const std::scoped_lock lock(mutex_);
   if (!writer_) begin_by_put();
-  const std::shared_ptr<CheckpointWriter> writer = writer_;
-  lock.unlock();
+  return writer_;
+}
+
+void Checkpoints::put(CheckpointWriter& writer, int64_t step, int64_t part, const ArrayShape& shape,
+                      const char* elements) {
   try {
-    writer->put(step, index, shape, elements);
+    writer.put(step, static_cast<uint32_t>(part), shape, elements);
   } catch (const CallFailed& failed) {
-    if (failed.outcome.status == Status::kConflict) refused_life_ = writer->life();
+    if (failed.outcome.status == Status::kConflict) refused_life_ = writer.life();
     throw;
   }
 }
@@ -196,12 +229,13 @@ void Checkpoints::begin_by_put() {
           "resume_member() under `holdfast launch`, or resume_alone() in the only writer",
           series_.name()));
     }
+    check_parts_of_life(series_, state);
     if (seen_life_.value_or(state.life.id) != state.life.id) {
       refuse_part(series_,
                   "another writer has begun since this one called latest(); go on from the step "
                   "that latest() gives now");
     }
-    state.begin(next);
+    state.begin(next, series_.parts());
     return true;
   });
   seen_life_ = next.id;
@@ -214,7 +248,7 @@ std::optional<int64_t> Checkpoints::latest() {
   if (series_.parts() == 1) lock.lock();
   Record record = series_.read();
   if (!client_.is_read_only()) series_.drop_broken_steps(record);
-  if (lock && !has_resumed_) {
+  if (lock && resumed_life_ == 0) {
     // A first put takes over from this life, and from no later one. A replaced writer may only be
     // polling, so it starts afresh only once it has been refused, or has also read a step.
     seen_life_ = record->life.id;
@@ -233,24 +267,54 @@ std::optional<int64_t> Checkpoints::latest() {
 
 void Checkpoints::forget_replaced_writer() {
   const std::scoped_lock lock(mutex_);
-  if (!has_resumed_ && writer_ && writer_->life() != seen_life_) writer_.reset();
+  if (resumed_life_ == 0 && writer_ && writer_->life() != seen_life_) writer_.reset();
+}
+
+std::optional<uint32_t> Checkpoints::parts_of(int64_t step) {
+  const Record record = series_.read();
+  const SavedStep* found = record->whole(step);
+  if (found == nullptr) return std::nullopt;
+  const std::scoped_lock lock(told_mutex_);
+  told_parts_.insert(found->parts);
+  return found->parts;
 }
 
 Version Checkpoints::get(int64_t step, int64_t part, const ArrayRead& array) {
-  const uint32_t index = checked(part);
+  return read_part(step, part,
+                   [&](const std::string& key) { return get_unnamed_array(client_, key, array); });
+}
+
+Version Checkpoints::get(int64_t step, int64_t part, std::string_view field,
+                         const ArrayRead& array) {
+  return read_part(step, part,
+                   [&](const std::string& key) { return field_reader_.get(key, field, array); });
+}
+
+Checkpoints::Listing Checkpoints::fields(int64_t step, int64_t part) {
+  Listing listing;
+  const Version version = read_part(step, part, [&](const std::string& key) {
+    listing.put = hash_of(key) >> 1 | 1;
+    return field_reader_.list(key, listing.fields);
+  });
+  return version != 0 ? listing : Listing{};
+}
+
+Version Checkpoints::read_part(int64_t step, int64_t part,
+                               absl::FunctionRef<Version(const std::string& key)> read) {
+  in_range(part, 0, kMostParts - 1, "the part");
   // The step may be dropped, or saved again, between the two reads.
   for (StepId tried;;) {
     const Record record = series_.read();
     const SavedStep* found = record->whole(step);
     if (found == nullptr) return 0;
+    const uint32_t index = checked(part, *found);
     if (found->id == tried) {
       throw_missing(
           fmt::format("part {} of step {} of the checkpoints {:?}", part, step, series_.name()));
     }
     tried = found->id;
     try {
-      const Version version =
-          get_array(client_, series_.key_of(found->key_of(index), index), array);
+      const Version version = read(series_.key_of(found->key_of(index), index));
       if (version == 0) continue;
       if (series_.parts() == 1 && keep_ > 0) forget_replaced_writer();
       return version;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "recipes/checkpoint_fields.h"
 #include "recipes/checkpoint_writer.h"
 
 namespace holdfast::core {
@@ -18,6 +19,7 @@ class Checkpoints {
 
   [[nodiscard]] const CheckpointSeries& series() const { return series_; }
   void check_may_write() const;
+  void check_may_put(int64_t part) const;
 
   // These join a life, and end all earlier ones. Its `base` is the step to go on from.
   ModelLife resume(int64_t number);
@@ -31,18 +33,36 @@ class Checkpoints {
   void join(uint64_t life);
   // Those that met in resume_all, if that is how this handle last resumed.
   std::vector<Rank> ranks();
+  [[nodiscard]] bool has_resumed_since(uint64_t life) const;
 
   // Throws CallFailed with kConflict if the model has been restarted without this handle.
   void put(int64_t step, int64_t part, const ArrayShape& shape, const char* elements);
+  // The two halves of that, for a put that is made later in the life of now.
+  std::shared_ptr<CheckpointWriter> writer_for(int64_t part);
+  void put(CheckpointWriter& writer, int64_t step, int64_t part, const ArrayShape& shape,
+           const char* elements);
+
   std::optional<int64_t> latest();
-  // Returns 0 unless the step is whole.
+  // Nothing unless the step is whole. Steps with another number of parts than this handle's can be
+  // read only once this has told that number, or a model could take some parts for all.
+  std::optional<uint32_t> parts_of(int64_t step);
+  // These return 0 unless the step is whole.
   Version get(int64_t step, int64_t part, const ArrayRead& array);
+  Version get(int64_t step, int64_t part, std::string_view field, const ArrayRead& array);
+
+  struct Listing {
+    uint64_t put = 0;  // Differs for each save of the step. 0 unless that is whole.
+    std::vector<PartField> fields;
+  };
+  Listing fields(int64_t step, int64_t part);
 
  private:
   using Record = CheckpointSeries::Record;
   using Kind = ModelLife::Kind;
 
-  [[nodiscard]] uint32_t checked(int64_t part) const;
+  uint32_t checked(int64_t part, const SavedStep& step);
+  Version read_part(int64_t step, int64_t part,
+                    absl::FunctionRef<Version(const std::string& key)> read);
   ModelLife new_life(Kind kind);
   // Begins `next`, unless this job's present life `stays`. Returns the record with that change.
   Record begin(const ModelLife& next, absl::FunctionRef<bool(const ModelLife&)> stays);
@@ -54,10 +74,14 @@ class Checkpoints {
   Client& client_;
   const CheckpointSeries series_;
   const uint32_t keep_;
+  FieldReader field_reader_{client_};
+  std::atomic<uint64_t> resumed_life_ = 0;
+
+  std::mutex told_mutex_;
+  std::set<uint32_t> told_parts_;  // By parts_of.
 
   CallMutex mutex_;  // For the rest.
   std::shared_ptr<CheckpointWriter> writer_;
-  bool has_resumed_ = false;
   std::atomic<bool> has_resumed_once_ = false;
   uint64_t awaited_life_ = 0;  // Of a resume_all that has not ended well.
   std::vector<Rank> ranks_;

@@ -21,11 +21,6 @@ void end_upload(Client& client, const UploadProgress& progress) {
   tidy([&] { Uploads(client, progress.array).end(progress.upload, progress.chunks.size()); });
 }
 
-bool ran_out_of_time(const Outcome& outcome) {
-  return outcome.status == Status::kUnknown ||
-         (outcome.status == Status::kUnavailable && !outcome.is_lost);
-}
-
 class ChunkedPut {
  public:
   ChunkedPut(Client& client, const std::string& key, const ArrayShape& shape,

@@ -32,6 +32,12 @@ class CallFailed : public std::runtime_error {
   Outcome outcome;
 };
 
+// Whether a repeat of the call may succeed once the job has recovered.
+inline bool ran_out_of_time(const Outcome& outcome) {
+  return outcome.status == Status::kUnknown ||
+         (outcome.status == Status::kUnavailable && !outcome.is_lost);
+}
+
 // Rethrows the failure of a call that has made its write, and then could not finish. Only a repeat
 // does the rest, so the call fails. But it must not deny the write.
 [[noreturn]] void throw_after_write(const CallFailed& failed);

@@ -65,6 +65,31 @@ TEST_F(Ensemble, PartsAreReadThroughAConfinedHandle) {
             HOLDFAST_INVALID_ARGUMENT);
 }
 
+TEST_F(Ensemble, RanksSaveFieldsInTheBackgroundWhileTheyChangeThem) {
+  on_all_ranks([&](Store& store) {
+    Checkpoints saved = store.checkpoints("model", store.size()).value();
+    EXPECT_EQ(saved.resume_all().status(), Status::kNotFound);
+    std::vector<float> depth(40'000);
+    Fields fields;
+    for (int step = 1; step <= 3; ++step) {
+      std::ranges::fill(depth, step);
+      fields.add("h", ArrayView(depth)).add_bytes("note", std::to_string(step));
+      EXPECT_TRUE(saved.start_put_fields(step, store.rank(), fields));
+    }
+    EXPECT_TRUE(saved.wait());
+    EXPECT_TRUE(store.barrier("saved"));
+    EXPECT_THAT(saved.field_names(3, 0).value(), ElementsAre("h", "note"));
+    EXPECT_EQ(saved.get_bytes(3, 1, "note").value(), "3");
+    EXPECT_THAT(saved.get_field<float>(3, 2, "h", {Slice::range(7, 9)})->elements(),
+                ElementsAre(3, 3));
+    EXPECT_TRUE(saved.get_field(2, 3, "h", ArrayView(depth)));
+    EXPECT_EQ(depth.back(), 2);
+    fields.add("h", ArrayView(depth, {7})).add_bytes("note", "");
+    EXPECT_EQ(saved.put_fields(4, store.rank(), fields).status(), Status::kInvalidArgument);
+    EXPECT_TRUE(saved.start_put(4, store.rank(), ArrayView(depth)));  // Close would report it.
+  });
+}
+
 TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   std::atomic<int> finished = 0;
   on_all_ranks([&](Store& store) {

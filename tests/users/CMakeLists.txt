@@ -9,7 +9,7 @@ if(NOT HOLDFAST_PYTHON OR NOT TARGET holdfast_fortran)
   return()
 endif()
 
-foreach(program fortran_calls fortran_ensemble fortran_log)
+foreach(program fortran_calls fortran_checkpoints fortran_ensemble fortran_log)
   add_executable(${program} ${program}.f90)
   target_link_libraries(${program} PRIVATE holdfast_fortran)
 endforeach()
@@ -29,7 +29,7 @@ file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.
 foreach(script IN LISTS scripts)
   string(REGEX REPLACE "^test_|\\.py$" "" name ${script})
   set(python ${Python3_EXECUTABLE})
-  if(name MATCHES "^(arrays|confined|slices|conversions|ensemble|old_ensemble)$")
+  if(name MATCHES "^(arrays|checkpoints|confined|slices|conversions|ensemble|old_ensemble)$")
     set(python ${python_with_numpy})
   endif()
   add_test(NAME users.${name} COMMAND ${python} -B -m unittest --verbose ${script}

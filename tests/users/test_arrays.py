@@ -190,7 +190,8 @@ class Checkpoints(ArrayTest):
             latest = step
         self.assertEqual([one.get(step, 1) for step in range(5)], [None, None, None, [3], [4]])
         eventually(lambda: self.stored_bytes() < 19 * MIB)
-        self.assertRaisesRegex(holdfast.InvalidArgument, "2 parts", self.store.checkpoints, "model")
+        single = self.store.checkpoints("model")
+        self.assertRaisesRegex(holdfast.InvalidArgument, "2 parts", single.get, single.latest(), 0)
 
     def test_parts_from_before_a_restart_do_not_mix_with_later_ones(self):
         self.open()

@@ -37,7 +37,7 @@ class Pages(PageTest):
         self.assertEqual(run_job(self.scratch / "a.out").count("a block"), 6)
 
     def test_every_page_with_an_example_has_a_test(self):
-        tests = "".join(path.read_text() for path in SOURCE.glob("tests/users/test_*.py"))
+        tests = "".join(path.read_text() for path in SOURCE.glob("tests/*/test_*.py"))
         for page in SOURCE.glob("docs/*.md"):
             if blocks(page.name, "(?:sh|python|console|json)"):
                 self.assertIn(f'"{page.name}"', tests)

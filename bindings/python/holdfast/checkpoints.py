@@ -2,12 +2,17 @@
 
 from __future__ import annotations
 
+import os
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
 from . import _native
-from .arrays import Array, dense, described, read_array, whole_number
+from .arrays import Array, Description, Slices, dense, described, read_array, whole_number
 from .errors import InvalidArgument
+from .paths import Path, encoded
+
+TYPE_OF_BYTES = "V1[bytes]"
 
 
 class Checkpoints:
@@ -54,7 +59,35 @@ class Checkpoints:
     def put(self, step: int, part: int, array: Array) -> None:
         """Saves one part. Raises Conflict if the model was restarted without this process."""
         kept = dense(array)
-        self._saved.put(whole_number(step, "step"), whole_number(part, "part"), described(kept))
+        self._saved.put(*_place(step, part), described(kept))
+
+    def put_fields(self, step: int, part: int, fields: Mapping[str, Any]) -> None:
+        """Saves named arrays, numbers and bytes as one part. A pathlib.Path stands for its file."""
+        self._saved.put_fields(*_place(step, part), _packed(fields))
+
+    def put_file(self, step: int, part: int, path: Path) -> None:
+        """Saves a file as one part, with a field named "file"."""
+        self._saved.put_file(*_place(step, part), encoded(path))
+
+    def start_put(self, step: int, part: int, array: Array) -> None:
+        """Copies the array, and puts it in the background.
+
+        A failure is raised by `wait`, or else by the next put, or else by the store's close.
+        """
+        kept = dense(array)
+        self._saved.start_put(*_place(step, part), described(kept))
+
+    def start_put_fields(self, step: int, part: int, fields: Mapping[str, Any]) -> None:
+        """Like `start_put`, for what `put_fields` takes."""
+        self._saved.start_put_fields(*_place(step, part), _packed(fields))
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Waits until the background puts have stored their parts. After Timeout they go on."""
+        self._saved.wait(timeout)
+
+    def parts_of(self, step: int) -> int | None:
+        """How many parts a whole step has. Ask before reading one that has another number."""
+        return self._saved.parts_of(whole_number(step, "step"))
 
     def latest(self) -> int | None:
         """The highest step that has all its parts, all from one run of the model."""
@@ -70,5 +103,78 @@ class Checkpoints:
         out: Array | None = None,
     ) -> Array | None:
         """Like `store.get_array`. None unless the step is whole and still kept."""
-        read = partial(self._saved.get, whole_number(step, "step"), whole_number(part, "part"))
+        read = partial(self._saved.get, *_place(step, part))
         return read_array(read, index, dtype, out)
+
+    def get_field(
+        self,
+        step: int,
+        part: int,
+        name: str,
+        index: object = None,
+        *,
+        dtype: Any = None,
+        out: Array | None = None,
+    ) -> Array | bytes | None:
+        """Like `get`, for one field. Bytes and files come as bytes."""
+        types = []
+
+        def read(slices: Slices, into: Description) -> tuple[Description, object] | None:
+            found = self._saved.get_field(*_place(step, part), _field_name(name), slices, into)
+            types.append(found and found[0][1])
+            return found
+
+        array: Any = read_array(read, index, dtype, out)
+        return array.tobytes() if types == [TYPE_OF_BYTES] else array
+
+    def get_fields(self, step: int, part: int) -> dict[str, Any] | None:
+        """All fields of a part, from one save. None unless the step is whole and still kept."""
+        listed = self._saved.field_names(*_place(step, part))
+        while listed is not None:
+            fields = {name: self.get_field(step, part, name) for name in _names_in(listed.value)}
+            save, listed = listed.version, self._saved.field_names(*_place(step, part))
+            if listed is not None and listed.version == save:
+                return fields
+        return None
+
+    def field_names(self, step: int, part: int) -> list[str] | None:
+        """In the order in which they were given. None unless the step is whole and still kept."""
+        listed = self._saved.field_names(*_place(step, part))
+        return None if listed is None else _names_in(listed.value)
+
+    def get_file(self, step: int, part: int, path: Path, name: str = "file") -> bool:
+        """Replaces a file with a field, all at once. False unless the step is whole and kept."""
+        return self._saved.get_file(*_place(step, part), encoded(path), _field_name(name))
+
+
+def _place(step: int, part: int) -> tuple[int, int]:
+    return whole_number(step, "step"), whole_number(part, "part")
+
+
+def _field_name(name: str) -> bytes:
+    if not isinstance(name, str):
+        raise InvalidArgument(f"a field's name is {name!r}; give a str")
+    return name.encode(errors="surrogateescape")
+
+
+def _names_in(listing: bytes) -> list[str]:
+    return listing.decode(errors="surrogateescape").split("\0")[:-1]
+
+
+def _packed(fields: Mapping[str, Any]) -> _native.Fields:
+    if not isinstance(fields, Mapping):
+        raise InvalidArgument(f"the fields are a {type(fields).__name__}; give a dict of them")
+    packed = _native.Fields()
+    for name, value in fields.items():
+        if isinstance(value, (bytes, bytearray)):
+            packed.add_bytes(_field_name(name), bytes(value))
+        elif isinstance(value, os.PathLike):
+            packed.add_file(_field_name(name), encoded(value))
+        else:
+            try:
+                kept = dense(value)
+                description = described(kept)
+            except InvalidArgument as error:
+                raise InvalidArgument(f"the field {name!r} is refused: {error}") from None
+            packed.add(_field_name(name), description)
+    return packed

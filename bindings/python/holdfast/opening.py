@@ -11,7 +11,8 @@ from typing import Any
 
 from . import _native
 from .errors import Error, InvalidArgument
-from .store import Path, Store, encoded
+from .paths import Path, encoded
+from .store import Store
 
 
 def open(

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import json
-import os
 import sys
 import threading
 import weakref
@@ -12,7 +11,7 @@ from functools import partial
 from multiprocessing import parent_process
 from multiprocessing.util import Finalize
 from types import TracebackType
-from typing import Any, AnyStr, Union, overload
+from typing import TYPE_CHECKING, Any, AnyStr, Union, overload
 
 from . import _native
 from ._native import Item, Loaded
@@ -23,8 +22,11 @@ from .errors import Error, InvalidArgument
 from .exiting import Closer, exit_watch, outlive_handled_signals, working_children, working_threads
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 from .log import Log
+from .paths import Path, encoded
 
-Path = Union[str, bytes, "os.PathLike[str]"]
+if TYPE_CHECKING:
+    from .zarr import ZarrStore
+
 Pairs = Union[Mapping[Any, Buffer], Iterable[tuple[Key, Buffer]]]
 
 
@@ -232,6 +234,12 @@ class Store:
         """A log that any process appends to, and others follow in order."""
         return Log(self, _native.Log(self._capsule, name))
 
+    def zarr(self, path: str, *, read_only: bool = False) -> ZarrStore:
+        """The keys under `path`, as a store for Zarr 3, xarray and Dask. It needs Zarr 3.1."""
+        from .zarr import ZarrStore
+
+        return ZarrStore(self, path, read_only=read_only)
+
     def status(self, interval: float = 0.1) -> dict[str, Any]:
         """What `holdfast status --json` reports, with rates over `interval` seconds."""
         report: dict[str, Any] = json.loads(self._store.status(interval).value)
@@ -331,14 +339,6 @@ def _end_guest(guest: weakref.ref[Store], native: _native.Store) -> None:
         store._at_exit()
     else:
         native.close(None)
-
-
-def encoded(text: Path) -> bytes:
-    """A path or a name for the C API, where a NUL would cut it short."""
-    raw = os.fsencode(text)
-    if b"\0" in raw:
-        raise InvalidArgument(f"{text!r} has a NUL character; remove it")
-    return raw
 
 
 def _gets(keys: Iterable[Key]) -> Iterable[Call]:

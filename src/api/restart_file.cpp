@@ -1,0 +1,78 @@
+#include "api/restart_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "runtime/descriptor.h"
+
+namespace holdfast::core {
+namespace {
+
+[[noreturn]] void fail_on_restart_file(std::string_view verb, const std::string& path) {
+  const std::string cause = error_text(errno);
+  throw std::runtime_error(fmt::format("cannot {} the file {:?}: {}", verb, path, cause));
+}
+
+void check_is_regular(const struct stat& status, const std::string& path) {
+  if (S_ISREG(status.st_mode)) return;
+  throw std::invalid_argument(fmt::format("{:?} is not a regular file", path));
+}
+
+}  // namespace
+
+void pack_restart_file(FieldPacker& fields, std::string name, const std::string& path) {
+  const Descriptor file([&] { return open_to_read(AT_FDCWD, path.c_str()); });
+  const auto size_and_time = [&] {
+    struct stat status {};
+    if (!file || fstat(file.get(), &status) != 0) fail_on_restart_file("read", path);
+    check_is_regular(status, path);
+    return std::tuple(status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  const auto before = size_and_time();
+  const auto size = static_cast<uint64_t>(std::get<0>(before));
+  fields.add({std::move(name), {std::string(kTypeOfBytes), false, {size}}}, [&](char* room) {
+    uint64_t done = 0;
+    while (done < size) {
+      const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), room + done, size - done));
+      if (count < 0) fail_on_restart_file("read", path);
+      if (count == 0) break;
+      done += count;
+    }
+    if (done == size && size_and_time() == before) return;
+    throw std::runtime_error(
+        fmt::format("the file {:?} changed while it was read; close it before the put", path));
+  });
+}
+
+void replace_restart_file(const std::string& path, std::string_view bytes) {
+  namespace fs = std::filesystem;
+  struct stat old {};
+  const bool exists = stat(path.c_str(), &old) == 0;
+  if (exists) check_is_regular(old, path);
+  const fs::path target = exists ? fs::canonical(path) : fs::path(path);  // A link stays a link.
+  const fs::path draft =
+      target.parent_path() /
+      fmt::format(".holdfast-{:08x}{:08x}", randombytes_random(), randombytes_random());
+  const mode_t mode = exists ? old.st_mode & 0777 : 0666;
+  const Descriptor file(
+      [&] { return open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode); });
+  if (!file) fail_on_restart_file("write", path);
+  absl::Cleanup remove_draft = [&] { unlink(draft.c_str()); };
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(file.get(), bytes.data(), bytes.size()));
+    if (count < 0) fail_on_restart_file("write", path);
+    bytes.remove_prefix(count);
+  }
+  if (fsync(file.get()) != 0 || std::rename(draft.c_str(), target.c_str()) != 0) {
+    fail_on_restart_file("write", path);
+  }
+  std::move(remove_draft).Cancel();
+}
+
+}  // namespace holdfast::core
