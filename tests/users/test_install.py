@@ -40,7 +40,7 @@ class Install(PageTest):
         self.assertEqual(static.split(), symbols.split())
         header = "".join(
             (SOURCE / "include/holdfast" / name).read_text()
-            for name in ("holdfast.h", "binding.h", "ensemble.h", "checkpoints.h")
+            for name in ("holdfast.h", "binding.h", "ensemble.h", "checkpoints.h", "log.h")
         )
         declared = set(re.findall(r"API [^(]*\b(holdfast_\w+)\(", header))
         # The header now has a macro for this one, but programs that are already built call it.
