@@ -47,6 +47,31 @@ The cost shows when one batch reads all of a 64 MiB value in ranges. These are t
 | A rank | 1.03 | 1.54 | 1.50 | 1.47 |
 | A guest | 2.06 | 2.01 | 4.0 | 3.1 |
 
+Reads of the same excerpt of one version share its copy, and so also pass it on to each other. [Bug 1350](bugs/1350-repeated-range-never-ends.md) says why they must.
+
+### Coded blocks
+
+A [coded](coding.md) block's data rows are contiguous, so each keeper cuts its own, and the primary joins the pieces (`coding/excerpt_gathers`).
+Fragments never change, and the read holds its stripe, so the rule of safety stands. An empty excerpt is answered from the head.
+
+| Option | Verdict |
+|---|---|
+| The primary gathers the block and cuts it | The fallback. It moves the whole block |
+| The reader asks the keepers | Not built. It saves one crossing of a few KB, but costs a large job up to 16 dials, and hops could not merge it |
+| The primary asks the keepers | Chosen. It has links to them already |
+
+This path repeats and decodes nothing. A keeper that is down, denies its row, loses its link or is silent for 0.4 s is passed over for 10 s.
+The read is then refused, and its next attempt gathers. `sim.CodedExcerptsThroughAFault` kills, pauses and cuts off a keeper before and during a read.
+
+These are from two runs with `HOLDFAST_CODING=on`:
+
+| A rank's call | `in` | One element | A tile or column of 8 KB | A column of 240 B in 63 MB |
+|---|---|---|---|---|
+| Bytes on the wire | 555 | 971 | 13,900 to 18,400 | 13,700 to 13,900 |
+
+In one run before the last two fixes under "Wrong guesses", the cycle took 404 ms with slices and 566 with tiles for 16 regions, and 1,640 against 2,195 for 256. Reading alone took 1.2 to 1.3 times as long.
+Reading all of a 64 MiB value in ranges moved 1.4 to 4.1 times its size for a rank, and 2 to 6 times for a guest.
+
 ## Figures
 
 From `bench/slices.py`: 8 ranks on loopback, on 3 cores of a machine with a load of 40 to 90. Single calls are in Python, with their check, as medians of 40 in one run.
@@ -109,9 +134,12 @@ so rows of six ranks are good only to a factor of about two, and one cell is fiv
 - The first count of an excerpt's bytes included runs that lie before the value, as they do for an array's later chunks. The test against a naive twin found it.
 - The guess of an answer's size went by the key alone, so `in` and `get` of like keys would have spoiled each other's guess. Excerpts of about one size are now a kind of their own.
 - `stat` and ranges alone did not make the cycle cheap, as an analyst first waits for its members, and `wait` moved each whole. Hence `wait_version`.
+- A large excerpt that keepers could not send within one call started from nothing in each repeat. Now a keeper whose piece comes after half of the call's time is passed over, as a gather goes on from what it has.
+- That alone did not make the test pass, which led to bug 1350.
 
 ## Left
 
+- While a keeper is missing, a slice that needs its row gathers the whole block. The code is linear, so the same bytes of k other rows would do.
 - A slice of an array above 8 MiB takes three round trips: the head, the list of uploads that old snapshots need, and the chunks.
 - From a snapshot, a slice still reads its whole value or chunk from the file, as that is what the checksum covers.
 - There is no put of a region.

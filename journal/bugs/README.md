@@ -557,3 +557,4 @@ Numbers are not consecutive. All testers were models.
 | [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
 | [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
 | [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |
+| [1350](1350-repeated-range-never-ends.md) | 3 | A large range on a slow link never arrived, however often it was repeated |

@@ -36,12 +36,13 @@ void Coding::on_view() {
 void Coding::on_link_lost(Member peer) {
   keeper.on_link_lost(peer);
   scatters.on_link_lost(peer);
+  excerpts.on_link_lost(peer);
 }
 
 Time Coding::tick() {
   parts_.has_news = false;
-  return std::min(
-      {scatters.tick(), gathers.tick(), parts_.receiver.tick(), keeper.tick(), polls.tick()});
+  return std::min({scatters.tick(), gathers.tick(), excerpts.tick(), parts_.receiver.tick(),
+                   keeper.tick(), polls.tick()});
 }
 
 }  // namespace holdfast::core

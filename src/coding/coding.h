@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coding/excerpt_gathers.h"
 #include "coding/gathers.h"
 #include "coding/keeper.h"
 #include "coding/need_polls.h"
@@ -20,6 +21,7 @@ class Coding {
   Scatters scatters;
   Gathers gathers{parts_, keeper};
   NeedPolls polls{parts_, keeper};
+  ExcerptGathers excerpts{parts_, keeper};
 
   [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
   void set_room(std::function<uint64_t(bool)> room) { parts_.room = std::move(room); }
@@ -32,6 +34,8 @@ class Coding {
   void on(Member /*from*/, const NeedAnswer& answer) { polls.on(answer); }
   void on(Member from, const Kept& kept) { scatters.on(from, kept); }
   void on(Member from, ScatterOrder&& order) { scatters.on(from, std::move(order)); }
+  void on(Member from, const CutFragment& ask) { excerpts.on(from, ask); }
+  void on(Member from, const FragmentExcerpt& answer) { excerpts.on(from, answer); }
   // Returns whether the message was for this object alone.
   bool take(Member from, const TransferMessage& message);
   void on_view();

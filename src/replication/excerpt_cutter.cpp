@@ -12,38 +12,96 @@ constexpr uint64_t kMostExcerptRoom = uint64_t{32} << 20;
 
 }  // namespace
 
-void ExcerptCutter::answer(ReturnPath path, const Value& asked, Outcome whole) {
-  if (const std::optional<Excerpt> excerpt = Excerpt::asked_by(asked)) {
-    cut(*excerpt, path.origin == services_.context.self, whole);
-  }
+void ExcerptCutter::answer(ReturnPath path, const Asked& asked, Outcome whole) {
+  cut(asked, path, whole);
   services_.replier.answer(std::move(path), std::move(whole));
 }
 
-void ExcerptCutter::cut(const Excerpt& excerpt, bool is_own, Outcome& outcome) {
+void ExcerptCutter::cut(const Asked& asked, const ReturnPath& path, Outcome& outcome) {
+  const std::optional<Excerpt> excerpt = Excerpt::asked_by(asked.excerpt);
   const std::string_view bytes = outcome.value.bytes();
-  if (bytes.size() != outcome.value.size()) return;  // It is hollow.
-  const uint64_t size = excerpt.bytes_before(bytes.size(), bytes.size());
-  if (size > bytes.size() - bytes.size() / 4) return;
-  if (size >= kLargeValueBytes && !has_room_for(size)) {
-    return services_.context.count("excerpt_without_room");
+  const bool is_hollow = bytes.size() != outcome.value.size();
+  if (!excerpt || is_hollow) return;
+  std::optional<Value> part = find_copy(asked, outcome.version, path);
+  if (!part) {
+    const uint64_t size = excerpt->bytes_before(bytes.size(), bytes.size());
+    if (!should_cut(size, bytes.size())) return;
+    part = Value::or_refused(size, [&] { return excerpt->cut(bytes, 0, bytes.size()); });
+    if (part->is_refused()) return;
+    note_copy(asked, outcome.version, *part, path);
   }
-  Value part = Value::or_refused(size, [&] { return excerpt.cut(bytes, 0, bytes.size()); });
-  if (part.is_refused()) return;
-  // This rank's own caller may keep its answer for ever.
-  if (part.large() && !is_own) on_their_way_.push_back(part);
   outcome.number = std::ssize(bytes);
-  outcome.value = std::move(part);
+  outcome.value = std::move(*part);
 }
 
-bool ExcerptCutter::has_room_for(uint64_t bytes) {
+bool ExcerptCutter::answer_from_keepers(ReturnPath& path, const Asked& asked, const Outcome& coded,
+                                        Time expires) {
+  const std::optional<Excerpt> excerpt = Excerpt::asked_by(asked.excerpt);
+  const std::optional<Head> head = excerpt ? head_in(coded.value) : std::nullopt;
+  if (!excerpt || !head || stripes_.is_lost(*head)) return false;
+  const uint64_t size = excerpt->bytes_before(head->size, head->size);
+  Outcome outcome{.version = coded.version, .number = head->size};
+  if (std::optional<Value> part = size == 0 ? Value{} : find_copy(asked, coded.version, path)) {
+    outcome.value = std::move(*part);
+    services_.replier.answer(std::move(path), std::move(outcome));
+    return true;
+  }
+  if (!should_cut(size, head->size)) return false;
+  path.coder = Coder::kPrimary;
+  Coding& coding = services_.coding;
+  if (coding.gathers.has(head->name) ||
+      !coding.excerpts.can_gather(*head, stripes_.confirmed(*head), *excerpt))
+    return false;
+  Value room = Value::or_refused(size, [&] { return Value::uninitialized(size, 0); });
+  if (room.is_refused()) return false;
+  note_copy(asked, coded.version, room, path);
+  services_.context.count("excerpt_by_keepers");
+  // The origin and the hops must not take the transfer's time for a queue in the network.
+  if (room.is_block()) services_.replier.pass_back({path, Verdict::kHeld});
+  // The read is confirmed, so it is answered even if this rank stops being the primary meanwhile.
+  auto done = [&replier = services_.replier, path, outcome,
+               hold = stripes_.hold(*head)](std::optional<Value> part) mutable {
+    if (!part) return replier.pass_back({std::move(path), Verdict::kRefused});
+    outcome.value = std::move(*part);
+    replier.answer(std::move(path), std::move(outcome));
+  };
+  coding.excerpts.begin(*head, {*excerpt, std::move(room), expires, std::move(done)});
+  return true;
+}
+
+// A read that is repeated must not find the room taken by its own last try. It would be sent the
+// whole value and the excerpt in turn, and on a slow link finish neither.
+std::optional<Value> ExcerptCutter::find_copy(const Asked& asked, Version version,
+                                              const ReturnPath& path) const {
+  const auto found = std::ranges::find_if(on_their_way_, [&](const Copy& copy) {
+    return copy.version == version && copy.asked.excerpt.bytes() == asked.excerpt.bytes() &&
+           copy.asked.key == asked.key && copy.part.has_checksum();
+  });
+  if (found == on_their_way_.end() || path.origin == services_.context.self) return std::nullopt;
+  services_.context.count("excerpt_shared");
+  return found->part;
+}
+
+bool ExcerptCutter::should_cut(uint64_t bytes, uint64_t whole_bytes) {
+  if (bytes > whole_bytes - whole_bytes / 4) return false;
+  if (bytes < kLargeValueBytes) return true;
   forget_delivered();
-  for (const Value& other : on_their_way_) bytes += other.size();
-  return bytes <= std::clamp(services_.room().now / kRoomPerExcerptByte, kLeastExcerptRoom,
-                             kMostExcerptRoom);
+  for (const Copy& other : on_their_way_) bytes += other.part.size();
+  const bool has_room = bytes <= std::clamp(services_.room().now / kRoomPerExcerptByte,
+                                            kLeastExcerptRoom, kMostExcerptRoom);
+  if (!has_room) services_.context.count("excerpt_without_room");
+  return has_room;
+}
+
+// This rank's own caller may keep its answer for ever, so it gets none of these.
+void ExcerptCutter::note_copy(const Asked& asked, Version version, const Value& part,
+                              const ReturnPath& path) {
+  if (part.large() && path.origin != services_.context.self)
+    on_their_way_.push_back({asked, version, part});
 }
 
 void ExcerptCutter::forget_delivered() {
-  std::erase_if(on_their_way_, [](const Value& part) { return !part.is_shared(); });
+  std::erase_if(on_their_way_, [](const Copy& copy) { return !copy.part.is_shared(); });
 }
 
 Time ExcerptCutter::tick() {

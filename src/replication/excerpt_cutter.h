@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "replication/services.h"
+#include "replication/stripes.h"
 #include "wire/excerpt.h"
 
 namespace holdfast::core {
@@ -12,19 +12,40 @@ namespace holdfast::core {
 // stays whole if most of it is wanted, or if the copies on their way have used up their memory.
 class ExcerptCutter {
  public:
-  explicit ExcerptCutter(const Services& services) : services_(services) {}
+  // What a get or a wait wants.
+  struct Asked {
+    std::string key;
+    Value excerpt;  // The request's value.
+  };
 
-  // Answers a get or a wait. `asked` is the request's value, and `whole` has the key's.
-  void answer(ReturnPath path, const Value& asked, Outcome whole);
+  ExcerptCutter(const Services& services, Stripes& stripes)
+      : services_(services), stripes_(stripes) {}
+
+  // Answers a get or a wait. `whole` has the key's value.
+  void answer(ReturnPath path, const Asked& asked, Outcome whole);
+  // The same if the key's value is the head of a coded block. Returns false if the block has to be
+  // gathered, and `path` then says by whom.
+  bool answer_from_keepers(ReturnPath& path, const Asked& asked, const Outcome& coded,
+                           Time expires);
   Time tick();
 
  private:
-  void cut(const Excerpt& excerpt, bool is_own, Outcome& outcome);
-  [[nodiscard]] bool has_room_for(uint64_t bytes);
+  struct Copy {
+    Asked asked;
+    Version version = 0;
+    Value part;  // It has no checksum while keepers are still sending it.
+  };
+
+  void cut(const Asked& asked, const ReturnPath& path, Outcome& outcome);
+  [[nodiscard]] std::optional<Value> find_copy(const Asked& asked, Version version,
+                                               const ReturnPath& path) const;
+  [[nodiscard]] bool should_cut(uint64_t bytes, uint64_t whole_bytes);
+  void note_copy(const Asked& asked, Version version, const Value& part, const ReturnPath& path);
   void forget_delivered();
 
   const Services& services_;
-  std::vector<Value> on_their_way_;  // Large excerpts, until nothing else refers to them.
+  Stripes& stripes_;
+  std::vector<Copy> on_their_way_;  // Large excerpts, until nothing else refers to them.
 };
 
 }  // namespace holdfast::core

@@ -59,7 +59,8 @@ void Reads::answer(Request&& request) {
     outcome = replica_.cuts.check(request);
   } else if (const auto row = replica_.table.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
-    return answer_with_value(std::move(request.path), request.value,
+    return answer_with_value(std::move(request.path),
+                             {std::move(request.key), std::move(request.value)},
                              {.version = row->version(), .value = row->value()}, request.expires);
   } else if (request.op == Op::kGet) {
     outcome.status = Status::kNotFound;
@@ -79,13 +80,13 @@ void Reads::answer(Request&& request) {
   services_.replier.answer(std::move(request.path), std::move(outcome));
 }
 
-void Reads::answer_with_value(ReturnPath path, const Value& excerpt, Outcome outcome,
+void Reads::answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
                               Time expires) {
-  if (!outcome.value.is_head()) return cutter_.answer(std::move(path), excerpt, std::move(outcome));
-  if (excerpt.size() > 0) path.coder = Coder::kPrimary;
-  const auto finish = [this, excerpt, version = outcome.version](ReturnPath back,
-                                                                 std::vector<Value> blocks) {
-    cutter_.answer(std::move(back), excerpt, {.version = version, .value = std::move(blocks[0])});
+  if (!outcome.value.is_head()) return cutter_.answer(std::move(path), asked, std::move(outcome));
+  if (cutter_.answer_from_keepers(path, asked, outcome, expires)) return;
+  const auto finish = [this, asked, version = outcome.version](ReturnPath back,
+                                                               std::vector<Value> blocks) {
+    cutter_.answer(std::move(back), asked, {.version = version, .value = std::move(blocks[0])});
   };
   coded_.answer({std::move(path), expires, finish}, std::move(outcome));
 }
@@ -178,7 +179,7 @@ void Reads::on_commit(const Entry& entry) {
   waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
     const Waiter& waiter = each.second;
     if (entry.result.version <= waiter.newer_than) return false;
-    answer_with_value(waiter.path, waiter.excerpt,
+    answer_with_value(waiter.path, {found->first, waiter.excerpt},
                       {.version = entry.result.version, .value = value}, kNever);
     return true;
   });

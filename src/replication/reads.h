@@ -38,7 +38,8 @@ class Reads {
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
   void turn_away(Request&& request);
   [[nodiscard]] Outcome page(const Request& request);
-  void answer_with_value(ReturnPath path, const Value& excerpt, Outcome outcome, Time expires);
+  void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
+                         Time expires);
   void answer_export(Request&& request, Outcome outcome);
   void note_replaced(const Entry& entry);
   Time expire_waiters();
@@ -48,7 +49,7 @@ class Reads {
   Stripes& stripes_;
   CodedReads coded_{services_, stripes_};
   Generation generation_;
-  ExcerptCutter cutter_{services_};
+  ExcerptCutter cutter_{services_, stripes_};
   absl::btree_map<std::string, Waiters> waiters_;
   size_t waiter_count_ = 0;
   Time sweep_at_ = kNever;

@@ -96,6 +96,25 @@ struct Drop {
   HOLDFAST_FIELDS(range, names, inventory, stored)
 };
 
+// Primary to keeper: send what the excerpt takes of the block's bytes from `begin` until `end`.
+struct CutFragment {
+  uint64_t number = 0;
+  FragmentName name;  // The data row that has those bytes.
+  Value excerpt;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  uint32_t block_bytes = 0;
+  bool is_bulk = false;  // The answer's lane.
+  HOLDFAST_FIELDS(number, name, excerpt, begin, end, block_bytes, is_bulk)
+};
+
+struct FragmentExcerpt {
+  uint64_t number = 0;
+  bool is_bulk = false;
+  Value bytes;  // None if the keeper lacks the fragment, or the memory.
+  HOLDFAST_FIELDS(number, is_bulk, bytes)
+};
+
 // What a range's blocks need of a keeper that is leaving or suspended.
 enum class KeeperNeed : uint8_t {
   kNone,
@@ -120,12 +139,13 @@ struct NeedAnswer {
   HOLDFAST_FIELDS(query, need)
 };
 
-using CodingMessage =
-    std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery, NeedAnswer>;
+using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery,
+                                   NeedAnswer, CutFragment, FragmentExcerpt>;
 
 // The others go with the bytes, so that a coder needs only one connection to each keeper.
 inline bool is_between_primary_and_keeper(const CodingMessage& message) {
-  return std::holds_alternative<Inventory>(message) || std::holds_alternative<Drop>(message);
+  return std::holds_alternative<Inventory>(message) || std::holds_alternative<Drop>(message) ||
+         std::holds_alternative<CutFragment>(message);
 }
 
 }  // namespace holdfast::core

@@ -66,6 +66,8 @@ inline Lane lane_of(const Message& message) {
     return is_short(*page) ? Lane::kSmall : Lane::kBulk;
   }
   if (const auto* coding = std::get_if<CodingMessage>(&message)) {
+    if (const auto* cut = std::get_if<FragmentExcerpt>(coding); cut != nullptr && !cut->is_bulk)
+      return Lane::kSmall;
     return is_between_primary_and_keeper(*coding) ? Lane::kSmall : Lane::kBulk;
   }
   const bool bulk =

@@ -97,6 +97,21 @@ TEST_F(Excerpts, OneThatOutlastsItsCallGoesOnFromWhatArrived) {
   EXPECT_TRUE(got.value.bytes() == whole.substr(5, kPart));
 }
 
+TEST_F(Excerpts, RepeatsOfOneThatFillsThePrimarysRoomShareItsCopy) {
+  constexpr size_t kPart = 20'000'000;
+  const std::string whole = bytes_of(1, 30'000'000);
+  ASSERT_EQ(job.finish(put(whole)).status, Status::kOk);
+  job.cluster.network().set_rate(9e6);
+  retry_for = {};
+  Outcome got{Status::kUnavailable};
+  for (int tries = 0; got.status != Status::kOk && tries < 10; ++tries) {
+    got = job.finish(read(job.client(), 5, kPart));
+    job.pass(300ms);
+  }
+  EXPECT_TRUE(got.value.bytes() == whole.substr(5, kPart));
+  EXPECT_GT(job.count("excerpt_shared"), 0U);
+}
+
 class ExcerptsThroughAFault : public Excerpts,
                               public testing::WithParamInterface<std::tuple<FaultKind, int>> {};
 

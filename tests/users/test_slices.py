@@ -1,8 +1,10 @@
 """Ranges, slices and stat: from a rank, a guest and a snapshot, and through failures."""
 
+import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy
 
@@ -120,3 +122,13 @@ class Parts(JobTest):
                 is_over.set()
         for job in jobs:
             job.result()
+
+
+class PartsOfCodedBlocks(Parts):
+    size = 8
+
+    def setUp(self):
+        super().setUp()
+        coding = mock.patch.dict(os.environ, HOLDFAST_CODING="on")
+        coding.start()
+        self.addCleanup(coding.stop)
