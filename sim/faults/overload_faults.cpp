@@ -28,7 +28,11 @@ OverloadFaults::OverloadFaults(Cluster& cluster, Injector& injector, Clients& cl
       survey_(cluster),
       light_(cluster, clients, dice_.next(), "light/") {
   for (uint32_t number = dice_.between(1, 3); number > 0; --number) plan_flood(number);
-  if (dice_.chance(0.4)) plan_slow_links();
+  if (dice_.chance(0.4)) {
+    plan_slow_links();
+  } else if (plan.overload == Overload::kAlone && dice_.chance(0.5)) {
+    weaken_machines();
+  }
 }
 
 Ranks OverloadFaults::draw_ranks() {
@@ -92,6 +96,15 @@ void OverloadFaults::plan_slow_links() {
       slow_ = injector_.ranks_of(std::vector(nodes.begin(), nodes.end()));
     }
   });
+}
+
+// Up to a quarter of the nodes have half the others' speed, which still counts as healthy.
+void OverloadFaults::weaken_machines() {
+  std::vector<NodeId> nodes;
+  for (uint32_t node = 0; node < cluster_.layout().node_count(); ++node) nodes.push_back({node});
+  dice_.shuffle(nodes);
+  nodes.resize(1 + dice_.below(std::max<size_t>(nodes.size() / 4, 1)));
+  injector_.slow_links(injector_.ranks_of(nodes), 2, plan_.storm);
 }
 
 void OverloadFaults::stop() {

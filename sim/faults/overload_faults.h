@@ -9,8 +9,8 @@
 
 namespace holdfast::sim {
 
-// Overload as a fault of a seed: floods whose every call goes into the history, and links that
-// slow down for a while.
+// Overload as a fault of a seed: floods whose every call goes into the history, links that
+// slow down for a while, and machines that are weak throughout.
 class OverloadFaults {
  public:
   OverloadFaults(Cluster& cluster, Injector& injector, Clients& clients, const Plan& plan,
@@ -24,6 +24,7 @@ class OverloadFaults {
  private:
   void plan_flood(uint32_t number);
   void plan_slow_links();
+  void weaken_machines();
   Ranks draw_ranks();
 
   Cluster& cluster_;
