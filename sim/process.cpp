@@ -147,6 +147,7 @@ void Process::run() {
   Time due = peer_->flush();
   review_view();
   network().flush();
+  links_->set_slack(peer_->slack());
   due = std::min(due, links_->next_due());
   for (const auto& [when, socket] : deadlines_) due = std::min(due, when);
   traffic_.busy += busy_until_ - agenda_.now();

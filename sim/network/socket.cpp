@@ -48,6 +48,18 @@ void Socket::dial() {
   send(Signal::kSyn);
 }
 
+void Socket::allow_for(Duration slack) {
+  if (stage_ == Stage::kOpen) {
+    slack_ = slack;
+  } else if (stage_ == Stage::kDialing && !said_goodbye_) {
+    process_->set_deadline(*this, process_->now() + kConnectTimeout + kSlacksToConnect * slack);
+  }
+}
+
+Span Socket::stall_limit() const {
+  return process_->network().model().stall_limit + kSlacksToStall * slack_;
+}
+
 void Socket::open() {
   last_moved_ = last_heard_ = process_->now();
   if (dialed()) {

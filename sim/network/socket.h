@@ -28,6 +28,7 @@ class Socket final : public Stream {
   bool push(Envelope&& envelope) override;
   void say_goodbye() override;
   void give_up() override;
+  void allow_for(Duration slack) override;
   [[nodiscard]] bool is_leaving() const override { return said_goodbye_; }
   [[nodiscard]] bool has_parted() const override { return heard_goodbye_; }
   [[nodiscard]] bool is_quiet() const override;
@@ -44,6 +45,7 @@ class Socket final : public Stream {
   [[nodiscard]] uint32_t number() const;  // No other socket has it at the same time.
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] bool is_gone() const;
+  [[nodiscard]] Span stall_limit() const;
 
  private:
   void drop() override;
@@ -59,6 +61,7 @@ class Socket final : public Stream {
   Time hello_sent_ = kNever;
   Time last_moved_;
   Time last_heard_;
+  Duration slack_{};
   Stage stage_ = Stage::kUnaccepted;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;

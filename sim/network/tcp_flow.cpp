@@ -128,7 +128,7 @@ void TcpFlow::advance() {
   if (dropped_ > 0 && undelivered_.first->signal <= Signal::kSynAck) return abandon();
   take_acknowledgements();
   const Instant now = network_->now();
-  if (is_stuck() && now >= progress_at_ + network_->model().stall_limit) {
+  if (is_stuck() && now >= progress_at_ + from().stall_limit()) {
     return network_->give_up(*this);
   }
   if (is_all_dropped() && now >= resend_at()) time_out();
@@ -138,7 +138,7 @@ void TcpFlow::advance() {
 
 Instant TcpFlow::next_due() const {
   Instant due = is_corked() ? last_departure : Instant::max();
-  if (is_stuck()) due = std::min(due, progress_at_ + network_->model().stall_limit);
+  if (is_stuck()) due = std::min(due, progress_at_ + from().stall_limit());
   if (is_all_dropped()) return std::min(due, resend_at());
   const Segment* next = first_undropped();
   const bool arrived = next != nullptr && next->stage == Segment::Stage::kArrived;

@@ -19,6 +19,9 @@ constexpr size_t kLowestCeiling = 8;
 constexpr Duration kSqueezeInterval = 50ms;
 constexpr Duration kSqueezeLength = 10s;
 constexpr Duration kUrgentShedInterval = 5ms;
+// Changing the slack costs a system call for each connection, so it moves in steps.
+constexpr Duration kSlackStep = 125ms;
+constexpr Duration kMostSlack = 4 * kSlackStep;
 
 }  // namespace
 
@@ -168,6 +171,16 @@ void LinkPolicy::expedite(Member peer) {
   if (now_ >= link.next_dial) dial(found->first, link);
 }
 
+void LinkPolicy::set_slack(Duration slack) {
+  slack = std::min(slack / kSlackStep * kSlackStep, kMostSlack);
+  if (slack >= slack_) slack_needed_at_ = now_;
+  if (slack == slack_ || (slack < slack_ && now_ < slack_needed_at_ + kStallLimit)) return;
+  slack_ = slack;
+  for (const auto& [id, link] : links_) {
+    if (link.is_open()) link.current->allow_for(slack_);
+  }
+}
+
 void LinkPolicy::overflow(LinkId id, Link& link) {
   count("link_queue_full");
   link.overflowed = true;
@@ -177,6 +190,7 @@ void LinkPolicy::overflow(LinkId id, Link& link) {
 }
 
 void LinkPolicy::drain(LinkId id, Link& link) {
+  if (slack_ > Duration{}) link.current->allow_for(slack_);
   if (!link.waiting || link.current->is_leaving()) return;
   for (const auto queue = std::move(link.waiting); !queue->empty();) {
     std::optional<Envelope> envelope = queue->pop(now_);
@@ -205,6 +219,7 @@ void LinkPolicy::dial(LinkId id, Link& link) {
   if (link.dials < kMostDoublings) ++link.dials;
   link.stage = Stage::kDialing;
   link.current = transport_.dial(id, link.waiting->address());
+  if (slack_ > Duration{}) link.current->allow_for(slack_);
 }
 
 void LinkPolicy::on_opened(LinkId id) {

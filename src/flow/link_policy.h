@@ -46,6 +46,9 @@ class LinkPolicy {
   // Replaces connections that a cut may have left half open, when their ranks return from a
   // suspension. Call it for each new view, before sending in it. `suspended` is sorted.
   void on_view(const std::vector<Rank>& suspended, MemberOf member_of);
+  // As Congestion has it. Giving up connections that a full queue has stalled would replace each
+  // by dials, which alone keep that queue full.
+  void set_slack(Duration slack);
   // Says goodbye on each link once its queue is on the way. True when none is left.
   bool wind_down();
 
@@ -107,6 +110,8 @@ class LinkPolicy {
   Time shed_at_ = kNever;
   Time relax_at_ = kNever;     // When a lowered ceiling rises again.
   bool needs_socket_ = false;  // A dial has waited for one since the last shed().
+  Duration slack_{};           // That the streams allow for,
+  Time slack_needed_at_;       // and when as much was last asked for.
   Time last_squeeze_;
   Time last_break_;
   Time counted_at_;                               // By take_sent_packets.

@@ -43,6 +43,8 @@ inline constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;
 // After a refusal or a lost link, whose cause needs a moment to pass.
 inline constexpr Duration kSetbackPause = milliseconds(50);
 
+inline constexpr uint64_t kPacketBytes = 1448;  // What TCP fits in a standard Ethernet frame.
+
 // The delay that a window aims for, each time that a flight crosses the network. The least
 // still lets a link stay busy, and the most is well below the silence that gets a rank accused.
 inline constexpr Duration kLeastQueueDelay = std::chrono::microseconds(2500);

@@ -11,6 +11,13 @@ namespace holdfast::core {
 
 // Shorter than TCP's first pause after a lost SYN, so that a healed path is found by a new dial.
 inline constexpr Duration kConnectTimeout = std::chrono::milliseconds(500);
+// The kernel drops a connection whose data goes unacknowledged, or unread, for this long. Left
+// alone, TCP would double its pauses, and resume minutes after a partition has healed.
+inline constexpr Duration kStallLimit = std::chrono::seconds(2);
+// On a congested network both limits grow, by so many times the extra delay of a round trip. The
+// second allows for two more of TCP's tries.
+inline constexpr int kSlacksToConnect = 2;
+inline constexpr int kSlacksToStall = 8;
 // Once the peer's kernel has answered, the path is sound and the process only slow or paused.
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 // A dialer that waits for its answer has nothing in flight, so TCP would never tell it that the
@@ -58,6 +65,8 @@ class Stream {
   virtual void say_goodbye() = 0;
   // Ends it as broken.
   virtual void give_up() = 0;
+  // Round trips take `slack` longer than usual. On a dial, call it at once or not at all.
+  virtual void allow_for(Duration /*slack*/) {}
 
   // Either end has said goodbye, or we have given up.
   [[nodiscard]] virtual bool is_leaving() const = 0;

@@ -21,7 +21,6 @@ constexpr double kAmpleBytes = 2 << 20;
 // its calls, as on a hot or starved node, must aim for more, or its window would close. That is for
 // calls of up to a packet, of which a few add little to any queue.
 constexpr Duration kMostDelayOfTinyCalls = 2 * kMostQueueDelay;
-constexpr uint64_t kPacketBytes = 1448;
 // A window grows only to this multiple of the demand, as room that is never used is untested.
 constexpr uint64_t kHeadroom = 4;
 constexpr Duration kLongestGap = kCallDeadline / 2;  // Between two oversize messages.
@@ -83,6 +82,8 @@ Time Window::review(Time now) {
   while (!flights_.empty() && now >= flights_.front().sent + overdue_after()) {
     Flight& flight = flights_.front();
     sample(flight, 2 * overdue_after());  // It has taken one already.
+    flight.is_late_small = flight.cost.track() == Track::kSmall;
+    late_small_ += flight.is_late_small ? 1 : 0;
     make_overdue(first_ticket_, flight);
   }
   if (now - needed_at_ >= kHalfLife) {
@@ -123,6 +124,11 @@ bool Window::has_its_share(Destination destination) const {
   return found != out_.end() && 2 * found->second.bytes >= size_;
 }
 
+uint64_t Window::flights_to(Destination destination) const {
+  const auto found = out_.find(destination);
+  return found != out_.end() ? found->second.flights : 0;
+}
+
 Window::Ticket Window::take(Cost cost, Destination destination, Time now, BaseDelays::Path path) {
   for (size_t index = 0; const uint64_t bytes : {cost.small, cost.bulk}) {
     used_[index] += bytes;
@@ -132,19 +138,24 @@ Window::Ticket Window::take(Cost cost, Destination destination, Time now, BaseDe
     }
     ++index;
   }
-  out_[destination].bytes += total(cost);
+  Out& out = out_[destination];
+  out.bytes += total(cost);
+  ++out.flights;
+  if (cost.track() == Track::kSmall) ++open_small_;
   round_.demand = std::max({round_.demand, used_[0], used_[1]});
   flights_.push_back({now, cost, destination, size_, path});
   return first_ticket_ + flights_.size() - 1;
 }
 
-void Window::on_answer(Ticket& ticket, Time now) {
+std::optional<Duration> Window::on_answer(Ticket& ticket, Time now) {
   now_ = now;
+  std::optional<Duration> in_network;
   if (is_open(ticket)) {
     const Flight& flight = flights_[ticket - first_ticket_];
     const Duration base = bases_->note(flight.path, now - flight.sent, now);
     const Duration queueing = std::min(now - flight.sent - base, 2 * overdue_after());
     sample(flight, queueing);
+    in_network = queueing - crossings_ * lateness_.usual();
     ++round_.answers;
     round_.bases += base;
     round_.queueing_of_answers += queueing;
@@ -160,6 +171,7 @@ void Window::on_answer(Ticket& ticket, Time now) {
     resize(std::min(size_, static_cast<uint64_t>(static_cast<double>(flight.window) * ratio)));
   }
   abandon(ticket);
+  return in_network;
 }
 
 void Window::set_aside(Ticket ticket) {
@@ -188,6 +200,8 @@ void Window::abandon(Ticket& ticket) {
 void Window::forget(const Flight& flight, bool was_overdue) {
   const auto out = out_.find(flight.destination);
   out->second.bytes -= total(flight.cost);
+  --out->second.flights;
+  late_small_ -= flight.is_late_small ? 1 : 0;
   if (was_overdue) out->second.overdue_bytes -= total(flight.cost);
   if (out->second.bytes == 0) out_.erase(out);
 }
@@ -201,6 +215,7 @@ void Window::sample(const Flight& flight, Duration queueing) {
 
 void Window::land(Flight& flight) {
   flight.open = false;
+  if (flight.cost.track() == Track::kSmall) --open_small_;
   used_[0] -= flight.cost.small;
   used_[1] -= flight.cost.bulk;
 }

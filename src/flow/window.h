@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "flow/base_delays.h"
 #include "flow/lateness.h"
@@ -55,7 +56,8 @@ class Window {
 
   Ticket take(Cost cost, Destination destination, Time now, BaseDelays::Path path = 0);
   // Both clear the ticket, and do nothing if it is clear. Only an answer says how long it took.
-  void on_answer(Ticket& ticket, Time now);
+  // Unless it was overdue, that returns how long the flight queued in the network.
+  std::optional<Duration> on_answer(Ticket& ticket, Time now);
   void abandon(Ticket& ticket);
   // The flight waits in a queue that is its destination's own, so from now on it counts only there.
   void set_aside(Ticket ticket);
@@ -76,6 +78,11 @@ class Window {
     return is_silent_ && now - answered_at_ >= kResendBackstop;
   }
   [[nodiscard]] size_t flights() const { return flights_.size(); }
+  // Those that take room in the network. An overdue one is taken for lost, unless it is congested.
+  [[nodiscard]] uint64_t small_flights() const {
+    return open_small_ + (is_congested_ ? late_small_ : 0);
+  }
+  [[nodiscard]] uint64_t flights_to(Destination destination) const;
   [[nodiscard]] Duration delay() const { return distance_ + queueing_; }  // The last round's mean.
   [[nodiscard]] Duration overdue_after() const { return kOverdueTargets * (distance_ + target_); }
 
@@ -89,6 +96,7 @@ class Window {
     uint64_t window;  // Its size then.
     BaseDelays::Path path;
     bool open = true;
+    bool is_late_small = false;  // Overdue on the small track, and not by being set aside.
   };
   // A round ends once the flights that were out at its start have.
   struct Round {
@@ -106,6 +114,7 @@ class Window {
   struct Out {
     uint64_t bytes = 0;
     uint64_t overdue_bytes = 0;  // Among those.
+    uint64_t flights = 0;
   };
 
   [[nodiscard]] uint64_t initial() const;
@@ -142,6 +151,8 @@ class Window {
   std::deque<Flight> flights_;  // Oldest first. The first is open.
   Ticket first_ticket_ = 1;
   Round round_;
+  uint64_t open_small_ = 0;
+  uint64_t late_small_ = 0;
   absl::flat_hash_map<Ticket, Flight> overdue_;
   absl::flat_hash_map<Destination, Out> out_;
 };

@@ -60,6 +60,7 @@ struct Context {
   }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
+  [[nodiscard]] Duration restraint() const { return congestion.restraint(congestion.peak(now)); }
   [[nodiscard]] Duration backstop() const {
     return kResendBackstop + std::min(slack(), kResendBackstop);
   }

@@ -386,7 +386,7 @@ class Membership::Roles {
   LastingLinks lasting_links_{context_, router_};
   Suspicions suspicions_{context_, timeouts_, heartbeats_, router_, isolation_, council_client_};
   Witness witness_{context_, timeouts_};
-  CoWatcher co_watcher_{context_, timeouts_};
+  CoWatcher co_watcher_{context_, timeouts_, heartbeats_};
   PathTests path_tests_{context_, router_, council_client_};
   Readmission readmission_{context_, council_client_};
   Recoveries recoveries_{context_, acceptor_, proposer_};
@@ -415,11 +415,15 @@ bool Membership::hears_nobody() { return roles_->active() && roles_->isolation_.
 
 std::vector<Rank> Membership::dead_to_declare() const { return roles_->closer_.dead_to_declare(); }
 
-void Membership::on_heard(Member from, Epoch epoch) {
+void Membership::on_heard(Member from, Epoch epoch, uint32_t packets) {
   Roles& roles = *roles_;
   if (roles.context_.view->has_abandoned(epoch)) return;
   roles.note_reachable(from);
-  roles.heartbeats_.on_heard(from);
+  const Time now = roles.context_.now;
+  roles.congestion_.note_arrival(packets, now);
+  if (const Duration late = roles.heartbeats_.on_heard(from); late > Duration{}) {
+    roles.congestion_.note(late, now);
+  }
   roles.suspicions_.on_heard(from);
   roles.co_watcher_.on_heard(from);
   roles.closer_.on_heard(from);

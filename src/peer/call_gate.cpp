@@ -13,6 +13,9 @@ constexpr Duration kLongestBreak = kCallDeadline / 8;
 // On a full link a few calls take so many times as long as the mean.
 constexpr int kSlowestPerMean = 3;
 constexpr Duration kScoutInterval = milliseconds(100);
+// What goes ahead has one deadline's seniority. The rest is most of a try that was turned away.
+constexpr Duration kSeniorityOfRepeat = kCallDeadline + kCallDeadline * 3 / 8;
+constexpr Duration kGapOfPassingRepeats = kCallDeadline / 4;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 
@@ -81,6 +84,20 @@ bool CallGate::is_scout(const Demand& demand) {
          is_ready(last_admitted_ + kScoutInterval + slack_for(4, context_.slack()));
 }
 
+// A light call that its caller has repeated at once passes the windows, but only one in a while.
+// A window that has closed, or is full of overdue calls, could otherwise refuse it again and again.
+bool CallGate::passes_as_repeat(const Demand& demand) {
+  return !demand.must_try && demand.began - demand.seniority > kSeniorityOfRepeat &&
+         limit_of(demand) == kSmallTrack && is_ready(next_repeat_at_);
+}
+
+// A range may have half of what slow start allows.
+bool CallGate::has_its_share_of_slow_start(const Demand& demand) {
+  const uint64_t bound = slow_start_.bound(context_.now);
+  return 2 * window_.small_flights() >= bound && limit_of(demand) == kSmallTrack &&
+         2 * window_.flights_to(destination_of(demand)) >= bound;
+}
+
 // A light call that goes ahead, and has waited as long as a whole call in all its tries, no longer
 // waits for its node. This rank's own window still bounds them.
 bool CallGate::is_starving(const Demand& demand) const {
@@ -91,12 +108,12 @@ bool CallGate::is_starving(const Demand& demand) const {
 // Whether the call waits for something of its own range's, which need not hold back others.
 bool CallGate::is_held(const Demand& demand) {
   if (!context_.view->serves(demand.range)) return true;
-  if (is_scout(demand)) return false;
+  if (is_scout(demand) || passes_as_repeat(demand)) return false;
   // A read that is sent again has waited at its hop already, and a rest could outlast it.
   const bool rests = demand.is_write || !demand.was_refused;
   const bool starves = is_starving(demand);
   return (!starves && window_.is_stuck(destination_of(demand))) ||
-         window_.has_its_share(destination_of(demand)) ||
+         window_.has_its_share(destination_of(demand)) || has_its_share_of_slow_start(demand) ||
          (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
          (!starves && kind_of(demand) != kBlock &&
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
@@ -169,7 +186,8 @@ void CallGate::withdraw(const Demand& demand) {
 }
 
 bool CallGate::has_room(Track track, uint64_t bytes) {
-  return is_ready(window_.room_at(track, bytes));
+  return is_ready(window_.room_at(track, bytes)) &&
+         (track != Track::kSmall || window_.small_flights() < slow_start_.bound(context_.now));
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
@@ -182,8 +200,13 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
 std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) {
   const Window::Cost cost = cost_of(demand);
   const bool scouts = is_scout(demand);
-  if (!scouts && !has_room(cost.track(), cost.small + cost.bulk)) return std::nullopt;
+  if (passes_as_repeat(demand)) {
+    next_repeat_at_ = context_.now + kGapOfPassingRepeats;
+  } else if (!scouts && !has_room(cost.track(), cost.small + cost.bulk)) {
+    return std::nullopt;
+  }
   last_admitted_ = context_.now;
+  window_.set_congested(context_.congestion.is_heavy(context_.now));
   Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
                 .is_scout = scouts};
   // Send a value of over half the window as a block, which can be cancelled if the links prove too
@@ -231,7 +254,9 @@ void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer
 }
 
 void CallGate::on_heard(Permit& permit) {
-  window_.on_answer(permit.ticket, context_.now);
+  if (const auto queueing = window_.on_answer(permit.ticket, context_.now)) {
+    slow_start_.on_answer(*queueing, deadlines_.size() - held_calls_, context_.now);
+  }
   permit.share.on_answer(context_.now);
   if (std::exchange(permit.is_scout, false) && !window_.is_silent()) node_windows_.start_afresh();
 }

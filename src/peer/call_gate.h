@@ -9,6 +9,7 @@
 #include "flow/answer_sizes.h"
 #include "flow/block_window.h"
 #include "flow/intake.h"
+#include "flow/slow_start.h"
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
@@ -77,9 +78,10 @@ class CallGate {
   // The call waits at a hop, so it holds back only calls to its own range.
   void set_aside(const Permit& permit) { window_.set_aside(permit.ticket); }
 
+  // If other answers are slow, the silence is a queue.
   [[nodiscard]] bool is_cut_off() {
     window_.review(context_.now);
-    return window_.is_cut_off(context_.now);
+    return window_.is_cut_off(context_.now) && context_.slack() < kHoldUp;
   }
   void start_afresh() { window_.start_afresh(); }
 
@@ -135,6 +137,8 @@ class CallGate {
   [[nodiscard]] Time end_of(bool is_patient, Time deadline) const;
   [[nodiscard]] std::pair<Time, uint64_t> first_to_end() const;
   bool is_scout(const Demand& demand);
+  bool passes_as_repeat(const Demand& demand);
+  bool has_its_share_of_slow_start(const Demand& demand);
   bool is_ready(Time ready_at);
   bool has_room(Track track, uint64_t bytes);
   std::optional<Permit> permit(const Demand& demand);
@@ -149,6 +153,7 @@ class CallGate {
   const Context& context_;
   const Router& router_;
   Window window_;
+  SlowStart slow_start_{context_.ranks_per_node()};
   BlockWindow blocks_;
   NodeWindows node_windows_{context_};
   Duration margin_{};
@@ -164,6 +169,7 @@ class CallGate {
   // smaller calls would take all the room, bit by bit.
   std::array<std::optional<size_t>, kLimits> owed_to_;
   Time last_admitted_;
+  Time next_repeat_at_;
   Triage triage_;
   // The first and the last time that a call had to wait, with no long break between.
   Time queue_began_;

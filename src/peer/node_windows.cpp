@@ -59,7 +59,7 @@ NodeWindows::Share NodeWindows::take(RangeId range, Window::Cost cost, Rank prim
                                             context_.lateness, context_.now, bases_);
   }
   entry.used = context_.now;
-  entry.window->set_congested(context_.congestion.peak(context_.now) > 2 * kMostQueueDelay);
+  entry.window->set_congested(context_.congestion.is_heavy(context_.now));
   entry.claims[static_cast<size_t>(cost.track())] = {};
   Share share;
   share.window_ = entry.window;

@@ -184,7 +184,7 @@ class Origin : private CallGate::Caller {
   WaitLinks wait_links_{context_};
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.
   Duration margin_ = -kWriteGrace;
-  Time margin_reviewed_;
+  Time margin_holds_until_;
   RestChecks rest_checks_{context_, router_};
   uint64_t last_number_ = 0;
   // By number. A call gets a new one when it is first sent, so numbers rise in that order.

@@ -9,6 +9,8 @@ namespace {
 // What a starved process takes to end a call and hand it over.
 constexpr Duration kEndingTime = std::chrono::microseconds(12);
 constexpr Duration kWidestMargin = kCallDeadline - kPromisedBound / 2;
+// Calls that were never sent end this much before those that were, which the margin must cover too.
+constexpr Duration kMarginHold = 2 * kWayBack;
 // Each look at the timers visits every call that has been sent.
 constexpr Duration kTimerGrain = milliseconds(2);
 
@@ -157,10 +159,8 @@ void Origin::on_view(const ViewNews& news) {
     }
   }
   if (context_.closed()) return;
-  // A failure explains the silence that has shrunk the window, unless other answers were slow too.
-  if (!woken.empty() && !news.down.empty() && context_.slack() < kHoldUp && gate_.is_cut_off()) {
-    gate_.start_afresh();
-  }
+  // A failure explains the silence that has shrunk the window.
+  if (!woken.empty() && !news.down.empty() && gate_.is_cut_off()) gate_.start_afresh();
   std::ranges::sort(woken);
   for (const uint64_t number : woken) {
     Pending& pending = sent_.at(number);
@@ -201,10 +201,11 @@ void Origin::on_link_broken(Rank peer) {
 Duration Origin::review_margin() {
   const Duration needed =
       3 * context_.lateness.at(context_.now) + kEndingTime * static_cast<int64_t>(unsent_.size());
-  const Duration least =
-      margin_ - (context_.now - std::exchange(margin_reviewed_, context_.now)) / 4;
-  return std::clamp(std::max(needed - (kPromisedBound - kCallDeadline), least), -kWriteGrace,
-                    kWidestMargin);
+  const Duration wanted = needed - (kPromisedBound - kCallDeadline);
+  const Duration least = margin_ - std::max(context_.now - margin_holds_until_, Duration{}) / 4;
+  margin_holds_until_ =
+      std::max(margin_holds_until_, context_.now + (wanted >= margin_ ? kMarginHold : Duration{}));
+  return std::clamp(std::max(wanted, least), -kWriteGrace, kWidestMargin);
 }
 
 Time Origin::tick() {

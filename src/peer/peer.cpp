@@ -18,6 +18,15 @@ constexpr size_t kMaxParked = size_t{1} << 16;
 // A view that takes longer than this to arrive finds the senders already trying again.
 constexpr Duration kParkedLife = std::chrono::seconds(1);
 
+// Tests of speed do not count, as their pace follows this count.
+uint32_t packets_of(const Message& message) {
+  const auto* control = std::get_if<MembershipMessage>(&message);
+  if (control != nullptr && std::holds_alternative<SpeedProbe>(*control)) return 0;
+  const auto* transfer = std::get_if<TransferMessage>(&message);
+  const auto* piece = transfer != nullptr ? std::get_if<Piece>(transfer) : nullptr;
+  return 1 + (piece != nullptr ? piece->bytes.size() / kPacketBytes : 0);
+}
+
 }  // namespace
 
 class Peer::Parts final : private RouterHost {
@@ -64,7 +73,7 @@ class Peer::Parts final : private RouterHost {
 
   void receive(Member from, Envelope&& envelope) {
     if (!is_rank(from.rank)) return;
-    membership.on_heard(from, envelope.epoch);
+    membership.on_heard(from, envelope.epoch, packets_of(envelope.message));
     if (auto* request = std::get_if<Request>(&envelope.message)) {
       request->note_arrival(context.now);
     }
@@ -389,6 +398,7 @@ bool Peer::replaced() const { return parts_->context.replaced(); }
 bool Peer::job_ended() const { return parts_->context.job_ended(); }
 std::vector<Rank> Peer::dead_to_declare() const { return parts_->membership.dead_to_declare(); }
 bool Peer::hears_nobody() { return parts_->membership.hears_nobody(); }
+Duration Peer::slack() const { return parts_->context.slack(); }
 Time Peer::awake() const { return parts_->context.awake(); }
 bool Peer::has_exited(Member who) const { return parts_->context.has_exited(who); }
 const View& Peer::view() const { return *parts_->context.view; }

@@ -43,6 +43,7 @@ class Peer {
   bool hears_nobody();                                      // As in Isolation.
   // As in Context.
   [[nodiscard]] Time awake() const;
+  [[nodiscard]] Duration slack() const;
   [[nodiscard]] bool has_exited(Member who) const;
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;

@@ -134,6 +134,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     Time due = peer_->flush();
     while (gateway_.advance()) due = peer_->flush();
     due = std::min(due, gateway_.due());
+    links_->set_slack(peer_->slack());
     if (peer_->replaced()) gateway_.close();
     // A drained process may run on for long, and a guest that it answered would look no further.
     if (peer_->view().state(self().rank).is_drained_out()) net_.identity.serving = false;

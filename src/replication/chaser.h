@@ -13,7 +13,7 @@ class Chaser {
   explicit Chaser(const Services& services) : services_(services) {}
 
   // Every follower has confirmed something new.
-  void on_progress() { waiting_since_ = one_finished_ = chase_at_ = kNever; }
+  void on_progress() { waiting_since_ = asked_at_ = one_finished_ = chase_at_ = kNever; }
   // The link to a follower that owes an answer broke.
   void on_link_lost();
   // Returns when to call again, or kNever if no follower owes an answer.
@@ -25,7 +25,9 @@ class Chaser {
   const Services& services_;
   Time waiting_since_ = kNever;  // For a follower, with no progress meanwhile.
   Time one_finished_ = kNever;   // When some follower first owed nothing in that wait.
+  Time asked_at_ = kNever;       // The start of that wait, or its last repeat.
   Time chase_at_ = kNever;
+  bool has_lost_link_ = false;
   Time each_asked_ = Time::min();  // When a chain was last given up. Nobody could finish before.
 };
 

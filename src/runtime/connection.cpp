@@ -54,6 +54,14 @@ void Connection::give_up() {
   deadline_.set(reactor_.now());
 }
 
+void Connection::allow_for(Duration slack) {
+  if (is_open()) {
+    keep_sending_for(socket_, kStallLimit + kSlacksToStall * slack);
+  } else if (stage_ == Stage::kConnecting && socket_) {
+    deadline_.set_after(kConnectTimeout + kSlacksToConnect * slack);
+  }
+}
+
 bool Connection::is_retransmitting() const { return is_backing_off(socket_); }
 SentPackets Connection::sent_packets() const { return core::sent_packets(socket_); }
 

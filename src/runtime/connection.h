@@ -54,6 +54,7 @@ class Connection final : public Watcher, public Stream {
   bool push(Envelope&& envelope) override;
   void say_goodbye() override;
   void give_up() override;
+  void allow_for(Duration slack) override;
   [[nodiscard]] bool is_leaving() const override { return said_goodbye_; }
   [[nodiscard]] bool has_parted() const override { return heard_goodbye_ && writer_.empty(); }
   [[nodiscard]] bool is_quiet() const override { return writer_.empty() && !reader_.mid_frame(); }

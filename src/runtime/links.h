@@ -28,6 +28,10 @@ class Links : Transport {
   // As in LinkPolicy.
   void send(Member to, const Address& address, Envelope&& envelope);
   void on_view(const std::vector<Rank>& suspended, LinkPolicy::MemberOf member_of);
+  void set_slack(Duration slack) {
+    policy_.set_time(reactor_.now());
+    policy_.set_slack(slack);
+  }
   void expedite(Member peer) { policy_.expedite(peer); }
   [[nodiscard]] LinkState state_of(Member peer) const { return policy_.state_of(peer); }
   [[nodiscard]] Time last_heard(Member peer) const { return policy_.last_heard(peer); }

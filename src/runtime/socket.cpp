@@ -6,14 +6,12 @@
 
 #include <cerrno>
 
+#include "flow/transport.h"
 #include "runtime/address.h"
 
 namespace holdfast::core {
 namespace {
 
-// The kernel drops a connection whose data goes unacknowledged, or unread, for this long. Left
-// alone, TCP would double its pauses, and resume minutes after a partition has healed.
-constexpr int kSilenceMilliseconds = 2000;
 // What one large segment holds, so that the kernel can still fill those.
 constexpr int kMostUnsentBytes = 64 << 10;
 // The kernel keeps a connection that sends nothing away from us for this long.
@@ -42,7 +40,7 @@ Descriptor tcp_socket(const Address& address) {
   if (!made) return made;
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceMilliseconds);
+  keep_sending_for(made, kStallLimit);
   avoid_pacing(made);
   return made;
 }

@@ -16,11 +16,10 @@ namespace holdfast::core {
 struct Heartbeat {
   Address address;      // The sender's, so that it can be told if a restart has replaced it.
   uint8_t started = 0;  // This many ranks before the sender on the ring are known to have started.
-  bool fast = false;    // The next one follows after half the usual period.
   bool hears_nobody = false;
-  uint16_t slack_ms = 0;  // The sender is slow, and asks for so much patience.
-  uint16_t queue_ms = 0;  // Its node's standing queue.
-  HOLDFAST_FIELDS(address, started, fast, hears_nobody, slack_ms, queue_ms)
+  uint16_t period_ms = 0;  // The next one follows after so long.
+  uint16_t slack_ms = 0;   // The sender is slow, and asks for so much patience.
+  HOLDFAST_FIELDS(address, started, hears_nobody, period_ms, slack_ms)
 };
 
 struct Probe {

@@ -268,11 +268,16 @@ TEST_F(Job, ASettleThatIsNeverSentLeavesTheWriteUnknown) {
   guest.leave();
 }
 
-TEST_F(Job, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
-  for (int rank = 1; rank < kRanks; ++rank) core::crash(ranks[rank]);
+// With retry_for, no get ends early and so makes room for the rest of the batch.
+TEST(LateBatch, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
+  core::TestJob job{5};
+  std::vector<Store> ranks =
+      job.open_stores([](Options& options) { options.retry_for = Seconds(2); });
+  for (size_t rank = 1; rank < ranks.size(); ++rank) core::crash(ranks[rank]);
   std::vector calls(5'000, Call::get("stuck"));
   calls.push_back(Call::settle(7).tagged(8));
-  const std::vector<Result> results = store().batch(calls);
+  const std::vector<Result> results = ranks[0].batch(calls);
+  for (Store& store : ranks) store.leave();
   EXPECT_THAT(results.rbegin()[1].message(), HasSubstr("before this call started"));
   EXPECT_EQ(results.back().status(), Status::kUnknown);
   EXPECT_EQ(results.back().ticket(), 7);

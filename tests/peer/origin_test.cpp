@@ -43,6 +43,14 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     }
   }
 
+  // Takes the origin past slow start, so that it sends `count` calls at once.
+  void warm_up(size_t count) {
+    start(Op::kGet, count);
+    origin_.tick();
+    while (!sent_.empty()) answer(take_sent());
+    ends_.clear();
+  }
+
   // Ticks only when the origin asks for it.
   void pass(Duration span) {
     const Time end = context_.now + span;
@@ -127,6 +135,32 @@ TEST_F(Unanswered, ACrowdOfCallsEndsWithHalfThePromisedTimeLeftToHandThemOver) {
   EXPECT_EQ(ended(Status::kUnavailable), 100'000);
 }
 
+TEST_F(Unanswered, ABurstAfterIdlenessBeginsWithAFewCallsAndGrowsWithEachPromptAnswer) {
+  warm_up(300);
+  pass(20s);
+  start(Op::kGet, 300);
+  pass(1ms);
+  const std::vector<Request> first = take_sent();
+  EXPECT_LE(first.size(), 16);
+  answer(first);
+  EXPECT_GE(take_sent().size(), 6 * first.size());
+}
+
+TEST_F(Unanswered, ARepeatedCallPassesAWindowThatOverdueCallsHaveClosed) {
+  start(Op::kPut, 3000);
+  submit({Op::kPut, remote_key()});
+  const auto was_sent = [&] {
+    return std::ranges::count(take_sent(), remote_key(), &Request::key) > 0;
+  };
+  pass(kCallDeadline);
+  ASSERT_FALSE(was_sent());
+  start(Op::kPut, 300);
+  pass(1ms);
+  submit({Op::kPut, remote_key()});
+  pass(1ms);
+  EXPECT_TRUE(was_sent());
+}
+
 TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {
   start(Op::kGet, 10);
   pass(kCallDeadline - 1ms);
@@ -193,6 +227,7 @@ TEST_F(Unanswered, ABacklogDrainsInAFewRoundTripsOnceAnswersComeAgain) {
 }
 
 TEST_F(Unanswered, AFailoverSendsItsCallsAgainAtOnce) {
+  warm_up(300);
   start(Op::kGet, 300);
   const std::vector<Request> first = take_sent();
   const Rank failed = std::ranges::max(first, {}, &Request::target).target;
@@ -223,6 +258,7 @@ TEST_F(Unanswered, AFailoverDoesNotWaitForAWindowThatSilenceHasClosed) {
 }
 
 TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {
+  warm_up(300);
   size_t sent = 0;
   for (int round = 0; round < 3; ++round) {
     start(Op::kGet, 20);
@@ -236,6 +272,7 @@ TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {
 }
 
 TEST_F(Unanswered, FewSlowCallsAreSentAgainOrSettledWhileTheirLinksAreOpen) {
+  warm_up(300);
   start(Op::kPut, 300);
   const std::vector<Request> slow = take_sent();
   ASSERT_EQ(slow.size(), 300);

@@ -76,6 +76,30 @@ TEST(Admission, ASlowNodeThatCarriesItsLoadIsNotRationed) {
   EXPECT_EQ(report["probes"]["over_2_s"], 0) << report;
 }
 
+// Eight machines of four nodes are offered five times what they can serve.
+TEST(Admission, TwoWeakMachinesInAnOverloadAreNotTakenForSilentAndCostOnlyTheirShare) {
+  const Report report =
+      run_overload({.nodes = 32,
+                    .ranks_per_node = 4,
+                    .domains = 8,
+                    .copies = 5,
+                    .link = {.packets = 2000, .queue_ms = 200, .packet_bytes = 60'000, .nodes = 4},
+                    .value_bytes = 64,
+                    .get_share = 0.8,
+                    .light_calls = 1,
+                    .warm_up = 8,
+                    .rate = 5000,
+                    .seconds = 8,
+                    .link_slowdown = 2,
+                    .slow_links = 2,
+                    .slow_from = 0,
+                    .slow_seconds = 8});
+  ASSERT_TRUE(report["ok"]) << report;
+  EXPECT_EQ(report["rare_paths"].value("accused_silent", 0), 0) << report;
+  EXPECT_GT(report["flood"]["goodput"], 800) << report;
+  EXPECT_LT(report["flood"]["unknown_share"], 0.01) << report;
+}
+
 TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
   const Report report = run_overload({.nodes = 16,
                                       .ranks_per_node = 8,
@@ -86,7 +110,7 @@ TEST(Admission, ARepeatedCallIsServedOnARankWhoseWindowHasClosed) {
                                       .light_calls = 1,
                                       .probes = 1,
                                       .warm_up = 5,
-                                      .rate = 12000,
+                                      .rate = 15000,
                                       .seconds = 20});
   ASSERT_GT(report["flood"]["unavailable"], report["flood"]["done"]) << report;
   EXPECT_LT(report["probes"]["longest_s"], 4) << report;

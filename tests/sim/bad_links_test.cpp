@@ -32,6 +32,25 @@ TEST_P(BadLinks, AChassisReturnsToFullLinksWithoutAStorm) {
   EXPECT_LT(job.cluster.count("ballot_outbid"), 20U);
 }
 
+TEST_P(BadLinks, AChassisRegainsItsSeatsWithoutEverySeatProbingEveryOther) {
+  struct Asks : Observer {
+    void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+      const auto* control = std::get_if<MembershipMessage>(&envelope.message);
+      count += control != nullptr && std::holds_alternative<AskWitness>(*control) ? 1 : 0;
+    }
+    uint32_t count = 0;
+  } asks;
+  BusyJob job(kFullLinks, GetParam());
+  job.pass(3s);
+  job.excuse(job.domain(1));
+  job.faults.apply(FaultKind::kPartition, job.domain(1), 20s);
+  job.pass(20s);
+  job.cluster.watch(asks);
+  job.pass(15s);
+  EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_LT(asks.count, 80U);
+}
+
 TEST_P(BadLinks, FullLinksAtHalfSpeedSuspendNobody) {
   BusyJob job(kFullLinks, GetParam());
   job.pass(3s);

@@ -85,9 +85,11 @@ void CouncilUpkeep::review() {
     probes_ = 0;
   }
   for (const Member who : unconfirmed_) call(who);
-  // A restarted rank is in the view a moment before it listens.
+  // A restarted rank is in the view a moment before it listens. But asking again before slow
+  // answers can have come would soon have every seat probe every other, in the midst of a failover.
+  const Duration retry = kProbeRetry + slack_for(2, context_.slack()) + context_.restraint();
   const Duration pause =
-      unconfirmed_.empty() ? kSeatReviewPeriod : doubled(kProbeRetry, probes_++, kSeatReviewPeriod);
+      unconfirmed_.empty() ? kSeatReviewPeriod : doubled(retry, probes_++, kSeatReviewPeriod);
   review_at_ = std::min(last_call_.due(), recent_.empty() && seats_.empty() ? kNever : now + pause);
 }
 

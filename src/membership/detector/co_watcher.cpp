@@ -29,6 +29,9 @@ Members co_watchers_of(const View& view, Rank asker, Rank suspect) {
 
 void CoWatcher::on_ask(Member asker, const AskCoWatcher& ask) {
   if (asks_.size() == kMaxAsks || !context_.view->is_current(ask.suspect)) return;
+  if (heartbeats_.awaits_stretched_beat(context_.layout().node_of(ask.suspect.rank))) {
+    return context_.send(asker, NodeHeard{ask.suspect, ask.stamp});
+  }
   // What a slow rank reads next may have been sent before the node failed.
   asks_.push_back({asker, ask.suspect, ask.stamp, context_.now + timeouts_.own_slack(),
                    context_.now + milliseconds(ask.for_ms)});

@@ -4,6 +4,7 @@
 
 #include "membership/context.h"
 #include "membership/detector/detector_timeouts.h"
+#include "membership/detector/heartbeats.h"
 
 namespace holdfast::core {
 
@@ -17,8 +18,8 @@ Members co_watchers_of(const View& view, Rank asker, Rank suspect);
 // heartbeat that is late still arrives. Only a node that has failed is heard by nobody.
 class CoWatcher {
  public:
-  CoWatcher(const Context& context, const DetectorTimeouts& timeouts)
-      : context_(context), timeouts_(timeouts) {}
+  CoWatcher(const Context& context, const DetectorTimeouts& timeouts, const Heartbeats& heartbeats)
+      : context_(context), timeouts_(timeouts), heartbeats_(heartbeats) {}
 
   void on_ask(Member asker, const AskCoWatcher& ask);
   void on_heard(Member from);
@@ -34,6 +35,7 @@ class CoWatcher {
 
   const Context& context_;
   const DetectorTimeouts& timeouts_;
+  const Heartbeats& heartbeats_;
   std::vector<Ask> asks_;
 };
 

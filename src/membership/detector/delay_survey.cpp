@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "membership/detector/detector_timeouts.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr uint32_t kLeastRoundsInPeriod = 3;
 constexpr Duration kShortestSurveyGap = milliseconds(10);
 constexpr uint32_t kLeastPacketsCounted = 10;  // So that one or two are not a heavy loss.
 constexpr int kRoundTripsPerProbe = 4;
+constexpr Duration kTcpTimeout = milliseconds(200);
 
 Duration lower_median(std::vector<Duration> all) {
   std::ranges::sort(all);
@@ -36,7 +39,9 @@ DelaySurvey::DelaySurvey(const Context& context, PacketCounts& packets, const Me
 void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   const auto subject = std::ranges::find(subjects_, from, &Subject::who);
   if (subject == subjects_.end() || time_of(answer.stamp) != subject->asked) return;
+  const bool had_timeout = subject->round_trip >= kTcpTimeout;
   subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
+  if (had_timeout && subject->round_trip < kMostQueueDelay) ++subject->stalls;
   const Activity& latest = *answer.activity;
   const std::optional<Activity> previous = std::exchange(subject->reading, latest);
   if (!previous) subject->got_before = {latest.sent, latest.resent};
@@ -47,6 +52,10 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
     } else {
       subject->while_late.add(*previous, latest);
     }
+  }
+  // A fault begins within the first late period, and what the node did before must not acquit it.
+  if (subject->late_periods == 1 && !std::exchange(subject->has_dropped_onset, true)) {
+    subject->while_late = {};
   }
   if (!is_far_later(subject->round_trip, usual_wait_)) return;
   ++subject->late_answers;
@@ -123,7 +132,14 @@ Time DelaySurvey::tick() {
   }
   usual_wait_ = lower_median(waits);
   if (++rounds_ >= kLeastRoundsInPeriod && now >= period_began_ + kSurveyPeriod) end_period();
-  const Duration gap = kRoundTripsPerProbe * std::ssize(subjects_) * usual_wait_;
+  // Several nodes that are late at once probably share a full link, where probes displace calls.
+  const int64_t late =
+      std::ranges::count_if(waits, [&](Duration wait) { return is_far_later(wait, usual_wait_); });
+  const int64_t others = std::max<int64_t>(late - 1, 0);
+  const Duration restraint =
+      restraint_of_inquiry(context_.congestion.restraint(std::ranges::max(waits)));
+  const Duration gap = std::max(kRoundTripsPerProbe * std::ssize(subjects_) * usual_wait_,
+                                others * others * restraint / 4);
   return round_at_ = now + std::clamp(gap, kShortestSurveyGap, longest_gap_);
 }
 

@@ -25,9 +25,11 @@ class DelaySurvey {
     SentPackets got_before;     // From it, at its first answer.
     uint32_t late_periods = 0;  // One bit for each, the latest lowest.
     uint32_t late_answers = 0;
+    uint32_t stalls = 0;   // Answers that took one of TCP's timeouts, before one that met no queue.
     Duration mean_wait{};  // In the last period.
     Effort while_late;     // What it did while probes waited for it.
 
+    bool has_dropped_onset = false;
     Time asked = kNever;  // Each has one probe under way at most.
     Duration round_trip{};
     Duration waited{};  // Summed over this period's rounds.
@@ -35,8 +37,11 @@ class DelaySurvey {
     std::optional<Activity> before_late_answer;  // The reading before `reading`, if that was late.
 
     [[nodiscard]] bool was_mostly_late() const;
-    // One that has stopped answering is left to the detectors of silence and of cuts.
-    [[nodiscard]] bool is_late() const { return was_mostly_late() && late_answers >= 2; }
+    // One that has stopped answering is left to the detectors of silence and of cuts. Without a
+    // reading of its effort, a busy node would pass for one that does nothing.
+    [[nodiscard]] bool is_late() const {
+      return was_mostly_late() && late_answers >= 2 && !while_late.is_empty();
+    }
     [[nodiscard]] bool is_prompt() const { return !was_mostly_late() && late_periods % 2 == 0; }
   };
 

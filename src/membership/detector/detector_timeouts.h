@@ -5,6 +5,12 @@
 
 namespace holdfast::core {
 
+// Holding back an inquiry delays the news of a real fault. So it is done only where the restraint
+// is long, which means that the inquiry would take a good part of a second's packets.
+constexpr Duration restraint_of_inquiry(Duration restraint) {
+  return std::max(2 * restraint - Congestion::kMostRestraint, Duration::zero());
+}
+
 // Lengthens the detector's timeouts while silence is more likely to mean slowness than failure.
 // The two ranks concerned have a say, each by its own round trips and its own late timers, so
 // trouble in one place does not slow detection in another.

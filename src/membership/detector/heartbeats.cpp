@@ -39,19 +39,27 @@ Heartbeats::Heartbeats(const Context& context, const DetectorTimeouts& timeouts,
   on_view();
 }
 
-void Heartbeats::on_heard(Member from) {
+Duration Heartbeats::on_heard(Member from) {
   last_heard_ = context_.now;
-  if (++heard_since_review_ == kBusyMessages) fast_ = true;
-  for (Watch& watch : watches_) {
-    if (watch.who == from) watch.expected = context_.now + watch.period;
-  }
+  const auto watch = std::ranges::find(watches_, from, &Watch::who);
+  if (watch == watches_.end()) return {};
+  const Duration late = context_.now - std::exchange(watch->expected, context_.now + watch->period);
+  return late > kOverdue + timeouts_.slack(watch->slack) && late < allowance(*watch) ? late
+                                                                                     : Duration{};
+}
+
+Duration Heartbeats::allowance(const Watch& watch) const {
+  const Duration restraint = restraint_of_inquiry(context_.restraint());
+  return kOverdue + std::max(timeouts_.slack(watch.slack), restraint);
 }
 
 void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
   const auto watch = std::ranges::find(watches_, from, &Watch::who);
   if (watch == watches_.end()) return;
-  watch->period = heartbeat.fast ? kFastPeriod : kHeartbeatPeriod;
+  // A canvass sends heartbeats too, which name no period.
+  if (heartbeat.period_ms > 0) watch->period = milliseconds(heartbeat.period_ms);
   watch->expected = context_.now + watch->period;
+  watch->heard = context_.now;
   watch->slack = milliseconds(heartbeat.slack_ms);
   if (heartbeat.hears_nobody) suspicions_.open(from, Doubt::kDeaf);
   if (started_ < kMaxStarted) note_started(from, heartbeat.started);
@@ -61,7 +69,7 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
 
 // A pacemaker wakes twice as often as the others, so the duty moves along the ring each second.
 bool Heartbeats::sets_pace() const {
-  if (fast_ || watches_.empty()) return true;
+  if (period_ != kHeartbeatPeriod || watches_.empty()) return true;
   const uint32_t spacing = std::min(kPacemakerSpacing, context_.layout().size());
   const auto turn = static_cast<uint32_t>((context_.now - opened_) / seconds(1));
   return context_.view->ring().position(context_.self.rank) % spacing == turn % spacing;
@@ -108,19 +116,20 @@ void Heartbeats::on_own_pause() {
 }
 
 void Heartbeats::beat() {
+  // On a full link of few packets, heartbeats at the usual rate would take a third of them.
+  const bool is_busy = context_.congestion.packets_a_second() >= kBusyMessages;
+  period_ = std::max(is_busy ? kFastPeriod : kHeartbeatPeriod, context_.restraint() / 2);
   for (const Member watcher : watchers_) send_heartbeat(watcher);
   last_beat_ = context_.now;
-  next_beat_ = last_beat_ + (fast_ ? kFastPeriod : kHeartbeatPeriod) +
-               (sets_pace() ? Duration::zero() : kSpareDelay);
+  next_beat_ = last_beat_ + period_ + (sets_pace() ? Duration::zero() : kSpareDelay);
 }
 
 void Heartbeats::send_heartbeat(Member to) {
   const auto in_ms = [](Duration delay) {
     return static_cast<uint16_t>(std::min<int64_t>(delay / milliseconds(1), UINT16_MAX));
   };
-  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_, fast_,
-                              hears_nobody(), in_ms(timeouts_.own_slack()),
-                              in_ms(context_.congestion.standing_queue(context_.now))});
+  context_.send(to, Heartbeat{context_.view->state(context_.self.rank).address, started_,
+                              hears_nobody(), in_ms(period_), in_ms(timeouts_.own_slack())});
 }
 
 Time Heartbeats::tick() {
@@ -132,7 +141,11 @@ Time Heartbeats::tick() {
   }
   Time next = next_beat_;
   for (Watch& watch : watches_) {
-    const Duration overdue = kOverdue + timeouts_.slack(watch.slack);
+    const Duration overdue = allowance(watch);
+    if (now >= watch.expected + overdue) {
+      // The heartbeat may be behind a long message, whose bytes say as much.
+      watch.expected = std::max(watch.expected, context_.host.last_heard(watch.who) + watch.period);
+    }
     if (now >= watch.expected + overdue) {
       watch.expected = now + kHeartbeatPeriod;
       if (!may_be_starting(watch.who)) suspicions_.open(watch.who, Doubt::kOverdue);
@@ -144,7 +157,6 @@ Time Heartbeats::tick() {
 
 void Heartbeats::review() {
   next_review_ = context_.now + kReviewPeriod;
-  fast_ = std::exchange(heard_since_review_, 0) >= kBusyMessages;
   // This finds a port that has closed, and tells a rank that was cut off where to fetch views.
   for (const Member who : silent_) send_heartbeat(who);
   // After a long absence, the watchers in this rank's view may be gone. Anyone else will do to
@@ -163,6 +175,13 @@ bool Heartbeats::watches(Member who) const {
 Duration Heartbeats::slack_asked_by(Member who) const {
   const auto watch = std::ranges::find(watches_, who, &Watch::who);
   return watch == watches_.end() ? Duration::zero() : watch->slack;
+}
+
+bool Heartbeats::awaits_stretched_beat(NodeId node) const {
+  return std::ranges::any_of(watches_, [&](const Watch& watch) {
+    return watch.period > kHeartbeatPeriod && context_.layout().node_of(watch.who.rank) == node &&
+           context_.now < watch.heard + watch.period;
+  });
 }
 
 bool Heartbeats::may_be_starting(Member who) const {

@@ -14,7 +14,8 @@ class Heartbeats {
  public:
   Heartbeats(const Context& context, const DetectorTimeouts& timeouts, Suspicions& suspicions);
 
-  void on_heard(Member from);
+  // Returns how late it is, if only restraint has kept this rank from finding that out by a probe.
+  Duration on_heard(Member from);
   void on_heartbeat(Member from, const Heartbeat& heartbeat);
   void on_view();
   // This rank was not running, so what it has not heard counts for nothing.
@@ -26,6 +27,8 @@ class Heartbeats {
   [[nodiscard]] bool watches(Member who) const;
   // What `who` asked for in its last heartbeat, if that came to this rank.
   [[nodiscard]] Duration slack_asked_by(Member who) const;
+  // Whether a rank there has put its next heartbeat off, and is still on time.
+  [[nodiscard]] bool awaits_stretched_beat(NodeId node) const;
   // Whether `who` may be silent only because it is still starting.
   [[nodiscard]] bool may_be_starting(Member who) const;
   [[nodiscard]] bool hears_nobody() const;
@@ -36,11 +39,13 @@ class Heartbeats {
     Time expected;
     Duration period = kHeartbeatPeriod;
     Duration slack{};
+    Time heard = Time::min();  // Its last heartbeat.
   };
 
   void send_heartbeat(Member to);
   void review();
   void note_started(Member from, uint32_t started_before_it);
+  [[nodiscard]] Duration allowance(const Watch& watch) const;
   [[nodiscard]] bool sets_pace() const;
 
   const Context& context_;
@@ -55,8 +60,7 @@ class Heartbeats {
   Time last_beat_ = Time::min();
   Time next_beat_;
   Time next_review_;
-  uint32_t heard_since_review_ = 0;
-  bool fast_ = false;
+  Duration period_ = kHeartbeatPeriod;  // As in the last heartbeat.
   // As in Heartbeat::started.
   uint8_t started_ = 0;
 };

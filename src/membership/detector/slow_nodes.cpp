@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "membership/council/council_client.h"
+#include "membership/detector/detector_timeouts.h"
 #include "membership/view/spokesmen.h"
 
 namespace holdfast::core {
@@ -230,6 +231,12 @@ void SlowNodes::end_inquiry() {
 
 Time SlowNodes::tick_inquiry() {
   if (!context_.view->is_up(context_.self)) inquiry_.reset();
+  // Behind its own full link this rank would find all nodes late, and its probes displace calls.
+  if (context_.congestion.own_peak(context_.now) > kMostQueueDelay &&
+      restraint_of_inquiry(context_.restraint()) > Duration::zero()) {
+    inquiry_.reset();
+    hold_ups_.clear();
+  }
   if (!inquiry_ && !hold_ups_.empty() && context_.now >= pass_on_at_) pass_on_hold_ups();
   if (!inquiry_) return kNever;
   const Time next = inquiry_->tick(!is_trying());

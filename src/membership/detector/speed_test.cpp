@@ -19,12 +19,13 @@ constexpr Duration kLongestGapToReturn = milliseconds(150);
 
 // On Ethernet a small packet costs at most as much as a standard frame. A tunnel with larger
 // packets may spend as long on each, whatever its size. But that excuses no queue which is longer
-// than flow control ever keeps.
+// than flow control ever keeps, and no stalls on a link without a queue.
 uint64_t packet_cost(const SpeedTest::Suspect& suspect) {
   constexpr uint32_t kFrame = 1500;
   constexpr uint32_t kLargestJumboFrame = 9216;
   const uint32_t mtu = suspect.effort.mtu();
-  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp ? mtu : kFrame;
+  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp && !suspect.keeps_stalling ? mtu
+                                                                                       : kFrame;
 }
 
 bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer) {
@@ -104,7 +105,7 @@ void SpeedTest::end_survey() {
     const bool is_tried = plan_.tried && each.who == plan_.tried->by;
     if (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late()) {
       suspects_.push_back({each.who, each.while_late, std::max(each.mean_wait, Duration(1)),
-                           survey_.loss_of(each) >= kHeavyLoss});
+                           survey_.loss_of(each) >= kHeavyLoss, each.stalls >= 2});
       if (context_.remoteness_of(each.who.rank) == Remoteness::kSameMachine) {
         suspects_.back().effort.forget_link();
       }

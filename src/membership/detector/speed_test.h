@@ -52,6 +52,7 @@ class SpeedTest {
     Effort effort;
     Duration wait{};  // Zero if it was not late, and the effort is that of a trial.
     bool is_lossy = false;
+    bool keeps_stalling = false;
   };
   // Once the test is over, the slow nodes.
   [[nodiscard]] const std::vector<Suspect>& slow() const { return suspects_; }

@@ -1,5 +1,6 @@
 #include "membership/detector/suspicions.h"
 
+#include "flow/transport.h"
 #include "membership/council/council_client.h"
 #include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
@@ -12,9 +13,12 @@ constexpr size_t kMaxSuspicions = 64;
 constexpr uint32_t kMaxSuspicionDepth = 8;
 constexpr uint32_t kQuickRounds = 4;
 constexpr int kAnswersAllowed = 3;
+constexpr int kWaitsPerOverflow = 4;
 // A rank that runs, on a node that answers, has only bad connections. By then TCP has resent what
 // they held, or they have been replaced.
 constexpr Duration kRunningRankWait = seconds(2);
+// TCP resends a probe by itself. Another is needed only if the far end has dropped the connection.
+constexpr Duration kProbeInterval = seconds(1);
 constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
@@ -47,9 +51,11 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   if (!context_.view->is_current(suspect) || heartbeats_.may_be_starting(suspect)) return;
   Suspicion* suspicion = start(suspect, 0);
   if (suspicion == nullptr) return;
+  suspicion->watcher.reset();
+  suspicion->is_deaf = suspicion->is_deaf || doubt == Doubt::kDeaf;
   suspicion->missed = suspicion->missed || doubt != Doubt::kBlocks;
   suspicion->needs_answer = suspicion->needs_answer || doubt != Doubt::kOverdue;
-  if (doubt == Doubt::kOverdue && suspicion->rounds == 0) suspicion->ask_at = context_.now;
+  if (doubt == Doubt::kOverdue && !suspicion->node) suspicion->ask_at = context_.now;
 }
 
 void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
@@ -139,6 +145,7 @@ void Suspicions::on_refused(Member peer) {
   }
   if (suspicion == nullptr || suspicion->refused) return;
   suspicion->refused = true;
+  suspicion->watcher.reset();
   suspicion->node.reset();
   suspicion->may_run = false;
   suspicion->ask_at = context_.now;
@@ -168,14 +175,21 @@ bool Suspicions::is_stuck() const {
 Time Suspicions::tick() {
   const Time now = context_.now;
   if (isolation_.is_cut_off()) close_if([](const Suspicion& /*any*/) { return true; });
+  forget_orphans_with_watchers();
   Time next = kNever;
   // By index, because asking may start further suspicions.
   for (size_t index = 0; index < suspicions_.size(); ++index) {  // NOLINT(modernize-loop-convert)
-    if (now >= std::min(suspicions_[index].probe_at, suspicions_[index].ask_at)) {
-      suspicions_[index].probe_at = kNever;
-      context_.send(suspicions_[index].suspect, Probe{stamp_of(now)});
+    Suspicion& due = suspicions_[index];
+    const Suspicion* watcher = due.watcher ? find(*due.watcher) : nullptr;
+    if (watcher != nullptr && watcher->seems_slow()) continue;
+    const bool is_on_its_way =
+        now < due.probed + kProbeInterval && context_.is_linked(due.suspect.rank);
+    if (now >= due.probe_at || (now >= due.ask_at && !is_on_its_way)) {
+      due.probe_at = kNever;
+      due.probed = now;
+      context_.send(due.suspect, Probe{stamp_of(now)});
     }
-    if (now >= suspicions_[index].ask_at) ask_witnesses(suspicions_[index]);
+    if (now >= due.ask_at) ask_witnesses(due);
     Suspicion& suspicion = suspicions_[index];
     next = std::min({next, judge(suspicion), suspicion.probe_at, suspicion.ask_at});
   }
@@ -207,9 +221,8 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   const Time now = context_.now;
   const Member suspect = suspicion.suspect;
   // Each new witness dials the suspect, so those that have answered stay.
-  if (!std::exchange(suspicion.witness_answered, false)) {
-    suspicion.witnesses = witnesses_for(suspect.rank, suspicion.rounds);
-  }
+  const bool was_answered = std::exchange(suspicion.witness_answered, false);
+  if (!was_answered) suspicion.witnesses = witnesses_for(suspect.rank, suspicion.rounds);
   const Members witnesses = suspicion.witnesses;
   for (const Member witness : witnesses) ask(witness, suspect);
   if (suspicion.may_run) ask(*suspicion.node->first_heard(), suspect);
@@ -221,18 +234,34 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
     suspicion.finding = suspicion.refused ? Finding::kRefuses : Finding::kSilent;
   }
   const Duration round = kWitnessWait + slack_for_answer(suspect) + kRoundMargin;
-  suspicion.ask_at =
-      now + (suspicion.rounds < kQuickRounds ? round : std::max(round, kSlowestRound));
+  // Quick rounds are for finding a witness that is alive, about a node that may not be.
+  const bool hurries = suspicion.rounds < kQuickRounds && !was_answered && !suspicion.seems_slow();
+  suspicion.ask_at = now + (hurries ? round : std::max(round, kSlowestRound));
   ask_co_watchers(suspicion);
   suspicion.first_asked = std::min(suspicion.first_asked, now);
   if (suspicion.rounds++ > 0) return;
   context_.count("witnesses_asked");
+  if (suspicion.depth < kMaxSuspicionDepth && !suspicion.needs_answer) {
+    doubt_orphans(suspect, suspicion.depth + 1);
+  }
+}
 
-  // If the suspect has failed, nobody is watching the ranks that it watched.
-  const uint32_t depth = suspicion.depth + 1;
-  if (depth > kMaxSuspicionDepth || suspicion.needs_answer) return;
-  for (const Member orphan : watched_by(*context_.view, suspect.rank)) {
-    if (!heartbeats_.may_be_starting(orphan)) start(orphan, depth);
+// If the watcher has failed, nobody is watching the ranks that it watched.
+void Suspicions::doubt_orphans(Member watcher, uint32_t depth) {
+  for (const Member orphan : watched_by(*context_.view, watcher.rank)) {
+    if (heartbeats_.may_be_starting(orphan) || find(orphan) != nullptr) continue;
+    if (Suspicion* suspicion = start(orphan, depth)) suspicion->watcher = watcher;
+  }
+}
+
+// Otherwise one late heartbeat on a full link would set off inquiries all along the ring.
+void Suspicions::forget_orphans_with_watchers() {
+  const auto is_watched = [&](const Suspicion& each) {
+    return each.watcher && context_.view->is_up(*each.watcher) && find(*each.watcher) == nullptr;
+  };
+  for (auto found = std::ranges::find_if(suspicions_, is_watched); found != suspicions_.end();
+       found = std::ranges::find_if(suspicions_, is_watched)) {
+    close_if([orphan = found->suspect](const Suspicion& each) { return each.suspect == orphan; });
   }
 }
 
@@ -284,26 +313,30 @@ Time Suspicions::judge_death(Suspicion& suspicion) {
 }
 
 Time Suspicions::judge(Suspicion& suspicion) {
+  suspicion.slack = std::max(suspicion.slack, slack_for_answer(suspicion.suspect));
   if (!suspicion.finding) return kNever;
   if (suspicion.refused && suspicion.finding == Finding::kRefuses) return judge_death(suspicion);
   if (suspicion.accused) return kNever;
   const std::optional<NodeCheck>& node = suspicion.node;
   Duration wait = kWitnessWait;
-  // A rank that only holds up a range has a watcher, which would be the first to find it silent.
-  if (suspicion.only_blocks() || suspicion.may_run) wait = kRunningRankWait;
+  const Time began = node ? node->began() : suspicion.first_asked;
+  const Time heard =
+      std::max(suspicion.witness_heard_node, node_last_heard(context_, suspicion.suspect.rank));
+  if (suspicion.may_run) wait = kRunningRankWait;
+  // A rank that only holds up a range is left to its watcher and to the path tests, for as long as
+  // anybody hears its node.
+  if (!node) wait = std::max(heard, began) - began + kRunningRankWait;
   // Once a sibling has answered, it has the last word. And a deaf node is heard too.
-  if (node && !node->first_heard() && !suspicion.needs_answer) {
-    const Time heard =
-        std::max(suspicion.witness_heard_node, node_last_heard(context_, suspicion.suspect.rank));
+  if (node && !node->first_heard() && !suspicion.is_deaf && heard > began) {
     // The witnesses' next reports say whether it is still sending.
-    if (heard > node->began()) {
-      wait = std::min(heard - node->began() + kSlowestRound + kRoundMargin, kRunningRankWait);
-    }
+    wait = std::min(heard - began + kSlowestRound + kRoundMargin, kRunningRankWait);
   }
   // Where few probes vouch for the silence, they may all be waiting for TCP to resend a packet.
   const bool many_probes = node && node->is_silent() && node->is_broad();
-  wait += (many_probes ? 1 : kAnswersAllowed) * slack_for_answer(suspicion.suspect);
-  const Time began = node ? node->began() : suspicion.first_asked;
+  const int answers = many_probes ? 1 : kAnswersAllowed;
+  wait += (suspicion.may_run ? kSlacksToStall : answers) * suspicion.slack;
+  // Flow control keeps no queue that long. It has overflowed, and TCP backs off for seconds.
+  wait += kWaitsPerOverflow * std::max(suspicion.slack - kHoldUp, Duration{});
   const Time due = began + wait;
   if (context_.now < due) return due;
   accuse(suspicion, false, node && node->is_silent());

@@ -60,7 +60,11 @@ class Suspicions {
     uint32_t rounds = 0;
     uint32_t breaks = 0;
     uint32_t depth = 0;  // How many suspected watchers lie between this rank and the suspect.
+    std::optional<Member> watcher;  // Set while it is doubted only because its watcher is.
+    Time probed = Time::min();
+    Duration slack{};  // The most so far, as TCP backs off for long after a queue has drained.
     bool needs_answer = false;
+    bool is_deaf = false;
     bool missed = false;  // Its heartbeat is overdue, or it is deaf.
     bool refused = false;
     std::optional<Finding> finding;  // The latest testimony.
@@ -73,6 +77,11 @@ class Suspicions {
     bool accused_dead = false;
 
     [[nodiscard]] bool only_blocks() const { return needs_answer && !missed && !refused; }
+    // Its node has been heard, and nobody there has found the rank silent.
+    [[nodiscard]] bool seems_slow() const {
+      if (accused || refused) return false;
+      return node && node->first_heard() ? may_run : witness_heard_node != Time::min();
+    }
   };
 
   Suspicion* find(Member suspect);
@@ -82,6 +91,8 @@ class Suspicions {
   void ask(Member witness, Member suspect);
   void ask_co_watchers(const Suspicion& suspicion);
   void ask_witnesses(Suspicion& suspicion);
+  void doubt_orphans(Member watcher, uint32_t depth);
+  void forget_orphans_with_watchers();
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
   [[nodiscard]] Duration slack_for_answer(Member suspect) const;
   Time judge_death(Suspicion& suspicion);

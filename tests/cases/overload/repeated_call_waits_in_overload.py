@@ -17,7 +17,7 @@ command = [
     "--json",
     *LOAD.split(),
 ]
-command += ["--rate", "1000" if CONTROL else "12000"]
+command += ["--rate", "1000" if CONTROL else "15000"]
 runs = [
     subprocess.Popen([*command, "--seed", str(seed)], stdout=subprocess.PIPE)
     for seed in range(1, 9)
