@@ -27,9 +27,9 @@ So we counted every message to and from those machines. They can pass about 2,00
 
 Failure detection alone filled the links, and that was after the first repairs below. The simulator had hidden this: it gives acknowledgements no room, and never resends a packet that is only late.
 
-## The loops, and the rule for each
+## The loops, and the first rules tried
 
-**Only the two rules for scouts and for views are in the code.** The others are built and measured, but [not finished](#why-most-rules-are-not-in-yet).
+This was the first version. [The second](#the-second-version) is in the code, and says which of these rules it kept.
 
 | Loop | Rule |
 |---|---|
@@ -80,9 +80,9 @@ The simulator does not let them pass, so it is the slower of the two.
 
 See [bug 1061](bugs/1061-repeated-call-starves-in-queue.md).
 
-## Why most rules are not in yet
+## Why the first version was not enough
 
-With only the two, one run served 516 calls a second from its fifth second on, and had 14 views that suspended healthy ranks. All figures here are from before slow nodes were judged against their peers.
+With only the rules for scouts and for views, one run served 516 calls a second from its fifth second on, and had 14 views that suspended healthy ranks. All figures here are from before slow nodes were judged against their peers.
 Those surveys take a fifth of a weak machine's packets. With them and the two rules it served 298. With an early version of them and all rules, the job served 329 and 358, and suspended nobody.
 
 With all rules and no surveys, the job served 907 and 943 calls a second from its fifth second on, and no rank was taken for silent. But it served under 320 in each of the five seconds after its first, and some repeated calls took 5 to 7 s even later.
@@ -97,3 +97,90 @@ Five simulated cases of `BadLinks` then fail, in three tests:
 | `AChassisReturnsToFullLinksWithoutAStorm` | It stalls for 2.04 s in one seed, against a limit of 2 |
 
 Even with no inquiries at all, the queues overflowed at the start, and the job took 4 s to recover. TCP resends after 200 ms, so behind a queue of 800 it sends each packet three times.
+
+## The second version
+
+The job and the load are those of the first table. Three jobs shared four cores of a crowded machine, so like runs differ by a third.
+"First 5 s" is the calls served a second at the start, and "drops" the packets that the queues dropped.
+
+### What overflows the queues
+
+Each amplifier was switched off by a timeout of 0.8 or 2 s, with no surveys of speed.
+
+| Slow start | Inquiries | Chains given up after 100 ms | First 5 s | Drops |
+|---|---|---|---|---|
+| 2 calls | Yes | Yes | 115 | 2,887 |
+| 2 calls | Yes | No | 188 | 1,265 |
+| 2 calls | No | Yes | 301 | 0 |
+| 2 calls | No | No | 508 | 0 |
+| 4 calls | No | No | 468 | 0 |
+| None | No | No | 221 | 2,358 |
+
+So all three matter. Surveys are a fourth: with them, a later version had 124 and 1,845 where it had 338 and 355 without. In one run the surveys and heartbeats filled the queues before the first call was made.
+
+**Two wrong guesses.** We took the calls for the main cause, but even one call a rank overflows the queues if the detector reacts as usual.
+And slow start seemed useless at first, because it still had the room that the storing of the keys had earned two seconds before. It now forgets within a second.
+
+### The rules
+
+| Rule | Where | Why this form |
+|---|---|---|
+| A rank may have 3 small calls in flight, or 12 for a node, plus a credit that fades in 0.2 s. An answer earns 200 ms over its time in queues: at most 2, or 8 if calls wait | `flow/slow_start` | It needs no rule for shrinking. Overdue calls keep their room while other answers are slow |
+| **Restraint**: after a slow answer, a rank bears a delay for six times the slack before it spends messages on it. That is at most 0.6 s, and at most the time in which it hears 40 packets | `flow/congestion` | The last bound keeps it near 0.1 s on real machines, and it is zero while answers are prompt. It replaces the first version's separate thresholds |
+| A primary gives up a chain, repeats a round and complains only after the restraint | `replication/chaser` | |
+| Heartbeats are half the restraint apart, if that is more than usual | `detector/heartbeats` | They fell from 170 to 55 of a weak machine's 1,000 packets, and the job served about 900 instead of 630 |
+| Inquiries and surveys are held back only by a restraint of over 0.3 s | `detector_timeouts` | See the next table |
+| Inquiries along the ring end with the first; one probe for an open link; a node that is heard is left to its watcher | `detector/suspicions` | From the first version. Without them the job served 133 in seconds 5 to 8 instead of about 600, and suspended ranks |
+| A verdict allows for the most slack that its inquiry has seen, and for four times more of what is beyond 0.4 s | `detector/suspicions` | TCP backs off for seconds after an overflow, while the slack fades in two |
+| The limits of dials and of stalled connections grow with the slack | `flow/link_policy` | From the first version |
+| One repeated call in 0.4 s passes the windows | `peer/call_gate` | [Bug 1061](bugs/1061-repeated-call-starves-in-queue.md) |
+
+Restraint has a price: a watcher that waits finds a real failure later. This is the median stall of 20 simulated seeds, in ms, when a chassis of `BadLinks`' job on 150 packets a second is cut off.
+
+| Before | Watchers ignore the restraint | They wait for all of it | Only for one over 0.3 s |
+|---|---|---|---|
+| 1,267 | 1,075 | 1,571 | 1,290 |
+
+With the second column's rule the real job suspended healthy ranks again, and served 463 instead of 636. So the last was chosen.
+
+### Tried, and not kept
+
+| Idea | Result |
+|---|---|
+| Slow start shrinks when calls queue for over 100 ms | With no weak machine it served 1,547 instead of 1,825, as fewer calls share a packet |
+| Witnesses report late answers; primaries ask the witnesses that have links already | Within the noise once the restraint was in |
+| Every late heartbeat counts as a slow answer | The same. Only one that the restraint kept from being probed counts, or the slack would fade |
+| Third ranks' slack delays a verdict by 0.8 s at most | A run suspended healthy ranks with it, and in a steady overload the slack is lower anyway |
+| Surveys slow down by the whole restraint, or on any quiet rank; the first one starts later | Fewer drops in some runs, but lossy and narrow nodes were no longer out in 5 s |
+| No write leaves with under 0.8 s left; a primary gives up sooner on one that has waited | Of the first 1,700 seeds of `--overload-alone`, 1 or 2 had too many `Unknown` writes instead of 7. Their cost to bursts that fit was not measured |
+
+### Results
+
+| Run | Before | Now |
+|---|---|---|
+| Two weak machines: served a second from the fifth second on | 298, 368 | 646, 683, 725 |
+| The same: views that suspended healthy ranks | 13 | 0, 0, 0. One of three runs had one, before verdicts kept their slack |
+| No weak machine: served in the first 5 s; later | 390; 1,469 | 1,861; 1,844, on an earlier version |
+| The same: the longest repeated call | 4.9 to 6.3 s | 1.61 to 1.84 s in six runs. One of them logged two events, which were not kept |
+| A chassis loses power in the overload: all of it is suspended after | | 0.84 s; 1.12 s beside weak machines. Both before verdicts allowed for an overflow |
+
+`bench/flat_overload.py`, one run each, before verdicts kept their slack. Its capacity is 1,720 calls a second, and 456 with `--weak 4`.
+
+| Times the capacity | 1 | 2 | 4 | 10 |
+|---|---|---|---|---|
+| Served, of the capacity | 98% | 104% | 99% | 975%, which these links cannot carry. The run is void, and was not traced |
+| The longest repeated call, s | 1.7 | 1.6 | **4.3** | |
+| `--weak 4`: served | 130% | 159% | 147% | 96% |
+| The longest repeated call, s | **9.1** | **10.0** | **12.8** | **12.1** |
+
+Only the last of those runs suspended a healthy rank. It also had a call of 2.0006 s.
+
+Simulated, 1,024 ranks on 16 machines of 30,000 packets a second serve 124,000 to 130,000 calls a second. Loads of 45,000, 80,000, 180,000 and 330,000 that started at once
+suspended no rank, dropped no packet and left no write `Unknown`. The longest repeated call took 2.1 s.
+
+### Left open
+
+- A step to several times its capacity still overflows the weak machines' queues. The job serves about a sixth of its capacity for 5 s, and a call that is repeated from that start takes up to 12 s.
+  Later ones take 3 to 5.5 s there. A rank of those machines has 62 packets a second, and idle heartbeats take a third of them.
+- Surveys still cost that job about a quarter of its calls.
+- [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md).

@@ -21,3 +21,6 @@ The one seed with `Unknown` writes that was traced (502287) is alike: links slow
 In the same 10,000, six suspend a rank and one is not calm within 2 s.
 
 Seeds 660012782, 660030857, 660031382 and 660033407 fail alike at e01a858, and were not traced. In the third, 751 of 4,129 writes end `Unknown`.
+
+**With weak machines.** The search now gives some nodes half the others' speed. Of seeds 710001 to 712000, 7 fail: 1 by a suspension, and the rest by `Unknown` writes.
+In three traced suspensions the test of speed read a quarter of the peers' rate for a healthy node. It divides by the whole time between two readings, and the link was probably full for only a part of that.

@@ -30,7 +30,6 @@ Numbers are not consecutive. All testers were models.
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
-| [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves (partly fixed) |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 | [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
 | [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
@@ -540,6 +539,7 @@ Numbers are not consecutive. All testers were models.
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
 | [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
+| [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves |
 | [1062](1062-pause-slows-next-verdicts.md) | 3 | After a pause, the next failures are noticed seconds late |
 | [1103](1103-strided-array-outlasts-2s.md) | 3 | Python's `put` of an array that is not in C order took over 2 s |
 | [1105](1105-erase-array-has-no-version.md) | 3 | `erase_array` returned version 0 |
@@ -558,3 +558,5 @@ Numbers are not consecutive. All testers were models.
 | [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
 | [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |
 | [1350](1350-repeated-range-never-ends.md) | 3 | A large range on a slow link never arrived, however often it was repeated |
+| [1310](1310-reseating-floods-full-links.md) | 3 | A chassis that left or returned to full links stalled keys for seconds |
+| [1311](1311-speed-judged-on-wrong-readings.md) | 3 | A busy node was suspended as slow before its work had been measured |
