@@ -350,6 +350,8 @@ void Origin::on_held(Pending& pending) {
 void Origin::on_refused(uint64_t number, Pending& pending) {
   const bool awaits_holder =
       !is_write(pending.call.op) && context_.view->range(pending.range).holders.empty();
+  // Slow start must let more follow, or they would wait unsent and so escape the bound.
+  if (awaits_holder) gate_.on_heard(pending.permit);
   if (awaits_holder && !start_awaiting(pending)) return finish(number, {Status::kUnavailable});
   note_setback(pending);
 }
