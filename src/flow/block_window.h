@@ -31,10 +31,10 @@ class BlockWindow {
   void on_done(Flight& flight, Time now);
   void on_late(Flight& flight, Time now);
   void abandon(Flight& flight);
-
- private:
+  // Whether a block with this digest has begun before, and failed.
   [[nodiscard]] bool is_repeat(uint64_t digest) const;
 
+ private:
   std::minstd_rand random_;
   uint64_t size_;
   uint64_t used_ = 0;

@@ -2,26 +2,50 @@
 
 #include <cmath>
 
+#include "base/value.h"
+
 namespace holdfast::core {
 namespace {
 
 struct Terms {
-  // For each byte of a copy, the calls that a rank serves get this much, and so do those it makes.
+  // For each byte of a copy, calls may move this much in each direction without a rest.
   double share;
+  // What a flood gets. Its calls wait in any case, so it is best to end the copy soon.
+  double flood_share;
   // A rest is at most this multiple of the time for which the link has been full. So a short queue
   // costs calls little, even before the copy's rate is known.
   int rest_growth;
 };
-constexpr Terms kBesideUrgent{1.0 / 16, 32};
-constexpr Terms kBesideOther{1.0 / 2, 4};
+constexpr Terms kBesideUrgent{1.0 / 4, 1.0 / 16, 32};
+constexpr Terms kBesideOther{1.0 / 2, 1.0 / 2, 4};
 constexpr Duration kLongestRest = 4 * kPromisedBound;
+// Calls come unevenly. They may be ahead of their share by so many calls and so much time.
+constexpr uint64_t kCallsAhead = 4;
+constexpr Duration kTimeAhead = seconds(2);
+
+double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+Precedence::Direction direction_of(const Precedence::Traffic& call) {
+  return call.is_write ? Precedence::Direction::kOut : Precedence::Direction::kIn;
+}
 
 }  // namespace
 
 void Precedence::on_copied(uint64_t bytes, Time now) {
-  const double age = std::abs(std::chrono::duration<double>(now - copied_at_) / kHalfLife);
+  if (now - kLongestRest > copied_at_) {
+    copied_bytes_ = 0;
+    copied_at_ = copying_since_ = now;
+  }
+  const double age = std::abs(seconds_in(now - copied_at_) / seconds_in(kHalfLife));
   copied_bytes_ = copied_bytes_ * std::exp(-age) + static_cast<double>(bytes);
   copied_at_ = now;
+}
+
+// A young copy has not yet had a whole kHalfLife to add bytes in.
+double Precedence::copy_rate(Time now) const {
+  const double life = seconds_in(kHalfLife);
+  const double age = seconds_in(std::max(now - copying_since_, kMostQueueDelay));
+  return std::max(copied_bytes_, 1.0) / (life * -std::expm1(-age / life));
 }
 
 void Precedence::on_quickest_answer(Duration round_trip, const Lateness& lateness, Time now) {
@@ -31,29 +55,52 @@ void Precedence::on_quickest_answer(Duration round_trip, const Lateness& latenes
   const Duration prompt = least_round_trip_ + 2 * (kLeastQueueDelay + lateness.usual());
   if (std::min(round_trip, round_trip_) < prompt || !is_copying()) return;
   // A link that has room only because calls are resting has been full all along.
-  if (now >= std::max(full_until_, served_until_)) full_since_ = now;
+  if (now >= std::max({full_until_, out_.rest_ends, in_.rest_ends})) full_since_ = now;
   full_until_ = now + kWayBack;
 }
 
-Duration Precedence::add_to(Time& debt_ends, uint64_t bytes, Time now) {
-  if (bytes > 0) charged_at_ = now;
-  if (now < full_until_) {
-    const auto [share, rest_growth] = has(Need::kUrgent) ? kBesideUrgent : kBesideOther;
-    const double allowed = std::max(share * copied_bytes_, 1.0);
-    const auto cost = std::chrono::duration_cast<Duration>(kHalfLife * (bytes / allowed));
-    const Duration longest = std::min(rest_growth * (now - full_since_), kLongestRest);
-    debt_ends = std::max(debt_ends, std::min(std::max(debt_ends, now) + cost, now + longest));
+Duration Precedence::charge(uint64_t bytes, Time now, Direction direction, bool is_block) {
+  Debt& debt = debt_of(direction);
+  if (!is_copying()) {
+    debt = {};
+    return {};
   }
-  return std::max(debt_ends, now) - now;
+  if (is_block && !has(Need::kUrgent)) return {};
+  if (bytes > 0) charged_at_ = now;
+  const Terms& terms = has(Need::kUrgent) ? kBesideUrgent : kBesideOther;
+  const double rate = copy_rate(now);
+  const double paid =
+      rate * (debt.is_flood ? terms.flood_share : terms.share) * seconds_in(now - debt.at);
+  debt.bytes -= std::clamp(paid, 0.0, debt.bytes);
+  if (debt.bytes == 0) debt = {};
+  debt.at = now;
+
+  const double flood_rate = rate * terms.flood_share;
+  const double longest =
+      seconds_in(std::min(terms.rest_growth * (now - full_since_), kLongestRest));
+  if (now < full_until_) {
+    debt.largest_call = std::max(debt.largest_call, bytes);
+    const double allowed = static_cast<double>(kCallsAhead * debt.largest_call) +
+                           rate * terms.share * seconds_in(kTimeAhead);
+    const double sum = debt.bytes + static_cast<double>(bytes);
+    debt.is_flood = debt.is_flood || sum > allowed;
+    debt.bytes = std::min(sum, std::max({debt.bytes, allowed, flood_rate * longest}));
+  }
+  if (!debt.is_flood) return {};
+  const auto rest = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::min(debt.bytes / flood_rate, longest)));
+  debt.rest_ends = now + rest;
+  return rest;
 }
 
 bool Precedence::is_share_spent(Time now) const {
-  return served_until_ > now + kLongestRest - kRestCheckPeriod;
+  return std::max(out_.rest_ends, in_.rest_ends) > now + kLongestRest - kRestCheckPeriod;
 }
 
 Time Precedence::ready_at(Traffic call, Time now) {
   if (call.bytes < kLeastHeldBytes) return Time::min();
-  const Time own = is_copying() ? called_until_ : Time::min();
+  const bool yields = call.bytes > kMostLoggedBytes ? has(Need::kUrgent) : is_copying();
+  const Time own = yields ? debt_of(direction_of(call)).own_rest_ends : Time::min();
   const auto found = rests_.find({call.range, call.is_write});
   if (found == rests_.end() || now >= found->second.until) return own;
   Rest& rest = found->second;
@@ -66,7 +113,10 @@ Time Precedence::ready_at(Traffic call, Time now) {
 
 void Precedence::on_call(Traffic call, Time now) {
   if (call.bytes < kLeastHeldBytes) return;
-  if (is_copying()) add_to(called_until_, call.bytes, now);
+  const Direction direction = direction_of(call);
+  const Duration own_rest = charge(call.bytes, now, direction, call.bytes > kMostLoggedBytes);
+  Time& own_rest_ends = debt_of(direction).own_rest_ends;
+  own_rest_ends = std::max(own_rest_ends, now + own_rest);
   // After a rest, one call finds out whether there is to be another.
   const auto rest = rests_.find({call.range, call.is_write});
   if (rest != rests_.end()) rest->second = {now + kWayBack, now + kRestCheckPeriod};

@@ -14,10 +14,11 @@ namespace holdfast::core {
 // their own window, and the calls of many origins crowd out one copy.
 //
 // While this rank sends or receives a copy and its link is full, calls get a share of the copy's
-// rate. No call waits at a holder for that. It is served, and charged to a debt that runs down at
-// that share. Its answer tells the origin to rest from the range for as long as the debt stands,
-// so the debt settles where the origins together send the share, however many they are.
-// See journal/repair-under-load.md.
+// rate in each direction. No call waits at a holder for that. It is served, and charged to a debt
+// that runs down at that share. Calls that keep within the share never rest, even if a few large
+// ones come together. Beyond that they are a flood: the share shrinks, and each answer tells its
+// origin to rest from the range for as long as the debt stands. So the debt settles where the
+// origins together send the share, however many they are. See journal/calls-beside-a-fill.md.
 class Precedence {
  public:
   // A lighter call is never held. It costs less than the packet that it needs anyway.
@@ -58,11 +59,11 @@ class Precedence {
     return charged_at_ > answered_at_ && now >= answered_at_ + kMostQueueDelay;
   }
 
-  // At a holder: calls have moved so many bytes. Returns how long their origins are to rest.
-  Duration charge(uint64_t bytes, Time now) {
-    if (!is_copying()) served_until_ = Time::min();
-    return is_copying() ? add_to(served_until_, bytes, now) : Duration{};
-  }
+  enum class Direction : uint8_t { kOut, kIn };
+  // Calls have moved so many bytes over this rank's link. Returns how long their origins are to
+  // rest. A block yields only to urgent copies, as its receiver paces it just as it does a copy.
+  Duration charge(uint64_t bytes, Time now, Direction direction = Direction::kOut,
+                  bool is_block = false);
   // Whether the debt is about as long as a rest can be, so that resting no longer bounds the calls.
   [[nodiscard]] bool is_share_spent(Time now) const;
 
@@ -82,11 +83,22 @@ class Precedence {
   void on_view(Time now);
 
  private:
-  Duration add_to(Time& debt_ends, uint64_t bytes, Time now);
+  struct Debt {
+    double bytes = 0;
+    Time at;
+    uint64_t largest_call = 0;
+    bool is_flood = false;
+    Time rest_ends = Time::min();
+    Time own_rest_ends = Time::min();  // For the calls that this rank makes.
+  };
+
+  [[nodiscard]] double copy_rate(Time now) const;  // In bytes a second.
+  Debt& debt_of(Direction direction) { return direction == Direction::kOut ? out_ : in_; }
 
   std::array<uint32_t, 3> claims_{};  // By need.
   double copied_bytes_ = 0;           // In about the kHalfLife before copied_at_.
-  Time copied_at_;
+  Time copied_at_ = Time::min();
+  Time copying_since_;
 
   Duration least_round_trip_ = Duration::max();
   Duration round_trip_{};
@@ -95,8 +107,8 @@ class Precedence {
   Time full_since_;
   Time full_until_ = Time::min();
 
-  Time served_until_ = Time::min();
-  Time called_until_ = Time::min();
+  Debt out_;
+  Debt in_;
   struct Rest {
     Time until;
     Time check_at;

@@ -9,7 +9,8 @@ constexpr uint64_t kMostCarriedBytes = uint64_t{32} << 20;
 
 BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
   using enum BlockReceiver::Priority;
-  if (const auto* page = std::get_if<CopyPage>(&carrier)) return page->is_urgent ? kUrgent : kCopy;
+  if (const auto* page = std::get_if<CopyPage>(&carrier))
+    return page->is_urgent ? kUrgentCopy : kCopy;
   if (std::holds_alternative<Request>(carrier)) return kNew;
   return deadline == kNever ? kUrgent : kUnderWay;  // The log waits for one with no deadline.
 }

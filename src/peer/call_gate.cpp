@@ -109,8 +109,9 @@ bool CallGate::is_starving(const Demand& demand) const {
 bool CallGate::is_held(const Demand& demand) {
   if (!context_.view->serves(demand.range)) return true;
   if (is_scout(demand) || passes_as_repeat(demand)) return false;
-  // A read that is sent again has waited at its hop already, and a rest could outlast it.
-  const bool rests = demand.is_write || !demand.was_refused;
+  // A read that is sent again has waited at its hop already, and a rest could outlast it. A
+  // repeated block goes on from its earlier pieces, and would otherwise rest once for each try.
+  const bool rests = demand.is_write ? !blocks_.is_repeat(demand.digest) : !demand.was_refused;
   const bool starves = is_starving(demand);
   return (!starves && window_.is_stuck(destination_of(demand))) ||
          window_.has_its_share(destination_of(demand)) || has_its_share_of_slow_start(demand) ||

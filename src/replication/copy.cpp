@@ -85,7 +85,7 @@ void Copy::on(CopyAsk&& ask) {
     losses_ = 0;
     first_lost_at_ = kNever;
     services_.repair.pages.on_answer(page_, context.now);
-    context.precedence.on_copied(std::exchange(page_bytes_, 0), context.now);
+    page_bytes_ = 0;
   }
   step_ = ask.step;
   if (done()) claim_.set(Precedence::Need::kNothing);
@@ -154,6 +154,7 @@ void Copy::send_page(size_t byte_limit) {
   // An offer that is repeated moves no bytes again.
   if (!was_offered_) {
     context.stats.repair_bytes_sent += page_bytes_;
+    context.precedence.on_copied(page_bytes_, context.now);
     if (!is_urgent_)
       services_.repair.rate.spend(context.now, page_bytes_, context.settings.repair_rate);
   }

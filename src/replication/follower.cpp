@@ -55,7 +55,8 @@ void Follower::on(Append&& append) {
   if (!follows_log_) return;
   uint64_t bytes = 0;
   for (const Entry& entry : append.entries) bytes += entry.value.size();
-  const Duration rest = services_.context.precedence.charge(bytes, services_.context.now);
+  const Duration rest =
+      services_.context.precedence.charge(bytes, services_.context.now, Precedence::Direction::kIn);
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (is_listed_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   std::optional<Append> chained;  // A copy, as take() moves the entries out.
@@ -165,6 +166,8 @@ void Follower::on(Stage&& stage) {
     return services_.context.send(primary_, Staged{term_, stage.id, StageResult::kNoMemory});
   }
   lacks_value_ = false;
+  services_.context.precedence.charge(stage.value.size(), services_.context.now,
+                                      Precedence::Direction::kIn, /*is_block=*/true);
   if (wants(stage)) {
     const Time expires =
         services_.context.now + kStagedLife + std::min(stage.time_left.span, kLongestStaging);

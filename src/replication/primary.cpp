@@ -36,7 +36,8 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       repair_(services, replica, pipeline_, term, awaited),
       block_room_(block_room) {}
 
-// A write's value goes out to each follower, and a read's comes from the table.
+// A write's value goes out to each follower, or to the first of a chain if it is a block. A read's
+// comes from the table.
 void Primary::charge(Request& request) {
   const Context& context = services_.context;
   // Origins that have yet to hear of the rest must not fill the link that their answers need.
@@ -46,14 +47,16 @@ void Primary::charge(Request& request) {
     context.count("write_yielded_to_repair");
     request.cancel();
   }
-  uint64_t bytes = request.value.size() * pipeline_.links().size();
+  uint64_t bytes = request.value.size() * (request.is_block() ? 1 : pipeline_.links().size());
   if (request.op == Op::kGet) {
     const std::optional<Row> row = replica_.table.find(request.key);
     bytes = row ? row->whole_size() : 0;
     if (const auto part = Excerpt::asked_by(request.value))
       bytes = part->bytes_before(bytes, bytes);
   }
-  request.path.ask_for_rest(context.precedence.charge(bytes, context.now));
+  const bool is_block = request.op == Op::kGet ? bytes > kMostLoggedBytes : request.is_block();
+  request.path.ask_for_rest(
+      context.precedence.charge(bytes, context.now, Precedence::Direction::kOut, is_block));
 }
 
 void Primary::on(Request&& request) {

@@ -256,7 +256,7 @@ Time BlockReceiver::tick() {
   room_at_ = kNever;
   first_in_line_.reset();
   if (!blocks_.empty()) {
-    windows_.begin_pass(/*is_urgent=*/!line(Priority::kUrgent).empty());
+    windows_.begin_pass(/*is_urgent=*/must_hurry());
     windows_.review();
     resume_blocks();
   }

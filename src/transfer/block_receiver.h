@@ -33,11 +33,12 @@ class BlockReceiver {
     kLost,
   };
 
-  // Urgent blocks go first. Copies take turns with the two kinds before them.
+  // Urgent blocks go first. The two kinds of copy take turns with the two before them.
   enum class Priority : uint8_t {
-    kUrgent,    // A range cannot serve without it.
+    kUrgent,    // A range's log waits for it.
     kUnderWay,  // It has begun to move, here or further up its chain, or others wait for it here.
     kNew,
+    kUrgentCopy,  // Its range has rows below the floor.
     kCopy,
   };
 
@@ -145,6 +146,8 @@ class BlockReceiver {
   Block* best_of(Priority priority);
   [[nodiscard]] bool can_advance(const Block& block) const;
   [[nodiscard]] bool is_at_risk(const Block& block) const;
+  [[nodiscard]] bool is_behind(const Block& block) const;
+  [[nodiscard]] bool must_hurry();
   [[nodiscard]] Group group_of(const Block& block) const;
   [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // Of its group.
   [[nodiscard]] bool has_room(const Block& block) const;
@@ -174,11 +177,11 @@ class BlockReceiver {
   std::optional<BlockId> first_in_line_;  // For the shared window, if that was full.
   std::minstd_rand random_;
   std::map<BlockId, Block> blocks_;
-  std::array<Line, 4> lines_;  // By priority.
+  std::array<Line, 5> lines_;  // By priority.
   absl::btree_set<std::pair<Time, BlockId>> deadlines_;
   KeptBlocks kept_{host_};
   absl::btree_set<BlockId> resumable_;  // They have yet to begin, and have pieces to go on from.
-  bool copies_turn_ = false;
+  uint32_t turns_ = 0;
   Triage triage_;
   // The values that have begun, and whose memory no owner bounds, with their sources and sizes.
   std::map<BlockId, std::pair<Member, uint32_t>> filling_;

@@ -12,6 +12,8 @@ constexpr uint64_t kPiecesPerWindow = 4;
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // This bounds the work for each piece, however many blocks wait.
 constexpr int kMostBlocksCompared = 32;
+// Calls have deadlines, so copies get only one pull of so many beside them.
+constexpr uint32_t kTurnsPerCopy = 4;
 
 // Pulls that a rank's earlier process never answers say nothing of its next one.
 Window::Destination destination_of(Member source) {
@@ -23,8 +25,9 @@ Window::Destination destination_of(Member source) {
 BlockReceiver::Block* BlockReceiver::next_block() {
   if (blocks_.empty()) return nullptr;
   if (Block* urgent = best_of(Priority::kUrgent)) return urgent;
-  Block* const copy = best_of(Priority::kCopy);
-  if (copy != nullptr && copies_turn_) return copy;
+  Block* copy = best_of(Priority::kUrgentCopy);
+  if (copy == nullptr) copy = best_of(Priority::kCopy);
+  if (copy != nullptr && turns_ % kTurnsPerCopy == 0) return copy;
   Block* const under_way = best_of(Priority::kUnderWay);
   Block* const fresh = best_of(Priority::kNew);
   if (fresh == nullptr) return under_way != nullptr ? under_way : copy;
@@ -67,6 +70,23 @@ bool BlockReceiver::is_at_risk(const Block& block) const {
   return triage_.is_overloaded(host_.now()) && !block.is_repeat() && block.deadline == block.due;
 }
 
+// Whether it has fewer bytes than it would have at an even pace that ends after kHoldUp.
+bool BlockReceiver::is_behind(const Block& block) const {
+  const std::chrono::duration<double> taken = host_.now() - block.offered - kMostQueueDelay;
+  return block.has_begun &&
+         (block.is_repeat() || block.pieces.received() < taken / kHoldUp * block.handle.size);
+}
+
+// A window gives way to any delay. But that of busy processors, or of an urgent copy's queue, stays
+// however small the window is, and a large block would never be in time.
+bool BlockReceiver::must_hurry() {
+  if (!line(Priority::kUrgent).empty() || !line(Priority::kUrgentCopy).empty()) return true;
+  return (windows_.waits_for_processor() || host_.has_urgent_copies()) &&
+         std::ranges::any_of(line(Priority::kUnderWay), [&](const auto& place) {
+           return is_behind(blocks_.at(std::get<BlockId>(place)));
+         });
+}
+
 BlockReceiver::Group BlockReceiver::group_of(const Block& block) const {
   return is_at_risk(block) ? kAtRisk : host_.node_of(block.handle.source).value;
 }
@@ -92,7 +112,7 @@ void BlockReceiver::advance(Block& block) {
     if (windows_.is_shared(handle.source)) first_in_line_ = handle.block;
     return;
   }
-  copies_turn_ = !copies_turn_;
+  ++turns_;
   if (!is_any_wanted(block.claims) || gives_way(block)) {
     end(block, Arrival::kTooLate);
   } else if (!block.has_begun) {
