@@ -23,6 +23,17 @@ void expect_near_the_links_limit(const BlockBurst::Figures& figures) {
   EXPECT_LT(figures.seconds, 1.25 * figures.busiest_link_bytes / kBurstLinkBytesPerSecond);
 }
 
+TEST(BlockBursts, EachByteCrossesEachLinkOnceAndTheLinksStayBusy) {
+  for (const uint32_t batch : {1, 3}) {
+    for (const Duration retry_for : {0s, 60s}) {
+      SCOPED_TRACE(fmt::format("batches of {}, retry_for {}", batch, retry_for.count()));
+      Script job(burst_job(6, 8));
+      BlockBurst burst(job, {3, 4 << 20, batch, retry_for});
+      expect_near_the_links_limit(burst.run(Op::kPut, 60s));
+    }
+  }
+}
+
 TEST(BlockBursts, GetsCrossEachLinkOnceAndKeepItBusy) {
   Script job(burst_job(6, 8));
   BlockBurst burst(job, {.blocks = 4, .block_bytes = 4 << 20, .batch = 4});
