@@ -1,4 +1,5 @@
 #include "tests/sim/busy_job.h"
+#include "tests/sim/script.h"
 
 // A slow node is taken off the others' path, and a node that is only busy is not. The tests print
 // their figures.
@@ -180,6 +181,31 @@ TEST(SlowNodes, TwoHoldersOfOneRangeBothGoAndItNeverStopsServing) {
     ASSERT_TRUE(job.cluster.view().serves({0}));
   }
   EXPECT_EQ(job.cluster.view().suspended(), victims);
+}
+
+TEST(SlowNodes, OneUnusuallyFastPeerKeepsNoRankFromReturning) {
+  for (uint32_t first = 1; first < 5; ++first) {
+    BusyJob job({.nodes = 6, .ranks_per_node = 1, .nodes_per_domain = 1, .link = {.gigabits = 4}},
+                1);
+    job.faults.slow_links(job.faults.all_but({{first}, {first + 1}}), 10, 1min);
+    job.pass(2s);
+    job.faults.obstruct(job.node(0), job.faults.all_but(job.node(0)), 60ms, 5s);
+    job.pass(5s);
+    ASSERT_FALSE(job.cluster.view().is_up(Rank{0}));
+    job.pass(15s);
+    EXPECT_TRUE(job.cluster.view().is_up(Rank{0})) << first;
+  }
+}
+
+TEST(SlowNodes, TheEndsOfASlowPathStopTestingEachOtherOnceNoWorkWaits) {
+  Script job(Script::job(3, 3));
+  job.faults.obstruct({job.primary()}, {job.holder(1)}, 30ms, kForGood);
+  for (int puts = 0; puts < 200; ++puts) job.finish(job.start(job.primary(), Op::kPut, "value"));
+  job.pass(30s);
+  const uint64_t reports = job.count("slow_node_reported");
+  EXPECT_GT(reports, 0U);
+  job.pass(40s);
+  EXPECT_EQ(job.count("slow_node_reported"), reports);
 }
 
 TEST(SlowNodes, OneThatTheFloorNeedsStaysAndIsNamed) {

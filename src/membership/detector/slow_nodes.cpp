@@ -22,6 +22,8 @@ constexpr Duration kReturnResultHolds = seconds(1);
 constexpr auto kVerdictUs = static_cast<uint64_t>(kExpectedBack.count());
 constexpr int kRestPerSlack = 50;
 
+bool is_verdict(const HoldUp& hold_up) { return hold_up.small_us >= kVerdictUs; }
+
 PathFault fault_of(const SpeedTest::Suspect& slow, bool held_blocks) {
   if (slow.is_lossy) return PathFault::kLoss;
   return held_blocks && !slow.effort.is_processor_bound() ? PathFault::kSlow : PathFault::kLate;
@@ -31,6 +33,7 @@ PathFault fault_of(const SpeedTest::Suspect& slow, bool held_blocks) {
 
 void SlowNodes::on_held_up(const HoldUp& hold_up) {
   if (!context_.view->is_up(hold_up.by) || node_of(hold_up.by) == node_of(context_.self)) return;
+  if (!is_verdict(hold_up)) work_waited_at_ = context_.now;
   HoldUp& sum = hold_ups_[node_of(hold_up.by)];
   sum = {hold_up.by, sum.small_us + hold_up.small_us, sum.blocks_us + hold_up.blocks_us,
          sum.block_bytes + hold_up.block_bytes};
@@ -40,7 +43,6 @@ void SlowNodes::on_hold_ups(Member from, const HoldUps& told) {
   for (const HoldUp& each : told.worst) on_held_up(each);
   if (node_of(from) == node_of(context_.self)) return;
   const bool is_resting = pass_on_at_ > context_.now + kHoldUpsGather;
-  const auto is_verdict = [](const HoldUp& each) { return each.small_us >= kVerdictUs; };
   if (!is_resting || std::ranges::any_of(told.worst, is_verdict)) pass_on_at_ = context_.now;
 }
 
@@ -208,6 +210,9 @@ void SlowNodes::end_inquiry() {
     }
     council_client_.complain(slow.who, fault);
     complaints_[slow.who] = {fault, context_.now + kComplaintHolds};
+    // A verdict has other nodes test, and they pass on their own. That must end once no work waits,
+    // or the two ends of a slow path would have each other tested for ever.
+    if (context_.now >= work_waited_at_ + 2 * kComplaintHolds) continue;
     HoldUp verdict{slow.who, kVerdictUs};
     if (held_blocks) {
       verdict.blocks_us = kVerdictUs;

@@ -58,6 +58,7 @@ class SlowNodes {
   CouncilClient& council_client_;
   std::map<NodeId, HoldUp> hold_ups_;  // Since they were last passed on.
   Time pass_on_at_;
+  Time work_waited_at_ = Time::min();
   PacketCounts packets_{context_};
   PeerSpeed peer_speed_;
   std::optional<SpeedTest> inquiry_;

@@ -6,7 +6,7 @@ namespace {
 // Half speed is healthy. The rest is room for the error of a short trial.
 constexpr double kSlowByFactor = 3;
 // To be suspended a node must be slower than both controls, as one may be faster than is usual. To
-// return it must keep up with all four, as some may be as slow as it is.
+// return it is held against four, as some may be as slow as it is, and again two count against it.
 constexpr size_t kControlsToSuspend = 2;
 constexpr size_t kControlsToReturn = 4;
 constexpr double kGainOfTrial = 1.1;
@@ -174,9 +174,12 @@ void SpeedTest::on_control_tried(const Effort& effort) {
     peer_speed_.measured = context_.now;
   }
   if (is_for_return()) {
-    const bool fails = is_slower(suspects_.front(), effort);
-    if (!fails && !controls_.empty()) return;
-    if (!fails) suspects_.clear();
+    ++(is_slower(suspects_.front(), effort) ? faster_controls_ : other_controls_);
+    if (faster_controls_ < kControlsToSuspend && !controls_.empty()) return;
+    if (faster_controls_ < kControlsToSuspend && faster_controls_ < other_controls_) {
+      suspects_.clear();
+      peer_speed_.was_for_return = false;  // The last control may have been the unusual one.
+    }
     step_ = Step::kOver;
     return;
   }

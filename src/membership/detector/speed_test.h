@@ -78,7 +78,9 @@ class SpeedTest {
   DelaySurvey survey_;
   std::optional<RateTrial> trial_;
   std::vector<Suspect> suspects_;
-  Members controls_;  // Those yet to be tried, the next one last.
+  Members controls_;            // Those yet to be tried, the next one last.
+  size_t faster_controls_ = 0;  // Of those tried for a return: far faster than the suspect,
+  size_t other_controls_ = 0;   // or not.
   Duration round_trip_{};
 };
 
