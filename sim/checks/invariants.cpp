@@ -182,6 +182,9 @@ void ProcessRules::check_replacement(const Process& old, const View& before,
 void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
   if (call.op == Op::kRecover && outcome != nullptr && outcome->status == Status::kOk) {
     out_of_date_ = false;
+    // An answer from a rank that is now dead may have been on its way when the user gave these up.
+    for (const RangeId range : std::set(given_up_)) on_old_values(range);
+    given_up_.clear();
     for (const auto& [key, written] : keys_) check(key, written);
   } else if (call.op == Op::kErase || call.op == Op::kEraseIf) {
     Written& written = keys_[call.key];
@@ -262,6 +265,7 @@ void Durability::check(const std::string& key, const Written& written) {
 }
 
 void Durability::on_old_values(RangeId range) {
+  given_up_.insert(range);
   for (auto& [key, written] : keys_) {
     if (cluster_.layout().range_of(key) == range) written.acknowledged = 0;
   }

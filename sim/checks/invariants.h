@@ -84,6 +84,7 @@ class Durability final : public Observer {
   Cluster& cluster_;
   std::map<std::string, Written> keys_;
   std::set<RangeId> ran_alone_;  // With one holder, whose erases no message shows.
+  std::set<RangeId> given_up_;   // For the recovery that is under way.
   Epoch checked_;
   bool out_of_date_ = false;  // The survivors' lists may be, until a recovery puts them in force.
 };
