@@ -4,6 +4,10 @@
 
 namespace holdfast::core {
 
+// So many calls of a rank, or of a guest, may wait for ranges that are down. It is half of what a
+// blocking batch keeps under way.
+inline constexpr size_t kMostAwaitingCalls = 2048;
+
 // Which calls a rank wants now from the callers that can wait before they copy them.
 struct Intake {
   bool takes_small = true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "flow/intake.h"
 #include "runtime/listener.h"
 #include "wire/codec.h"
 
@@ -126,19 +127,40 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   const uint64_t number = request.number;
   if (request.call.value.is_refused()) return answer(guest, GuestOutcome{number, {Status::kFull}});
   const bool is_held = is_down(request.call) && held_bytes_ < machine_.room();
+  const bool may_wait = is_held || may_lack_key(request.call);
   if (!is_held && large_bytes_of(request) == 0) {
-    return submit(guest, {std::move(request), began}, 0);
+    submit(guest, {std::move(request), began}, 0);
+    if (may_wait) answer(guest, GuestHeld{number});
+    return;
   }
   if (guest->asked.contains(number)) return;
+  const bool is_one_too_many =
+      is_held && guest->held_calls >= kMostAwaitingCalls && !is_patient(request.call.retry_for);
   const Time deadline = began + (is_patient(request.call.retry_for) ? longest : kCallDeadline);
   if (is_held) {
     held_bytes_ += kept_bytes_of(request);
+    ++guest->held_calls;
     held_.emplace(deadline, Waiting{guest, number});
   } else {
     waiting_.push_back({guest, number});
   }
   guest->asked[number] = {std::move(request), began, deadline, is_held};
-  if (is_held) answer(guest, GuestHeld{number});
+  if (may_wait) answer(guest, GuestHeld{number});
+  if (is_one_too_many && guest->asked.contains(number)) refuse(guest, number, Status::kUnavailable);
+}
+
+// A range that serves with fillers alone is down for the keys that they lack. This rank bounds the
+// reads that wait for those, so they need not count against their guest's allowance.
+bool Gateway::may_lack_key(const Call& call) const {
+  if (call.op != Op::kGet) return false;
+  const View& view = view_();
+  return view.range(view.layout().range_of(call.key)).holders.empty();
+}
+
+void Gateway::stop_holding(Client& guest, Asked& asked) {
+  if (!std::exchange(asked.is_held, false)) return;
+  held_bytes_ -= kept_bytes_of(asked.request);
+  --guest.held_calls;
 }
 
 bool Gateway::is_down(const Call& call) const {
@@ -151,7 +173,7 @@ bool Gateway::is_down(const Call& call) const {
 
 Gateway::Asked Gateway::take(Client& guest, uint64_t number) {
   Asked asked = std::move(guest.asked.extract(number).mapped());
-  if (asked.is_held) held_bytes_ -= kept_bytes_of(asked.request);
+  stop_holding(guest, asked);
   if (asked.request.value && !asked.is_fetching) guest.link.decline(*asked.request.value);
   release(guest, number);
   return asked;
@@ -182,8 +204,7 @@ bool Gateway::review_held() {
         submit(guest, take(*guest, number), 0);
         has_work = true;
       } else {
-        held_bytes_ -= kept_bytes_of(asked.request);
-        asked.is_held = false;
+        stop_holding(*guest, asked);
         waiting_.push_back({guest, number});
       }
     }
@@ -381,9 +402,7 @@ void Gateway::dismiss(ClientPtr guest) {
   if (!guest) return;
   take_grant_from(*guest);
   for (const auto& [number, id] : std::exchange(guest->waits, {})) abandoned_.push_back(id);
-  for (const auto& [number, asked] : std::exchange(guest->asked, {})) {
-    if (asked.is_held) held_bytes_ -= kept_bytes_of(asked.request);
-  }
+  for (auto& [number, asked] : std::exchange(guest->asked, {})) stop_holding(*guest, asked);
   guest->moving.clear();
   large_bytes_ -= std::exchange(guest->moving_bytes, 0);
   guests_.remove(guest);

@@ -63,6 +63,7 @@ class Gateway {
     absl::flat_hash_map<uint64_t, Asked> asked;      // And not made yet.
     absl::flat_hash_map<uint64_t, uint64_t> moving;  // The sizes of values in either direction.
     uint64_t moving_bytes = 0;
+    size_t held_calls = 0;
     uint64_t unread_bytes = 0;  // At most so much of small answers is still to be sent.
   };
   using ClientPtr = std::shared_ptr<Client>;
@@ -76,6 +77,8 @@ class Gateway {
   void on_call(const ClientPtr& guest, GuestCall&& request);
   void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
   [[nodiscard]] bool is_down(const Call& call) const;
+  [[nodiscard]] bool may_lack_key(const Call& call) const;
+  void stop_holding(Client& guest, Asked& asked);
   Asked take(Client& guest, uint64_t number);
   void refuse(const ClientPtr& guest, uint64_t number, Status status);
   bool review_held();

@@ -13,9 +13,7 @@ constexpr size_t kMaxPending = size_t{1} << 17;
 // So many calls fit in the reserve, or in what is left of it. More need memory to spare.
 constexpr size_t kPendingOnReserve = 4096;
 constexpr size_t kPendingIfCritical = 256;
-// For ranges that are down: half of what a blocking batch keeps under way, and of a share of
-// memory.
-constexpr size_t kMostAwaitingCalls = 2048;
+// Calls for ranges that are down get half of a share of memory.
 constexpr uint64_t kBudgetPerAwaitingByte = 32;
 constexpr Duration kLongestTimeout = std::chrono::hours(24 * 365 * 10);
 
@@ -159,7 +157,7 @@ bool Origin::predates_reset(const Pending& pending) const {
   if (!is_write(call.op) || call.op == Op::kRestore) return false;
   const RangeState& range = context_.view->range(pending.range);
   return call.author ? range.was_reset_after(call.author->granted_in)
-                     : pending.attempts > 0 && pending.generation < range.born;
+                     : pending.attempts > 0 && pending.generation < range.emptied;
 }
 
 size_t Origin::pending_like(Op op) const {

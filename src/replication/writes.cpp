@@ -112,7 +112,7 @@ bool Writes::is_new(const Request& request) const {
 // The records were lost with the range, so this may be a late copy of a write that has been
 // answered. An origin that still waits gives it up once it has the view.
 bool Writes::predates_reset(const Request& request) const {
-  return request.generation < services_.context.view->range(request.range).born;
+  return request.generation < services_.context.view->range(request.range).emptied;
 }
 
 KeyState Writes::state_of(std::string_view key, Op op) const {

@@ -160,6 +160,7 @@ struct RangeState {
   // The user has given up the writes before this place. The reset follows once the range serves.
   Sequence given_up_before = kWholeLog;
   std::optional<Sequence> kept_from;  // The last reset kept the keys written from this place on.
+  Generation emptied;  // That of the last reset that kept nothing, not even the records of writes.
 
   // The members that every round goes to: the holders, and then the fillers.
   [[nodiscard]] Members list() const {
@@ -197,7 +198,7 @@ struct RangeState {
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
   HOLDFAST_FIELDS(generation, born, holders, thin, waived, only_for_save, reset_in, fillers,
-                  reserves, given_up_before, kept_from)
+                  reserves, given_up_before, kept_from, emptied)
 };
 
 // The least that the holders that are up must span for a range to serve.

@@ -17,9 +17,12 @@ namespace {
 constexpr size_t kMostReserves = 64;
 
 // The next state of a range whose lost keys are given up, without its list.
-RangeState after_reset(const RangeState& range, Epoch epoch) {
+RangeState after_reset(const RangeState& range) {
   const Generation generation = std::max(range.generation.next(), {kLeastGenerationOfReset});
-  return {.generation = generation, .born = generation, .reset_in = epoch};
+  return {.generation = generation,
+          .born = generation,
+          .reset_in = range.reset_in,
+          .emptied = range.emptied};
 }
 
 void note_floor_is_met(RangeState& range) {
@@ -134,7 +137,9 @@ void View::reset_lost() {
       holders = place_on([&](Rank rank) { return !is_dead(member(rank)) && !is_leaving(rank); });
     }
     if (!meets_floor(holders)) continue;
-    range = after_reset(range, epoch_);
+    range = after_reset(range);
+    range.reset_in = epoch_;
+    range.emptied = range.generation;
     range.holders = std::move(holders);
   }
 }
@@ -150,7 +155,7 @@ void View::reset_if_given_up(RangeId id) {
   }
   const Sequence first = range.fillers.front().first;
   if (first != range.given_up_before) return;  // A reserve has yet to bring its rows.
-  RangeState next = after_reset(range, epoch_);
+  RangeState next = after_reset(range);
   next.kept_from = first;
   next.thin = range.thin;
   next.waived = range.waived;

@@ -1,6 +1,5 @@
 """Gets for a range that is down fill the places of a guest's batch, so that its other gets fail."""
 
-# Expected to fail: bug 1222.
 # In the control a rank makes the batch.
 
 import time

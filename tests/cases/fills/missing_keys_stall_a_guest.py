@@ -1,7 +1,6 @@
 """Gets of keys that a filling primary lacks hold up a guest's other gets until those fail."""
 
 # Needs: root.
-# Expected to fail: bug 1224.
 # In the control a rank makes the batch.
 
 from lab import CONTROL, opened, run

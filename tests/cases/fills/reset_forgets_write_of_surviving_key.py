@@ -1,7 +1,6 @@
 """A reset that keeps a key still ends its writes that are under way, and they cannot be settled."""
 
 # Needs: root.
-# Expected to fail: bug 1223.
 # The writer is cut off, so that its add is Unknown when the reset comes. The control has no reset.
 
 from lab import CONTROL, get, put, run, timed
