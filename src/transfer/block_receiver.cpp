@@ -75,11 +75,13 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
 }
 
 // A second source means that the first is in doubt. Switch only to one that is ahead, or two ranks
-// could pull from each other.
+// could pull from each other. One that kept pieces of an earlier try may be ahead and still depend
+// on this rank, so it must have the whole value unless the first source has stalled.
 void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
   if (handle.is_referral) return;
   if (handle.source != block.handle.source) {
-    if (handle.ready <= block.pieces.received()) {
+    const bool has_stalled = host_.now() >= block.heard + kHeadStart;
+    if (handle.ready <= block.pieces.received() || (handle.ready < handle.size && !has_stalled)) {
       return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
     change_source(block, handle.source);

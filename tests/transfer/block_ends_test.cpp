@@ -19,6 +19,15 @@ class BlockEnds : public testing::Test, TransferHost {
                      .on_arrival = [](const Value&, BlockReceiver::Arrival) {}});
   }
 
+  // Returns the rank that is asked for the next piece.
+  Member offer_part(Member from, uint32_t ready) {
+    receiver_.fetch({.block = {kSource, 1}, .size = 8 << 20, .source = from, .ready = ready},
+                    {.is_wanted = [] { return true; },
+                     .on_arrival = [](const Value&, BlockReceiver::Arrival) {}});
+    receiver_.tick();
+    return pulled_from_;
+  }
+
   uint64_t first_pulled() {
     receiver_.tick();
     return pulled_.at(0);
@@ -52,9 +61,10 @@ class BlockEnds : public testing::Test, TransferHost {
  private:
   [[nodiscard]] Member self() const override { return {}; }
   [[nodiscard]] Time now() const override { return now_; }
-  void send(Member /*to*/, Message&& message) override {
+  void send(Member to, Message&& message) override {
     if (const auto* pull = std::get_if<Pull>(&std::get<TransferMessage>(message))) {
       pulled_.push_back(pull->block.number);
+      pulled_from_ = to;
     }
   }
 
@@ -63,6 +73,7 @@ class BlockEnds : public testing::Test, TransferHost {
   BlockSender sender_{*this};
   BlockReceiver receiver_{*this, sender_, /*sharers=*/1, lateness_, /*seed=*/1};
   std::vector<uint64_t> pulled_;
+  Member pulled_from_;
 };
 
 TEST_F(BlockEnds, ABlockThatIsUnderWayElsewherePassesANewOneOfItsAge) {
@@ -86,6 +97,14 @@ TEST_F(BlockEnds, OnceABlockHasBeenLateThoseUnderWayGoFirst) {
 
 TEST_F(BlockEnds, ABlockWhoseSourceAnswersButNeverHasMoreIsGivenUp) {
   EXPECT_EQ(await_idle_source(seconds(5)), BlockReceiver::Arrival::kLost);
+}
+
+// It may have kept its bytes from an earlier try, and be waiting for the rest from this rank.
+TEST_F(BlockEnds, ASourceThatIsOnlyAheadDoesNotReplaceOneThatDelivers) {
+  const Member other{Rank{2}};
+  offer_part(kSource, 8 << 20);
+  EXPECT_EQ(offer_part(other, (8 << 20) - 1), kSource);
+  EXPECT_EQ(offer_part(other, 8 << 20), other);
 }
 
 TEST_F(BlockEnds, TheReleaseOfAForgottenOfferDoesNotEndALaterOne) {
