@@ -18,6 +18,7 @@ constexpr Duration kLongestPause = seconds(10);
 constexpr Duration kSpreadPerRank = milliseconds(1);
 constexpr Duration kWidestSpread = seconds(2);
 constexpr Duration kLongestDoubt = seconds(5);
+constexpr Duration kLongestDoubtToJoin = milliseconds(500);
 
 bool on_new_node(const Layout& layout, const Members& list, Member member) {
   return std::ranges::none_of(list, [&](Member other) {
@@ -248,11 +249,16 @@ void Repair::start_copies(Sequence first) {
 }
 
 // In a congested job the silent holders are soon back, and the dials and pages of thousands of
-// needless copies would silence others.
+// needless copies would silence others. A join moves no rows, and keys are down until it is made.
 Time Repair::doubt_ends() const {
   const View& view = *services_.context.view;
-  if (view.lacks_only_the_dead(term_.range) || !too_many_are_silent(view)) return Time::min();
-  return began_ + std::min(kSpreadPerRank * view.layout().size(), kLongestDoubt);
+  const auto may_return = [&](Member who) { return !view.is_up(who) && !view.is_dead(who); };
+  const bool has_doubt = !view.lacks_only_the_dead(term_.range) ||
+                         std::ranges::any_of(state().reserves, may_return, &Reserve::member);
+  if (!has_doubt || !too_many_are_silent(view)) return Time::min();
+  const Duration doubt = std::min(kSpreadPerRank * view.layout().size(), kLongestDoubt);
+  const Duration to_join = std::min(doubt, kLongestDoubtToJoin);
+  return began_ + (view.serves(term_.range) ? doubt - to_join : to_join);
 }
 
 // Returns until when this range's copies wait. All of them wait for the job's urgent ones, as ranks

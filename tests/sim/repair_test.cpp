@@ -127,16 +127,31 @@ TEST(Learner, OneThatLosesLargePacketsIsPassedOver) {
   }
 }
 
-TEST(Repair, CopiesWaitAMomentWhenTooManyAreSilentToHaveFailed) {
-  constexpr uint32_t kNodes = 400;
-  Script job(Script::job(kNodes, 3));
+void pause_a_quarter(Script& job) {
   const auto is_out = [&](Rank rank) { return !job.view().is_up(rank); };
   Ranks victims;
-  for (Rank rank; rank.value < kNodes; rank.value += 4) {
+  for (Rank rank; rank.value < job.cluster.layout().size(); rank.value += 4) {
     if (!job.view().is_seated(job.view().member(rank))) victims.push_back(rank);
   }
   job.faults.apply(FaultKind::kPause, victims, kForGood);
   job.until([&] { return std::ranges::all_of(victims, is_out); });
+}
+
+TEST(Repair, KeysServeWithinASecondHoweverManyAreSilent) {
+  Script job(Script::job(900, 3));
+  pause_a_quarter(job);
+  job.pass(700ms);
+  for (RangeId id; id.value < job.cluster.layout().size(); id = id.next()) {
+    const bool has_holder = std::ranges::any_of(job.view().range(id).holders,
+                                                [&](Member who) { return job.view().is_up(who); });
+    ASSERT_EQ(job.view().serves(id), has_holder) << id.value;
+  }
+  EXPECT_LT(job.count("fill_started"), job.count("copy_while_too_few") / 4);
+}
+
+TEST(Repair, CopiesWaitAMomentWhenTooManyAreSilentToHaveFailed) {
+  Script job(Script::job(400, 3));
+  pause_a_quarter(job);
   job.pass(50ms);
   const uint64_t at_once = job.count("copy_while_too_few");
   job.pass(1s);
