@@ -10,23 +10,20 @@ from __future__ import annotations
 
 import argparse
 import itertools
-import os
-import signal
 import sys
 import time
 from collections import Counter
 from dataclasses import dataclass
-from pathlib import Path
 
 from overload import plain_tcp
 from overload.case import Case
 from overload.job import PATIENCE, Job, staged
-from overload.stage import NoNamespaces, Setup
+from overload.script import exit_code_of, parser_for
+from overload.stage import Setup
 
 MIB = 2**20
 CHUNK = 4 * MIB  # Of an array.
 MOST_SLOWDOWN = 1.25
-SKIPPED = 77
 
 Flows = Counter[tuple[int, int]]
 
@@ -110,9 +107,7 @@ def measure(case: Case, way: str, retry_for: float, setup: Setup) -> bool:
 
 
 def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
-    parser.add_argument("--library", type=Path, help="the build to measure, if another")
+    parser = parser_for(__doc__)
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--ranks", type=int, default=8, help="on each node")
     parser.add_argument("--copies", type=int, default=4)
@@ -125,15 +120,10 @@ def arguments() -> argparse.Namespace:
     ways = ["singly", "batch", "array"]
     parser.add_argument("--ways", nargs="+", choices=ways, default=ways)
     parser.add_argument("--retry-for", type=float, nargs="+", default=[0, 60], help="seconds")
-    parser.add_argument("--log", action="store_true", help="show the jobs' events")
     return parser.parse_args()
 
 
-def main() -> int:
-    options = arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the runs clean up.
-    build, library = options.build.resolve(), (options.library or options.build).resolve()
-    setup = Setup(build, library, sorted(os.sched_getaffinity(0)), log=options.log)
+def count_misses(options: argparse.Namespace, setup: Setup) -> int:
     misses = 0
     for link, way, retry_for in itertools.product(options.links, options.ways, options.retry_for):
         case = Case(
@@ -148,13 +138,9 @@ def main() -> int:
             size=int(options.block_mib * MIB),
             count=options.blocks,
         )
-        try:
-            misses += not measure(case, way, retry_for, setup)
-        except NoNamespaces as why:
-            print(f"Shaped links need a network of their own: {why}")
-            return SKIPPED
-    return int(misses > 0)
+        misses += not measure(case, way, retry_for, setup)
+    return misses
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(exit_code_of(count_misses, arguments()))

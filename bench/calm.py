@@ -9,21 +9,19 @@ from __future__ import annotations
 
 import argparse
 import itertools
-import os
-import signal
 import statistics
 import sys
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from overload.case import Case
 from overload.job import Caller, staged
-from overload.stage import NoNamespaces, Setup
+from overload.script import exit_code_of, parser_for
+from overload.stage import Setup
 
 KIB, MIB = 2**10, 2**20
 NODES = 8
-SKIPPED = 77
 
 
 @dataclass(frozen=True)
@@ -92,9 +90,7 @@ def run_job(case: Case, guests: bool, names: list[str], setup: Setup) -> dict[st
 
 
 def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
-    parser.add_argument("--library", type=Path, help="the build to measure, if another")
+    parser = parser_for(__doc__)
     parser.add_argument("--against", type=Path, help="a build to compare with")
     parser.add_argument("--round-trips", type=float, nargs="+", default=[0, 0.6, 2, 5, 20])
     for name, choices in [("callers", ["ranks", "guests"]), ("cores", ["idle", "busy"])]:
@@ -103,11 +99,8 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> int:
-    options = arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the runs clean up.
-    cores, build = sorted(os.sched_getaffinity(0)), options.build.resolve()
-    libraries = [options.library or build, *([options.against] if options.against else [])]
+def count_misses(options: argparse.Namespace, setup: Setup) -> int:
+    libraries = [setup.library, *([options.against] if options.against else [])]
     loads = misses = 0
     for round_trip, callers, use in itertools.product(
         options.round_trips, options.callers, options.cores
@@ -117,17 +110,13 @@ def main() -> int:
             round_trip=round_trip,
             nodes=NODES,
             memory=2**31,
-            spinners=len(cores) if use == "busy" else 0,
+            spinners=len(setup.cores) if use == "busy" else 0,
             language="python",
         )
-        try:
-            ours, *others = (
-                run_job(case, callers == "guests", options.loads, Setup(build, at.resolve(), cores))
-                for at in libraries
-            )
-        except NoNamespaces as why:
-            print(f"A round trip needs a network of its own: {why}")
-            return SKIPPED
+        ours, *others = (
+            run_job(case, callers == "guests", options.loads, replace(setup, library=at.resolve()))
+            for at in libraries
+        )
         print(f"Round trip {round_trip:g} ms, {callers}, {use} cores")
         for name, result in ours.items():
             is_miss = bool(result.refused) and not any(other[name].refused for other in others)
@@ -138,8 +127,8 @@ def main() -> int:
                 f"{'!' if is_miss else ' '} {name:18}{result!s:36}{compared}".rstrip(), flush=True
             )
     print(f"{misses} of {loads} loads had calls refused that fit")
-    return int(misses > 0)
+    return misses
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(exit_code_of(count_misses, arguments()))

@@ -19,17 +19,16 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 from overload.case import Case
 from overload.job import Job, staged
-from overload.stage import NoNamespaces, Setup
+from overload.script import exit_code_of, parser_for
+from overload.stage import Setup
 from overload.trial import Trial, sleep_until
 
 NODES, COPIES, VICTIMS = 10, 5, (3, 6)
 MTU = 9000
 OUT_WITHIN = 5.0
-SKIPPED = 77
 HEALTHY = ("half", "none")
 FAULTS = ("narrow", "delay", "loss", "stutter", "starved", *HEALTHY)
 
@@ -159,9 +158,7 @@ def measure(job: Job, fault: str, gigabits: float, count: int, options: argparse
 
 
 def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
-    parser.add_argument("--library", type=Path, help="the build to measure, if another")
+    parser = parser_for(__doc__)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--gigabits", type=float, nargs="+", default=[0.4, 4], help="of each link")
     parser.add_argument("--slow-nodes", type=int, nargs="+", choices=[1, 2], default=[1, 2])
@@ -173,15 +170,10 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--delay-ms", type=float, default=30, help="each way")
     parser.add_argument("--loss", type=int, default=10, help="percent, each way")
     parser.add_argument("--seconds", type=float, default=20, help="measured once the node is out")
-    parser.add_argument("--log", action="store_true", help="show the jobs' events")
     return parser.parse_args()
 
 
-def main() -> int:
-    options = arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the runs clean up.
-    build, cores = options.build.resolve(), sorted(os.sched_getaffinity(0))
-    setup = Setup(build, (options.library or build).resolve(), cores, log=options.log)
+def count_misses(options: argparse.Namespace, setup: Setup) -> int:
     misses = 0
     for gigabits, count, fault in itertools.product(
         options.gigabits, options.slow_nodes, options.faults
@@ -196,14 +188,10 @@ def main() -> int:
             memory=2**30,
             size=size,
         )
-        try:
-            with staged(case, setup) as job:
-                misses += not measure(job, fault, gigabits, count, options)
-        except NoNamespaces as why:
-            print(f"It needs a network of its own: {why}")
-            return SKIPPED
-    return int(misses > 0)
+        with staged(case, setup) as job:
+            misses += not measure(job, fault, gigabits, count, options)
+    return misses
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(exit_code_of(count_misses, arguments()))
