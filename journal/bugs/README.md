@@ -13,7 +13,6 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended (partly fixed) |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks (partly fixed) |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
@@ -31,10 +30,7 @@ Numbers are not consecutive. All testers were models.
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
-| [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
-| [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
-| [1223](1223-reset-forgets-write-of-surviving-key.md) | 3 | A reset that keeps a key still forgets its writes that are under way |
-| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
+| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes (partly fixed) |
 
 ## Fixed
 
@@ -419,12 +415,14 @@ Numbers are not consecutive. All testers were models.
 | [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
 | [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
 | [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
+| [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
 | [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
+| [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -551,9 +549,15 @@ Numbers are not consecutive. All testers were models.
 | [1170](1170-cut-off-guests-fail-a-task.md) | 3 | Guests that were only cut off counted as crashed, and failed an innocent task |
 | [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
 | [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |
+| [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
 | [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
+| [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
+| [1223](1223-reset-forgets-write-of-surviving-key.md) | 3 | A reset that keeps a key still forgets its writes that are under way |
 | [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |
 | [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |
+| [1331](1331-blocks-give-way-to-others-delay.md) | 3 | On busy processors a lone block of 8 MiB ran out of time on idle links |
+| [1332](1332-slow-path-is-tested-for-ever.md) | 3 | The two ends of a slow path tested each other for ever |
+| [1333](1333-ranks-pull-a-block-from-each-other.md) | 3 | Two ranks pulled a block from each other until its call failed |
 | [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
 | [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
 | [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |
