@@ -15,9 +15,10 @@ import sys
 import time
 from pathlib import Path
 
-from bursts import MIB, SKIPPED, burst, names_of
+from bursts import MIB, burst, names_of
 from overload.case import Case
 from overload.job import Job, staged
+from overload.script import SKIPPED
 from overload.stage import NoNamespaces, Setup
 
 PHASES = {"put": True, "overwrite": True, "first get": False}

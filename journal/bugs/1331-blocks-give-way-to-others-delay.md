@@ -6,4 +6,4 @@ Rank: 3. Status: fixed. Test: `sim.LargeCalls.AreNotSlowedByADelayThatTheyDoNotC
 
 **Cause.** A pull window takes delay for a queue. At 30 ms it settles at about 60 KB, which is 2 MB/s. A rank's usual lateness is added to the target, but the ranks' waits vary too much for that.
 
-**Fix.** A block that falls behind is pulled with the longest target. See [calls-beside-a-fill.md](../calls-beside-a-fill.md).
+**Fix.** A block that falls behind on a rank whose timers run late is pulled with the longest target. See [calls-beside-a-fill.md](../calls-beside-a-fill.md).

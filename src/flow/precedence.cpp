@@ -19,9 +19,11 @@ struct Terms {
 constexpr Terms kBesideUrgent{1.0 / 4, 1.0 / 16, 32};
 constexpr Terms kBesideOther{1.0 / 2, 1.0 / 2, 4};
 constexpr Duration kLongestRest = 4 * kPromisedBound;
-// Calls come unevenly. They may be ahead of their share by so many calls and so much time.
+// Calls come unevenly. They may be ahead of their share by so many calls and so much time. The time
+// grows with the age of the copy, so that a flood is known as such at once.
 constexpr uint64_t kCallsAhead = 4;
-constexpr Duration kTimeAhead = seconds(2);
+constexpr Duration kFirstTimeAhead = milliseconds(200);
+constexpr Duration kMostTimeAhead = seconds(2);
 
 double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
 
@@ -80,8 +82,9 @@ Duration Precedence::charge(uint64_t bytes, Time now, Direction direction, bool 
       seconds_in(std::min(terms.rest_growth * (now - full_since_), kLongestRest));
   if (now < full_until_) {
     debt.largest_call = std::max(debt.largest_call, bytes);
+    const Duration ahead = std::min(kFirstTimeAhead + (now - copying_since_) / 2, kMostTimeAhead);
     const double allowed = static_cast<double>(kCallsAhead * debt.largest_call) +
-                           rate * terms.share * seconds_in(kTimeAhead);
+                           rate * terms.share * seconds_in(ahead);
     const double sum = debt.bytes + static_cast<double>(bytes);
     debt.is_flood = debt.is_flood || sum > allowed;
     debt.bytes = std::min(sum, std::max({debt.bytes, allowed, flood_rate * longest}));

@@ -53,10 +53,14 @@ void Follower::on(const CopyStart& start) {
 
 void Follower::on(Append&& append) {
   if (!follows_log_) return;
-  uint64_t bytes = 0;
-  for (const Entry& entry : append.entries) bytes += entry.value.size();
-  const Duration rest =
-      services_.context.precedence.charge(bytes, services_.context.now, Precedence::Direction::kIn);
+  const auto charge = [&](uint64_t bytes) {
+    return services_.context.precedence.charge(bytes, services_.context.now,
+                                               Precedence::Direction::kIn);
+  };
+  Duration rest = charge(0);
+  if (services_.context.precedence.is_copying()) {
+    for (const Entry& entry : append.entries) rest = charge(entry.value.size());
+  }
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (is_listed_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   std::optional<Append> chained;  // A copy, as take() moves the entries out.

@@ -26,6 +26,9 @@ class RankTransferHost final : public TransferHost {
   [[nodiscard]] Time last_heard(Member sender) const override {
     return context_.host.last_heard(sender);
   }
+  [[nodiscard]] bool has_urgent_copies() const override {
+    return context_.view->has_urgent_copies();
+  }
   void send(Member to, Message&& message) override {
     // The source of a fragment keeps nothing for those who pull it.
     const auto* release = std::get_if<Release>(std::get_if<TransferMessage>(&message));

@@ -75,13 +75,16 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
 }
 
 // A second source means that the first is in doubt. Switch only to one that is ahead, or two ranks
-// could pull from each other. One that kept pieces of an earlier try may be ahead and still depend
-// on this rank, so it must have the whole value unless the first source has stalled.
+// could pull from each other. Unless the first has stalled, there are two more conditions. The
+// second has the whole value, as one that kept pieces of an earlier try may be ahead and still
+// depend on this rank. And no pieces are on their way, as they would be sent twice.
 void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
   if (handle.is_referral) return;
   if (handle.source != block.handle.source) {
     const bool has_stalled = host_.now() >= block.heard + kHeadStart;
-    if (handle.ready <= block.pieces.received() || (handle.ready < handle.size && !has_stalled)) {
+    const bool is_free = handle.ready == handle.size &&
+                         block.pieces.received() >= std::min(block.asked, block.handle.ready);
+    if (handle.ready <= block.pieces.received() || !(has_stalled || is_free)) {
       return host_.send(handle.source, Release{handle.block, handle.series, 1});
     }
     change_source(block, handle.source);

@@ -1,6 +1,5 @@
 // Which block the receiver pulls next, and how much of it.
 #include <algorithm>
-#include <ranges>
 
 #include "transfer/block_receiver.h"
 
@@ -79,13 +78,13 @@ bool BlockReceiver::is_behind(const Block& block) const {
 }
 
 // A window gives way to any delay. But that of busy processors, or of an urgent copy's queue, stays
-// however small the window is, and a large block would never be in time. All blocks that are behind
-// hurry alike, as on a full link those that did would starve the rest.
+// however small the window is, and a large block would never be in time.
 bool BlockReceiver::must_hurry() {
   if (!line(Priority::kUrgent).empty() || !line(Priority::kUrgentCopy).empty()) return true;
-  return std::ranges::any_of(
-      line(Priority::kUnderWay) | std::views::take(kMostBlocksCompared),
-      [&](const auto& place) { return is_behind(blocks_.at(std::get<BlockId>(place))); });
+  return (windows_.waits_for_processor() || host_.has_urgent_copies()) &&
+         std::ranges::any_of(line(Priority::kUnderWay), [&](const auto& place) {
+           return is_behind(blocks_.at(std::get<BlockId>(place)));
+         });
 }
 
 BlockReceiver::Group BlockReceiver::group_of(const Block& block) const {

@@ -31,6 +31,9 @@ class PullWindows {
 
   [[nodiscard]] const Ptr& of(Member source) const;
   [[nodiscard]] bool is_shared(Member source) const { return of(source) == far_; }
+  [[nodiscard]] bool waits_for_processor() const {
+    return lateness_.at(host_.now()) > 2 * kLeastQueueDelay;
+  }
   void begin_pass(bool is_urgent);
   Time review();  // As in Window.
 

@@ -24,6 +24,8 @@ class TransferHost {
   [[nodiscard]] virtual NodeId node_of(Member /*sender*/) const { return {}; }
   // When a byte from the sender last came. kNever where there is no other way to it in any case.
   [[nodiscard]] virtual Time last_heard(Member /*sender*/) const { return kNever; }
+  // Whether urgent copies are under way anywhere in the job.
+  [[nodiscard]] virtual bool has_urgent_copies() const { return false; }
   virtual void send(Member to, Message&& message) = 0;
   // Counts a rare path. `name` is a literal.
   virtual void count(std::string_view /*name*/) {}

@@ -37,6 +37,10 @@ class StockedJob {
     cluster_.agenda().run_for(500ms);
   }
 
+  void crowd_processors() {
+    for (const Rank rank : faults_.all_but({})) take_turns(rank);
+  }
+
   // Puts and gets in turn, one in each `gap`, until no range is being filled and for at least
   // `least`. Returns how long that was.
   Span call_every(Span gap, Span least = {}) {
@@ -64,6 +68,13 @@ class StockedJob {
     job.settings.memory_budget = uint64_t{4} << 30;
     job.model = model;
     return job;
+  }
+
+  // The rank waits for a processor half of the time.
+  void take_turns(Rank rank) {
+    const Span wait = 1ms + dice_.up_to(30ms);
+    faults_.apply(FaultKind::kPause, {rank}, wait);
+    cluster_.agenda().after(wait + 1ms + dice_.up_to(30ms), [=, this] { take_turns(rank); });
   }
 
   void call(bool puts) {
@@ -97,18 +108,18 @@ TEST(LargeCalls, TakeUnderASecondBesideAFillAndHardlyDelayIt) {
   }
 }
 
-// Many messages wait for a processor, while the links are nearly idle.
-constexpr Model kBusyMachines{
-    .node_bytes_per_second = 125e6, .wake_delay = 6ms, .hiccup_chance = 0.3, .hiccup = 30ms};
+constexpr Model kAmpleLinks{.node_bytes_per_second = 125e6};
 
 TEST(LargeCalls, AreNotSlowedByADelayThatTheyDoNotCause) {
-  StockedJob job(kBusyMachines, 1, 8 << 20);
+  StockedJob job(kAmpleLinks, 1, 8 << 20);
+  job.crowd_processors();
   job.call_every(300ms, 6s);
   EXPECT_LT(seconds_of(job.slowest), 1.2);
 }
 
 TEST(LargeCalls, DoNotYieldToACopyThatIsNotUrgent) {
-  StockedJob job(kBusyMachines, 10, 8 << 20);
+  StockedJob job(kAmpleLinks, 10, 8 << 20);
+  job.crowd_processors();
   job.kill_holders(1);
   job.call_every(100ms, 15s);
   EXPECT_LT(seconds_of(job.slowest), 1.5);

@@ -102,7 +102,7 @@ TEST_F(BlockEnds, ABlockWhoseSourceAnswersButNeverHasMoreIsGivenUp) {
 // It may have kept its bytes from an earlier try, and be waiting for the rest from this rank.
 TEST_F(BlockEnds, ASourceThatIsOnlyAheadDoesNotReplaceOneThatDelivers) {
   const Member other{Rank{2}};
-  offer_part(kSource, 8 << 20);
+  offer_part(kSource, 0);
   EXPECT_EQ(offer_part(other, (8 << 20) - 1), kSource);
   EXPECT_EQ(offer_part(other, 8 << 20), other);
 }
