@@ -126,7 +126,9 @@ The range served 20 to 30 ms after the suspension in all six. The last figure is
 
 It costs 72 bytes for each range in each rank's view, which is 1.2 MB at 16,000 ranks (computed). Holders that were only paused must now be sent what they missed.
 
-## What is still missed: heavy calls on a full link
+## What was missed at first: heavy calls on a full link
+
+[calls-beside-a-fill.md](calls-beside-a-fill.md) has the causes and the present rules.
 
 Calls of 1 KiB or more still yield to a fill, so they can wait for seconds while it takes the whole link. Small calls had no error in these three runs, and stalled for 0.32 s at most.
 
@@ -158,4 +160,5 @@ I had guessed that the rests were the whole cause. The last row shows that they 
 - A second choice of list without the leavers. `meets_floor` now accepts any list whose staying members meet the lowered floor, so adding members always suffices.
 
 I expected urgent copies to lose their precedence too. They keep it, as it is what holds the time below the floor to 1.25 times the links' limit in a flood.
-The wait of up to 5 s when more ranks are silent than one domain and 5% also stays, since joining still dials.
+The wait of up to 5 s when more ranks are silent than one domain and 5% stays for the rows. A join dials too, but keys are down until it is made, so it waits 0.5 s at most.
+What that costs in a congested job has not been measured.

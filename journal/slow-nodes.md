@@ -68,8 +68,7 @@ A conviction fills two peers' links for 0.1 s for each accuser. A first return f
 
 ## Left open
 
-- The distant node is suspended, but 2 to 11 of 168 puts of 200 KB still failed, in six runs of six. They are probably those made before it goes. In the one run before
-  transfers were changed to keep a late block's bytes, none failed and the slowest took 0.5 s. The cause is not traced.
+- Beside the distant node, 2 to 11 of 168 puts of 200 KB failed in six runs on crowded cores. On idle ones none did, in one run of nearly the same code and in later ones. The failures were not traced.
 - Some drivers update their counters only once a second. A trial counts its own bytes too, but the rate while probes waited would be far off. No such card was tried.
 - Between a third and a half of the peers' speed, a node stays and sets the pace. So does one that adds under 5 ms.
 - A starved node that passes when idle returns after 20, 40 and then every 80 s, and is found again.

@@ -10,4 +10,4 @@ Rank: 2. Status: fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndU
 
 **Fix.** [slow-nodes.md](../slow-nodes.md).
 
-The 2 to 11 of 168 puts that still failed beside the distant node were measured on crowded cores. See [1331](1331-blocks-give-way-to-others-delay.md).
+The 2 to 11 of 168 puts that still failed beside the distant node were measured on crowded cores. None fails on idle ones. The cause was not traced.
