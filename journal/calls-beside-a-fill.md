@@ -82,3 +82,36 @@ Simulated, at 4.7 times the capacity. Idle links need 7.0 s, so the limit is 8.7
 | From 0.5 s, growing with the copy's age; a flood gets 1/32 | 8.6 to 8.7 | 22.6 |
 | A sixteenth again, but a follower charges each entry as a call, not each batch | 8.1, 8.5 | 22.1 |
 | That, from 0.1 s (0.2 s was chosen) | 8.1, 8.1 | 21.9 |
+
+## Results
+
+Real processes on the same 12 nodes, three jobs at once on four cores. The longest heavy call, and the time until rows are on the floor again, in seconds.
+"Now" is a build in which every block that is behind hurries, as all do during a fill. It had no error, and no run had a wrong answer.
+
+| Calls a second on each rank | Before | Now, two runs |
+|---|---|---|
+| 20 of 4 KB | 0.5; 3.8 | 0.2, 0.3; 3.6, 4.0 |
+| 10 of 100 KB | 5.2; 5.7 | 0.2, 0.2; 6.8, 6.7 |
+| 0.5 of 1 MB | 3.4; 8.3 | 0.5, 0.8; 8.3, 8.4 |
+| 0.05 of 4 MB | 4.5; 7.9 | 0.6, **1.1**; 7.2, 7.6 |
+
+That build let calls be 2 s ahead from the start. The final one was run once each, on crowded cores, and not with the second load:
+
+| Fault | Longest call of any size | On the floor |
+|---|---|---|
+| Two holders killed, calls of 1 MB | 0.68 | 8.7 |
+| The same with 10 MB a rank, and calls of 100 KB | 0.36 | 3.2 |
+| Three holders of four killed, 40 MB a rank | 0.48 | 27.0 |
+| A chassis and a node lose power | 0.40 | 7.7 |
+
+With 64 ranks on one core and calls of 8 MiB, the runs are noisy. The longest call, two runs each, on the first of those builds:
+
+| | Before | Now |
+|---|---|---|
+| No fault | 1.2, 1.8 | 0.9, 2.9 |
+| A node is killed | 7.4, 2.0 | 1.0, 1.3 |
+
+## What is left
+
+- Blocks of 4 and 8 MB on 0.2 Gbit/s still take over 1 s beside a fill, as they get only an equal share with each copy. A node's copies could pause while such a block passes.
+- Nothing was run again on many busy machines.

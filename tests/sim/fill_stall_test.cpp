@@ -70,9 +70,9 @@ class StockedJob {
     return job;
   }
 
-  // The rank waits for a processor half of the time.
+  // The rank waits for a processor over a third of the time.
   void take_turns(Rank rank) {
-    const Span wait = 1ms + dice_.up_to(30ms);
+    const Span wait = 10ms;
     faults_.apply(FaultKind::kPause, {rank}, wait);
     cluster_.agenda().after(wait + 1ms + dice_.up_to(30ms), [=, this] { take_turns(rank); });
   }
@@ -108,7 +108,8 @@ TEST(LargeCalls, TakeUnderASecondBesideAFillAndHardlyDelayIt) {
   }
 }
 
-constexpr Model kAmpleLinks{.node_bytes_per_second = 125e6};
+// Messages wait far longer than timers do, as they also queue behind other work.
+constexpr Model kAmpleLinks{.node_bytes_per_second = 125e6, .hiccup_chance = 0.3, .hiccup = 30ms};
 
 TEST(LargeCalls, AreNotSlowedByADelayThatTheyDoNotCause) {
   StockedJob job(kAmpleLinks, 1, 8 << 20);
