@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from results import PEER, VALUE_BYTES, Row, plot, read_rows, table
@@ -42,6 +42,7 @@ class Bench:
     server: str
     clients: int
     seconds: float
+    ranks_per_node: int
     earlier_programs: Path | None = None
 
     def run(self, case: str, system: str, setup: str, cluster: Cluster | None = None) -> Row:
@@ -56,6 +57,8 @@ class Bench:
         else:
             programs = self.earlier_programs if system == "old3" else self.programs
             command = [f"{programs}/holdfast", "bench"]
+            if self.ranks_per_node > 1:
+                command += [f"--ranks-per-node={self.ranks_per_node}"]
             command += [] if system == "hf" else ["--copies", "3"]
         command += [*CASES[case].split(), "--json", f"--ranks={self.clients}"]
         command += [f"--seconds={self.seconds}", f"--warm-up={self.seconds / 4}"]
@@ -139,6 +142,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--out", type=Path, default=root / "build/compare", help="its sweep.csv is reused")
     add("--cases", nargs="+", choices=CASES, default=list(CASES))
     add("--clients", type=int, default=2 * cores, help="client processes, and Holdfast's ranks")
+    add("--ranks-per-node", type=int, default=1, help="Holdfast's ranks that count as one node")
     add("--seconds", type=float, default=4, help="the length of a run; half that in the sweep")
     add("--rounds", type=int, default=3, help="added to those in rounds.csv")
     add(
@@ -160,11 +164,14 @@ def main() -> None:
     sweep, rounds = given.out / "sweep.csv", given.out / "rounds.csv"
     sweep.touch()
     swept = {row.case for row in read_rows(sweep)}
-    if fresh := [case for case in given.cases if case not in swept]:
-        brief = Bench(given.build / "bin", given.server, given.clients, given.seconds / 2)
-        keep(brief.sweep(fresh, given.shapes), sweep)
     earlier = given.earlier / "bin" if given.earlier else None
-    bench = Bench(given.build / "bin", given.server, given.clients, given.seconds, earlier)
+    programs = given.build / "bin"
+    bench = Bench(
+        programs, given.server, given.clients, given.seconds, given.ranks_per_node, earlier
+    )
+    if fresh := [case for case in given.cases if case not in swept]:
+        brief = replace(bench, seconds=given.seconds / 2)
+        keep(brief.sweep(fresh, given.shapes), sweep)
     for _ in range(given.rounds):
         keep(bench.round(given.cases, read_rows(sweep)), rounds)
     if rounds.exists():
