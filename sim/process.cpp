@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "kademlia/walk_routes.h"
 #include "sim/cluster.h"
 #include "wire/frame.h"
 
@@ -41,10 +42,15 @@ void Process::start(Member self, ViewPtr view, const Settings& settings) {
   state_ = State::kLive;
   epoch_ = view->epoch();
   const Time now(std::chrono::floor<Duration>(clock()));
+  if (has_walks(cluster_.layout()) && cluster_.model().board_bytes > 0) {
+    board_memory_.resize(cluster_.model().board_bytes);
+    board_.emplace(board_memory_).life() = 1;
+  }
   peer_ = std::make_unique<Peer>(self, std::move(view), settings, static_cast<Host&>(*this), now,
                                  dice_.next());
   links_ = std::make_unique<LinkPolicy>(
-      self, settings.link_budget, static_cast<Transport&>(*this),
+      self, WalkRoutes::most_links(cluster_.layout(), settings.link_budget, settings.spare_links),
+      static_cast<Transport&>(*this),
       [this](Member peer, LinkLoss loss) { on_link_lost(peer, loss); });
   wake_by(agenda_.now() + dice_.up_to(1ms));
 }
@@ -60,6 +66,12 @@ Activity Process::activity(const Address& /*address*/) {
   activity.clock_us = stamp_of(now_);
   activity.ran_us = traffic_.busy / 1us;
   return activity;
+}
+
+const Board* Process::board_of(Member mate) const {
+  if (!peer_->view().is_current(mate)) return nullptr;
+  const Process& other = cluster_.processes()[index_at(peer_->view().state(mate.rank).address)];
+  return other.board_ && other.site_.node == site_.node ? &*other.board_ : nullptr;
 }
 
 uint32_t Process::index_at(const Address& address) {
@@ -317,6 +329,7 @@ Outcome Process::snapshot(RangeId /*range*/, std::string_view /*description*/) {
 void Process::end(State how) {
   if (dead()) return;
   state_ = how;
+  if (board_) board_->life() = 0;
   last_stats_ = stats();
   peer_.reset();
   links_.reset();

@@ -12,6 +12,7 @@
 #include "peer/peer.h"
 #include "sim/network/network.h"
 #include "sim/system_memory.h"
+#include "storage/board.h"
 
 namespace holdfast::sim {
 
@@ -96,6 +97,8 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override;
+  Board* own_board() override { return board_ ? &*board_ : nullptr; }
+  [[nodiscard]] const Board* board_of(Member mate) const override;
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   [[nodiscard]] Duration least_round_trip() const override;
@@ -139,6 +142,8 @@ class Process final : Host, Transport, Sleeper {
   bool failed_ = false;
   uint32_t pauses_ = 0;
   Dice dice_;
+  std::vector<std::byte> board_memory_;  // Its mates can still read it once it has ended.
+  std::optional<Board> board_;
   std::unique_ptr<Peer> peer_;
   std::unique_ptr<LinkPolicy> links_;
   Epoch epoch_;                    // The last that the cluster was told of,

@@ -45,6 +45,8 @@ struct Model {
   double straggle_chance = 0;  // Or to any message, that a broken connection would have lost.
   Span lateness = 1s;
 
+  size_t board_bytes = size_t{32} << 10;  // With 0, the ranks of a node share no memory.
+
   // The nodes are only names, so a rank can tell when any other has exited, and not just those of
   // its own node.
   bool one_machine = false;

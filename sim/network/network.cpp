@@ -127,7 +127,8 @@ void Network::send(Socket& from, Envelope&& envelope, size_t bytes) {
   Packet& packet = allocate(from, Signal::kMessage, bytes);
   packet.envelope = std::move(envelope);
   const Message& message = packet.envelope.message;
-  if (std::holds_alternative<Request>(message) || std::holds_alternative<Reply>(message)) {
+  if (std::holds_alternative<Request>(message) || std::holds_alternative<Reply>(message) ||
+      std::holds_alternative<Walk>(message)) {
     if (dice_.chance(model_.late_chance)) return set_aside(packet);
     if (dice_.chance(model_.double_chance)) {
       Packet& copy = allocate(from, Signal::kMessage, bytes);

@@ -109,6 +109,7 @@ void read_budgets(const holdfast_options& options, const Sources& sources, RankC
   }
   if (const Setting links = sources.number("links", options.links); links.given()) {
     config.settings.link_budget = links.as_number(1, kMaxRanks);
+    config.settings.spare_links = 0;
   }
   if (const Setting memory = sources.text("memory", options.memory); memory.given()) {
     config.settings.memory_budget = memory.as_bytes(kLeastMemory);

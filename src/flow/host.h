@@ -11,6 +11,8 @@
 
 namespace holdfast::core {
 
+class Board;
+
 // Everything that leaves the protocol. No method may call back into it.
 class Host {
  public:
@@ -27,6 +29,9 @@ class Host {
   virtual SentByPeer take_sent_packets() { return {}; }
   // Of this rank, whose own address this is. It takes some microseconds.
   virtual Activity activity(const Address& /*address*/) { return {}; }
+  // This rank's, which outlives the protocol, and that of a rank of its node. Either may be null.
+  virtual Board* own_board() { return nullptr; }
+  [[nodiscard]] virtual const Board* board_of(Member /*mate*/) const { return nullptr; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // The wait has heard "not yet" so late that it will end kTimeout, unless its value comes first.
   virtual void foresee_timeout(CallId /*wait*/) {}

@@ -16,6 +16,7 @@ enum class ReadMode : uint8_t {
 struct Settings {
   ReadMode reads = ReadMode::kConfirmed;
   uint32_t link_budget = 384;
+  uint32_t spare_links = 384;  // Walks may keep so many more.
   uint64_t memory_budget = uint64_t{1} << 30;
   Duration call_deadline = kCallDeadline;
   // How long a range that still serves waits for a silent holder before copying elsewhere.

@@ -19,11 +19,13 @@ constexpr Duration kFailoverLength = std::chrono::seconds(3);
 
 }  // namespace
 
-Router::Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host)
+Router::Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host,
+               uint32_t spare_links)
     : layout_(layout.at_launch()),
       self_(self),
       host_(host),
       buckets_(layout_, self, Digits::choose(layout_, link_budget)),
+      walk_routes_(layout_, self, buckets_, link_budget, spare_links),
       sweep_again_from_(buckets_.count()) {}
 
 bool Router::is_usable(Rank rank) const {

@@ -8,6 +8,7 @@
 #include "kademlia/buckets.h"
 #include "kademlia/layout.h"
 #include "kademlia/lookup.h"
+#include "kademlia/walk_routes.h"
 #include "wire/routing_messages.h"
 
 namespace holdfast::core {
@@ -26,7 +27,8 @@ class RouterHost {
 class Router {
  public:
   // Keeps references to `layout`'s at_launch() and to `host`, and calls nothing on `host` yet.
-  Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host);
+  Router(const Layout& layout, Rank self, uint32_t link_budget, RouterHost& host,
+         uint32_t spare_links = 0);
 
   // The contact to pass a message for `target` to. Choice 0 is the usual one, whose link stays
   // open. Higher choices are other first hops, a detour if need be, so that a retry avoids whatever
@@ -63,6 +65,7 @@ class Router {
   Time tick();
 
   [[nodiscard]] const Buckets& buckets() const { return buckets_; }
+  [[nodiscard]] const WalkRoutes& walk_routes() const { return walk_routes_; }
 
  private:
   struct Search {
@@ -97,6 +100,7 @@ class Router {
   Rank self_;
   RouterHost& host_;
   Buckets buckets_;
+  WalkRoutes walk_routes_;
   std::vector<LostLink> lost_links_;  // Oldest first.
 
   std::map<Rank, Time> avoided_until_;  // Contacts only.

@@ -240,6 +240,7 @@ void Origin::send(uint64_t number, Pending& pending) {
     pending.target = primary->rank;
   }
 
+  if (send_as_walk(number, pending)) return;
   if (is_write(call.op)) note_attempt(pending);
   Request request{
       .path = {.origin = context_.self, .number = number, .credit = pending.permit.credit},
@@ -371,6 +372,9 @@ void Origin::on(Reply&& reply) {
   if (reply.verdict == Verdict::kRefused) return on_refused(number, pending);
   if (reply.verdict == Verdict::kHeld) return on_held(pending);
   if (reply.verdict == Verdict::kStreaming) return;
+  if (reply.verdict == Verdict::kNeedsRound || reply.verdict == Verdict::kImpassable) {
+    return on_walk_stopped(number, pending, reply.verdict == Verdict::kImpassable);
+  }
   if (reply.verdict == Verdict::kDropped) {
     if (pending.attempts > 1) return;
     context_.count("block_write_dropped");
@@ -385,6 +389,7 @@ void Origin::on(Reply&& reply) {
   }
 
   repeats_.on_answer();
+  note_for_walks(pending, reply);
   if (pending.moved_large_value_directly(outcome)) {
     link_detours_.forget(pending.target);
   }

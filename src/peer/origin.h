@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <vector>
 
 #include "membership/membership.h"
@@ -14,6 +15,7 @@
 #include "peer/tickets.h"
 #include "peer/wait_checks.h"
 #include "peer/wait_links.h"
+#include "peer/walk_policy.h"
 #include "transfer/block_sender.h"
 
 namespace holdfast::core {
@@ -59,6 +61,7 @@ class Origin : private CallGate::Caller {
 
   // Requests whose target is this rank, for the peer to pick up.
   std::vector<Request> own;
+  std::vector<Walk> own_walks;  // And walks whose entry it is.
 
  private:
   enum class State : uint8_t {
@@ -69,6 +72,8 @@ class Origin : private CallGate::Caller {
 
   // Of a wait that has heard "not yet".
   enum class Watch : uint8_t { kNone, kHeld, kInLine, kAtGate };
+
+  enum class Way : uint8_t { kUnsent, kWalk, kToPrimary };  // Of the last attempt.
 
   struct Pending {
     CallId id;
@@ -84,6 +89,7 @@ class Origin : private CallGate::Caller {
     Watch watch = Watch::kNone;
     uint8_t hold = 0;  // As in its last Request that had one.
     State state = State::kQueued;
+    Way way = Way::kUnsent;
     AnswerSizes::Kind key_kind = 0;  // These two are as in Demand.
     bool is_light_read = false;
     bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
@@ -115,6 +121,11 @@ class Origin : private CallGate::Caller {
     }
     [[nodiscard]] bool is_lasting_wait() const { return heard_not_yet != Time::min(); }
     [[nodiscard]] bool is_held() const { return watch == Watch::kHeld; }
+    [[nodiscard]] bool is_plain_get() const {
+      return call.op == Op::kGet && call.value.size() == 0;
+    }
+    [[nodiscard]] bool is_walking() const { return way == Way::kWalk && state == State::kOut; }
+    [[nodiscard]] WalkPolicy::Get as_get() const { return {range, call.key, key_kind}; }
     [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
   };
 
@@ -154,6 +165,14 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] static bool has_recent_word(const Pending& pending, Time at);
   bool prolong_wait(uint64_t number, Pending& pending);
 
+  // Walks, in origin_walks.cpp.
+  bool send_as_walk(uint64_t number, Pending& pending);
+  [[nodiscard]] Pending* find_walk(uint64_t number);
+  void on_walk_stopped(uint64_t number, Pending& pending, bool is_impassable);
+  void note_for_walks(const Pending& pending, const Reply& reply);
+  void review_walks(const ViewNews& news);
+  Time give_up_late_walks();
+
   // Sending again and giving up, in origin_retries.cpp.
   [[nodiscard]] Duration backstop(const Pending& pending) const;
   [[nodiscard]] Time give_up_at(const Pending& pending) const;
@@ -182,6 +201,8 @@ class Origin : private CallGate::Caller {
   LinkDetours link_detours_;
   WaitChecks checks_;
   WaitLinks wait_links_{context_};
+  WalkPolicy walk_policy_{context_, router_};
+  std::deque<std::pair<uint64_t, Time>> walks_out_;  // As they were sent. Some have ended.
   // How much sooner than their deadlines calls end. If it is negative, sent writes end later.
   Duration margin_ = -kWriteGrace;
   Time margin_holds_until_;

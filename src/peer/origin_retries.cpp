@@ -140,6 +140,7 @@ void Origin::on_view(const ViewNews& news) {
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
   link_detours_.on_view(news);
   if (!context_.closed()) end_lost_calls();
+  review_walks(news);
   std::vector<uint64_t> woken;
   for (auto& [number, pending] : sent_) {
     if (context_.closed() && pending.state != State::kQueued) {
@@ -215,11 +216,12 @@ Time Origin::tick() {
   if (due_at_ != kNever && margin > margin_) due_at_ -= margin - margin_;
   margin_ = margin;
   if (now >= due_at_) run_due();
+  const Time walks_at = give_up_late_walks();
   const Time admit_at = gate_.tick(margin, *this);
   rest_checks_.send(own);
   shrink_if_sparse(unsent_);
-  return std::min(
-      {due_at_, admit_at, wait_links_.tick(), tickets_.tick(std::max(margin, Duration{}))});
+  return std::min({due_at_, walks_at, admit_at, wait_links_.tick(),
+                   tickets_.tick(std::max(margin, Duration{}))});
 }
 
 // One tick ends all that is overdue, however much: a caller at kLongestCall takes only one more

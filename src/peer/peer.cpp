@@ -6,8 +6,10 @@
 #include "peer/origin.h"
 #include "peer/relay.h"
 #include "peer/surveyor.h"
+#include "peer/walker.h"
 #include "replication/ranges.h"
 #include "replication/rank_transfer_host.h"
+#include "storage/board.h"
 #include "transfer/block_receiver.h"
 #include "wire/codec.h"
 
@@ -33,7 +35,7 @@ class Peer::Parts final : private RouterHost {
  public:
   Parts(Member self, ViewPtr view, const Settings& settings, Host& host, Time now, uint64_t seed)
       : context{self, settings, host, std::move(view), now, std::minstd_rand(seed)},
-        router(context.layout(), self.rank, settings.link_budget, *this),
+        router(context.layout(), self.rank, settings.link_budget, *this, settings.spare_links),
         membership(context, router, [this](const ViewNews& news) { on_view(news); }),
         transfer_host(context),
         sender(transfer_host),
@@ -44,6 +46,7 @@ class Peer::Parts final : private RouterHost {
         origin_(context, router, sender, seed),
         relay_(context, router, replier, sender, origin_) {
     context.need_for_keeper = [this](Member keeper) { return coding.polls.need_for(keeper); };
+    post_era();
   }
 
   void submit(CallId id, Call&& call, Time began) {
@@ -103,13 +106,13 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next =
-          std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(), origin_.tick(),
-                    context.stranded ? kNever : ranges.flush(), sender.tick(), surveyor_.tick()});
+      next = std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(),
+                       origin_.tick(), walker_.tick(), context.stranded ? kNever : ranges.flush(),
+                       sender.tick(), surveyor_.tick()});
       context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
-    } while (view_changed_ || coding.has_news() || !origin_.own.empty() || !replier.own.empty());
+    } while (view_changed_ || coding.has_news() || has_own_messages());
     while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
     return due_ = parked_.empty() ? next : std::min(next, parked_.front().expires);
   }
@@ -152,7 +155,15 @@ class Peer::Parts final : private RouterHost {
 
   [[nodiscard]] bool is_rank(Rank rank) const { return rank.value < context.layout().size(); }
 
+  // A stranded rank answers no round, so its board shows an era that no rank has.
+  void post_era() {
+    Board* board = context.host.own_board();
+    if (board != nullptr)
+      board->post(context.stranded ? Era{UINT32_MAX} : context.view->epoch().era);
+  }
+
   void on_view(const ViewNews& news) {
+    post_era();
     view_changed_ = true;
     context.precedence.on_view(context.now);
     const auto is_down = [&](Member peer) {
@@ -168,9 +179,15 @@ class Peer::Parts final : private RouterHost {
     }
   }
 
+  [[nodiscard]] bool has_own_messages() const {
+    return !origin_.own.empty() || !origin_.own_walks.empty() || !replier.own.empty();
+  }
+
   void deliver_own() {
     for (CodingMessage& message : coding.take_own()) ranges.on(context.self, std::move(message));
-    while (!origin_.own.empty() || !replier.own.empty()) {
+    while (has_own_messages()) {
+      for (Walk& walk : origin_.own_walks) walker_.visit(std::move(walk));
+      origin_.own_walks.clear();
       for (Request& request : std::exchange(origin_.own, {})) serve(std::move(request));
       for (Reply& reply : std::exchange(replier.own, {})) handle({}, {}, std::move(reply));
     }
@@ -264,6 +281,11 @@ class Peer::Parts final : private RouterHost {
     }
     const View& view = *context.view;
     const bool is_target = request.target == context.self.rank;
+    if (request.op == Op::kGet && router.hops() > 1 &&
+        crowds_.note_read(request.key, is_target, context.now) &&
+        request.path.sharing == Sharing::kAllowed) {
+      request.path.sharing = Sharing::kCrowded;
+    }
     if (origin.incarnation > view.state(origin.rank).incarnation ||
         (is_target && request.generation > view.range(request.range).generation)) {
       park(from, epoch, std::move(request));
@@ -272,6 +294,25 @@ class Peer::Parts final : private RouterHost {
     } else {
       relay_.forward(std::move(request));
     }
+  }
+
+  void handle(Member from, Epoch epoch, Walk&& walk) {
+    const Member origin = walk.origin;
+    if (!is_rank(walk.entry) || !is_rank(Rank{walk.term.range.value}) || !is_rank(origin.rank)) {
+      return;
+    }
+    const View& view = *context.view;
+    if (origin.incarnation > view.state(origin.rank).incarnation ||
+        walk.term.generation > view.range(walk.term.range).generation) {
+      return park(from, epoch, std::move(walk));
+    }
+    if (from == origin && walk.entry == context.self.rank) {
+      walk.is_crowded = crowds_.note_read(walk.key, /*is_primary=*/false, context.now);
+    }
+    const Layout& layout = view.layout();
+    const bool is_handed_back =
+        walk.answer && layout.node_of(from.rank) == layout.node_of(context.self.rank);
+    walker_.visit(std::move(walk), is_handed_back);
   }
 
   // A range forgets a rank's writes when it sees one from the rank's next process. It must not do
@@ -359,6 +400,8 @@ class Peer::Parts final : private RouterHost {
   Origin origin_;
   Relay relay_;
   Surveyor surveyor_{context, router, replier, [this] { return stats(); }};
+  Walker walker_{context, ranges, replier};
+  CrowdGauge crowds_;
   BlockArrivals arrivals_{
       context,
       receiver,

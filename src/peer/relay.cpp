@@ -131,7 +131,8 @@ void Relay::on(Reply&& reply) {
       found->second.upstream.path.number == reply.path.number) {
     Group& group = found->second;
     const bool is_merged = !group.sharers.empty();
-    for (const ReturnPath& path : group.sharers) {
+    for (ReturnPath& path : group.sharers) {
+      if (path.sharing == Sharing::kAllowed) path.sharing = Sharing::kCrowded;
       if (reply.verdict == Verdict::kAnswered) {
         replier_.answer(path, reply.outcome);
       } else {

@@ -13,8 +13,10 @@
 #include "guest/gateway.h"
 #include "guest/home_rank.h"
 #include "kademlia/capacity.h"
+#include "kademlia/walk_routes.h"
 #include "peer/peer.h"
 #include "rank/end_notices.h"
+#include "rank/node_boards.h"
 #include "rank/record_keeper.h"
 #include "rank/record_notes.h"
 #include "rank/rendezvous_caller.h"
@@ -73,15 +75,20 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     // By this, a Python process knows which of its children are ranks of its own job.
     thread_name = fmt::format("holdfast:{:06x}", launch().value % (1 << 24));
     Settings settings = config_.settings;
-    settings.link_budget =
-        std::min<size_t>(settings.link_budget, LinkPolicy::ceiling_for(socket_allowance()) * 2 / 3);
+    const size_t ceiling = LinkPolicy::ceiling_for(socket_allowance());
+    settings.link_budget = std::min<size_t>(settings.link_budget, ceiling * 2 / 3);
+    settings.spare_links =
+        std::min<size_t>(settings.spare_links, ceiling * 7 / 8 - settings.link_budget);
     if (config_.has_default_budget) {
       settings.memory_budget =
           default_memory_budget(own_memory_share(*view, self(), config_.memory_limits));
     }
     kept_free_ = settings.memory_budget - for_user_data(settings.memory_budget);
-    links_.emplace(reactor(), net_.identity, config_.settings.link_budget,
-                   static_cast<Links::Receiver&>(*this));
+    links_.emplace(
+        reactor(), net_.identity,
+        WalkRoutes::most_links(*layout_, config_.settings.link_budget, settings.spare_links),
+        static_cast<Links::Receiver&>(*this));
+    boards_.emplace(reactor(), net_.identity, *view, settings.memory_budget);
     peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
                   random_number());
     net_.identity.serving = true;
@@ -143,6 +150,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       next_tidy_ = reactor().now() + kTidyInterval;
       release_idle_memory();
       if (!peer_->replaced() && !peer_->job_ended()) {
+        boards_->review(peer_->view());
         keeper_.maintain();
         if (may_lack_shared_record()) end_notices_.maintain(peer_->view());
         rendezvous_caller_.call(peer_->view(), [this] { return describe_launch(); });
@@ -157,8 +165,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     return std::min(due, drain_.has_work() ? next_drain_ : next_tidy_ + kTidyInterval);
   }
 
+  void on_thread_started() override { boards_->open(); }
+
   void stop(std::string_view failure) override {
     stopping_ = true;
+    boards_->close();
     if (peer_->job_ended()) {
       keeper_.confirm_end(peer_->view());
       end_notices_.announce(peer_->view());
@@ -190,6 +201,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override { return activity_.read(address); }
+  Board* own_board() override { return boards_->own(); }
+  [[nodiscard]] const Board* board_of(Member mate) const override { return boards_->of(mate); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void foresee_timeout(CallId wait) override { calls.foresee_timeout(wait); }
   void log(std::string_view line) override {
@@ -248,6 +261,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     const View& view = peer_->view();
     if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
     keeper_.review(view);
+    boards_->review(view);
     links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
   }
 
@@ -273,6 +287,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Networking net_;
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
+  std::optional<NodeBoards> boards_;
   Gateway gateway_{*this,
                    net_.reactor,
                    net_.identity.self,

@@ -16,9 +16,13 @@ constexpr Duration kLongestChainPause = seconds(32);
 
 }  // namespace
 
+bool ChainPolicy::suits_path(Duration least_round_trip) const {
+  return extra(least_round_trip) <= kMostAddedDelay;
+}
+
 bool ChainPolicy::allows(Time now, Duration least_round_trip) const {
   if (now < resumes_at_ || now < busy_until_ || expected_ > kSlowestChain ||
-      extra(least_round_trip) > kMostAddedDelay) {
+      !suits_path(least_round_trip)) {
     return false;
   }
   return expected_ <= kPrompt || now < asked_each_at_ + kDirectRoundInterval;

@@ -15,6 +15,7 @@ class ChainPolicy {
 
   explicit ChainPolicy(size_t followers) : crossings_(static_cast<int64_t>(followers) + 1) {}
 
+  [[nodiscard]] bool suits_path(Duration least_round_trip) const;
   [[nodiscard]] bool allows(Time now, Duration least_round_trip) const;
   // What to add to the wait for a chain, as for a direct round Congestion::slack() is.
   [[nodiscard]] Duration slack() const { return 2 * std::max(expected_ - kPrompt / 2, Duration{}); }

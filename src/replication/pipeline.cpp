@@ -1,5 +1,7 @@
 #include "replication/pipeline.h"
 
+#include "storage/board.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -42,6 +44,12 @@ void Pipeline::add_learner(Member member, uint32_t copy) {
                     .room = {UINT64_MAX, UINT64_MAX}});
   links_.back().awaited_since = services_.context.now;
   begin_round();
+}
+
+// A learner that is listed could carry on without any of the members that walks visit.
+void Pipeline::keep_learners() {
+  keeps_learners_ = true;
+  if (Board* board = services_.context.host.own_board()) board->withdraw(term_.range);
 }
 
 void Pipeline::remove_learner(Member member) {

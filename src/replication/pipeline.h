@@ -73,7 +73,8 @@ class Pipeline {
   // Since when a learner has owed a round that all holders have confirmed, or kNever.
   [[nodiscard]] Time waits_only_for(Member learner) const;
   // The council may list the learners from now on, so they can no longer be removed.
-  void keep_learners() { keeps_learners_ = true; }
+  void keep_learners();
+  [[nodiscard]] bool keeps_learners() const { return keeps_learners_; }
   [[nodiscard]] bool can_drop(const Link& link) const { return link.copy != 0 && !keeps_learners_; }
 
   void on(Member from, const Appended& appended);

@@ -33,6 +33,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       writes_(services, replica, pipeline_, term.generation, &held_answers_),
       staging_(services, replica, pipeline_, term),
       reads_(services, replica, stripes_, term.generation),
+      publisher_(services, replica, pipeline_, term),
       repair_(services, replica, pipeline_, term, awaited),
       block_room_(block_room) {}
 
@@ -217,6 +218,7 @@ void Primary::advance() {
   // With too few holders up, a write on all of them is still not on every listed holder.
   if (!serves_) return;
   for (const Sequence matched = committable(); replica_.committed() < matched;) {
+    publisher_.on_commit(replica_.at(replica_.committed() + 1));
     reads_.on_commit(replica_.at(replica_.committed() + 1));
     repair_.on_commit(replica_.at(replica_.committed() + 1));
     rewrites_.on_commit(replica_.at(replica_.committed() + 1));

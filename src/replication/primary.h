@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "replication/block_census.h"
+#include "replication/publisher.h"
 #include "replication/reads.h"
 #include "replication/repair.h"
 #include "replication/staging.h"
@@ -19,6 +20,7 @@ class Primary {
           BlockRoom& block_room);
 
   [[nodiscard]] bool serves() const { return serves_; }
+  [[nodiscard]] Publisher& publisher() { return publisher_; }
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
   [[nodiscard]] const BlockCensus& census() const { return census_; }
@@ -80,6 +82,7 @@ class Primary {
   Writes writes_;
   Staging staging_;
   Reads reads_;
+  Publisher publisher_;
   Repair repair_;
   BlockRoom& block_room_;
   std::deque<Unconfirmed> unconfirmed_;

@@ -1,6 +1,7 @@
 #include "replication/range.h"
 
 #include "kademlia/placement.h"
+#include "storage/board.h"
 
 namespace holdfast::core {
 namespace {
@@ -38,6 +39,9 @@ void Range::on_view() {
 // Dropping the old role is what fences an old primary: nothing here answers its generation again.
 void Range::begin_generation(const RangeState& state) {
   const Context& context = services_.context;
+  if (Board* board = context.host.own_board()) {
+    state.lists(context.self) ? board->post({id_, state.generation}) : board->withdraw(id_);
+  }
   std::vector<Request> gets = primary_ ? primary_->take_gets() : std::vector<Request>{};
   primary_.reset();
   follower_.reset();

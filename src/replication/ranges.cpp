@@ -112,6 +112,12 @@ void Ranges::on(Member from, CodingMessage&& message) {
   std::visit(deliver, message);
 }
 
+std::optional<Outcome> Ranges::answer_walk(RangeId id, std::string_view key) {
+  const Range* range = find(id);
+  Primary* primary = range != nullptr ? range->primary() : nullptr;
+  return primary != nullptr && primary->serves() ? primary->publisher().answer(key) : std::nullopt;
+}
+
 Range* Ranges::find_current(Term term) const {
   Range* range = find(term.range);
   const bool is_current =

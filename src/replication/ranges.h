@@ -21,6 +21,8 @@ class Ranges {
                        const std::function<void()>& pull);
   // For this rank's keeper, one of its scatters, or one of its primaries.
   void on(Member from, CodingMessage&& message);
+  std::optional<Outcome> answer_walk(RangeId id, std::string_view key);  // As in Publisher.
+  [[nodiscard]] LastChain& last_chain() { return services_.last_chain; }
   // A message between a primary and a follower, of the range's current generation.
   template <class RangeMessage>
   void on(Member from, RangeMessage message) {

@@ -10,7 +10,7 @@ constexpr size_t kMaxSent = size_t{1} << 14;
 }  // namespace
 
 void Replier::answer(ReturnPath path, Outcome outcome) {
-  outcome.epoch = std::max({outcome.epoch, context_.view->epoch(), writers_epoch_});
+  outcome.epoch = std::max(outcome.epoch, epoch());
   const auto size = static_cast<int64_t>(outcome.value.size());
   const bool is_large = outcome.value.large();
   const bool is_own = path.origin == context_.self && path.hops.empty();

@@ -18,6 +18,7 @@ class Replier {
 
   // A writer's view may be newer than this rank's. Later answers say so, for those who read it.
   void note_epoch(Epoch epoch) { writers_epoch_ = std::max(writers_epoch_, epoch); }
+  [[nodiscard]] Epoch epoch() const { return std::max(context_.view->epoch(), writers_epoch_); }
   void answer(ReturnPath path, Outcome outcome);
   void pass_back(Reply&& reply);
   // Offers the value to the rank that the reply goes to next.

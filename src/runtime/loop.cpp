@@ -201,6 +201,7 @@ void Loop::hand_over() {
 void Loop::serve_in_background() {
   const ReserveAccess access(Need::kVital, &wait_for_memory_);
   const std::lock_guard lock(mutex_);
+  guarded([&] { machine_.on_thread_started(); });
   while (!stopped_) {
     if (callers_ > 0) {
       park();

@@ -29,6 +29,7 @@ class Machine {
   [[nodiscard]] virtual Intake intake() const { return {}; }
   virtual bool hears_nobody() { return false; }  // As in Peer.
   virtual Time flush() = 0;                      // Returns when to call it again at the latest.
+  virtual void on_thread_started() {}  // On the background thread, which also calls stop().
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;
 

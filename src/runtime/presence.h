@@ -11,11 +11,10 @@ class Presence {
  public:
   // The name has at most 100 bytes. If another process holds it, this one does not.
   explicit Presence(const std::string& name);
-  [[nodiscard]] bool is_held() const { return is_held_; }  // By this process.
+  [[nodiscard]] bool is_held() const { return static_cast<bool>(socket_); }  // By this process.
 
  private:
   Descriptor socket_;
-  bool is_held_;
 };
 
 // Whether a process of this user holds a name. Any user can take one, so its owner is checked.

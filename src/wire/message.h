@@ -8,12 +8,13 @@
 #include "wire/request_messages.h"
 #include "wire/routing_messages.h"
 #include "wire/transfer_messages.h"
+#include "wire/walk_messages.h"
 
 namespace holdfast::core {
 
 using Message =
     std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
-                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, CodingMessage>;
+                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, CodingMessage, Walk>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {

@@ -30,6 +30,7 @@ struct TimeLeft {
 
 enum class Sharing : uint8_t {
   kAllowed,  // Hops may merge the read with others.
+  kCrowded,  // The same, and many ranks have been seen to read its key. See peer/crowds.h.
   kMerged,   // The origin is a hop that asks for several readers.
   kAlone,    // Many want its large answer, and each must be told whom to pull it from.
   kLast = kAlone,
@@ -137,7 +138,9 @@ enum class Verdict : uint8_t {
   kStreaming,  // The answer is large, and follows on a direct link.
   kHeld,       // The request waits at a hop for room at its range, and is answered in time.
   kDropped,    // This attempt at writing a block will never be ordered. The answer follows.
-  kLast = kDropped,
+  kNeedsRound,  // A walk cannot answer this get, so it must go to the primary.
+  kImpassable,  // The same, as a link or a board is missing that other walks need too.
+  kLast = kImpassable,
 };
 
 struct Reply {

@@ -33,6 +33,7 @@ struct Stats {
   uint64_t errors = 0;         // Those that ended unavailable or unknown.
   uint64_t requests_sent = 0;  // Their attempts, retries included.
   uint64_t messages_sent = 0;
+  uint64_t walks = 0;              // The reads that a walk answered.
   uint64_t repair_bytes_sent = 0;  // Keys, values and manifests.
   uint64_t repair_bytes_received = 0;
   // Entry n counts the calls, waits aside, that took from 2^(n-1) to under 2^n microseconds.
@@ -63,10 +64,10 @@ struct Stats {
   uint64_t read_bytes = 0;  // Of the values of the user's calls that succeeded.
   uint64_t written_bytes = 0;
   uint64_t latency_sum_us = 0;
-  uint64_t served = 0;  // Users' requests that have reached this rank as their primary.
+  uint64_t served = 0;  // Users' requests that this rank has served, as primary or for a walk.
   BlockStats blocks;
 
-  HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, repair_bytes_sent,
+  HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, walks, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
                   primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
                   slow_unsent, slowest, slowest_range, events, saves, unknown_writes, lost_calls,

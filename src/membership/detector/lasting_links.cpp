@@ -95,6 +95,10 @@ std::vector<Rank> LastingLinks::wanted() const {
   std::erase_if(ranks, [&](Rank rank) { return rank == self || !seen.insert(rank.value).second; });
   // More would only be closed again.
   ranks.resize(std::min<size_t>(ranks.size(), context_.settings.link_budget));
+  // A suspended rank does not wait for these, as no call needs them.
+  for (const Rank rank : router_.walk_routes().links()) {
+    if (view.is_up(self) && seen.insert(rank.value).second) ranks.push_back(rank);
+  }
   std::ranges::reverse(ranks);
   return ranks;
 }

@@ -1,0 +1,111 @@
+#include "rank/node_boards.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "kademlia/walk_routes.h"
+#include "runtime/local_socket.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+// Every rank maps all the boards of its node, and tools that add up resident sizes count them anew.
+constexpr uint64_t kMostBoardBytesOnNode = uint64_t{16} << 20;
+constexpr uint64_t kBudgetPerBoardByte = 256;
+// Linux limits the descriptors that all of a user's processes have in transit to `ulimit -n`.
+constexpr size_t kFetchesAtOnce = 2;
+
+}  // namespace
+
+NodeBoards::NodeBoards(Reactor& reactor, const Identity& identity, const View& view,
+                       uint64_t memory_budget)
+    : reactor_(reactor), identity_(identity) {
+  const size_t ranks = view.layout().ranks_of(view.layout().node_of(identity.self.rank)).size();
+  if (!has_walks(view.layout())) return;
+  const uint64_t bytes = std::min(memory_budget / kBudgetPerBoardByte,
+                                  kMostBoardBytesOnNode / std::max<size_t>(ranks, 4));
+  auto memory = SharedMemory::create(std::max<uint64_t>(bytes, Board::kLeastBytes));
+  if (!memory) return;
+  listener_ = listen_locally(name_of(identity.self));
+  if (listener_ && reactor_.watch(listener_, *this)) own_.emplace(Mapped{std::move(memory)});
+}
+
+NodeBoards::~NodeBoards() { close(); }
+
+void NodeBoards::open() {
+  if (own_) life_.emplace(own_->board.life());
+}
+
+void NodeBoards::close() {
+  life_.reset();
+  if (listener_) reactor_.forget(std::exchange(listener_, {}));
+  for (const Fetch& fetch : std::exchange(fetches_, {})) reactor_.forget(fetch.socket);
+}
+
+// Only those who know the job's secret can tell the name before it is taken.
+std::string NodeBoards::name_of(Member member) const {
+  const Secret digest = secret_from("board" + encode(std::pair(identity_.secret, member)));
+  return fmt::format("holdfast-board-{:02x}", fmt::join(std::span(digest).first(16), ""));
+}
+
+const Board* NodeBoards::of(Member mate) const {
+  const auto found = boards_.find(mate);
+  return found != boards_.end() ? &found->second.board : nullptr;
+}
+
+void NodeBoards::review(const View& view) {
+  if (!own_) return;
+  absl::erase_if(boards_, [&](const auto& each) { return !view.is_current(each.first); });
+  // A mate that is paused must not hold up the fetches from the others.
+  std::erase_if(fetches_, [&](const Fetch& fetch) {
+    if (!view.is_up(fetch.mate)) reactor_.forget(fetch.socket);
+    return !view.is_up(fetch.mate);
+  });
+  const Rank self = identity_.self.rank;
+  mates_.clear();
+  for (const Rank rank : view.layout().ranks_of(view.layout().node_of(self))) {
+    if (rank != self && view.is_up(rank)) mates_.push_back(view.member(rank));
+  }
+  next_mate_ = 0;
+  begin_fetches();
+}
+
+void NodeBoards::begin_fetches() {
+  while (next_mate_ < mates_.size() && fetches_.size() < kFetchesAtOnce) {
+    const Member mate = mates_[next_mate_++];
+    if (boards_.contains(mate) || std::ranges::count(fetches_, mate, &Fetch::mate) > 0) continue;
+    Descriptor socket = connect_locally(name_of(mate));
+    if (socket && reactor_.watch(socket, *this)) fetches_.push_back({mate, std::move(socket)});
+  }
+}
+
+// Returns whether anybody asked.
+bool NodeBoards::hand_out() {
+  bool was_asked = false;
+  while (const Descriptor socket = accept_locally(listener_)) {
+    if (is_of_own_user(socket)) send_descriptor(socket, own_->memory->file());
+    was_asked = true;
+  }
+  return was_asked;
+}
+
+// Returns whether the fetch is over.
+bool NodeBoards::finish(const Fetch& fetch) {
+  const std::optional<Descriptor> file = receive_descriptor(fetch.socket);
+  if (!file) return false;
+  reactor_.forget(fetch.socket);
+  auto memory = *file ? SharedMemory::map_to_read(*file) : nullptr;
+  if (memory && memory->bytes().size() >= Board::kLeastBytes) {
+    boards_.emplace(fetch.mate, Mapped{std::move(memory)});
+  }
+  return true;
+}
+
+void NodeBoards::on_events(uint32_t /*events*/) {
+  if (hand_out()) next_mate_ = 0;  // A mate that asks may have only just started.
+  std::erase_if(fetches_, [&](const Fetch& fetch) { return finish(fetch); });
+  begin_fetches();
+}
+
+}  // namespace holdfast::core

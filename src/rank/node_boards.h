@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "membership/view/view.h"
+#include "runtime/connection.h"
+#include "runtime/shared_memory.h"
+#include "storage/board.h"
+
+namespace holdfast::core {
+
+// This rank's Board, and those of the other ranks that the view puts on its node. Each rank hands
+// its own out through a local socket, to processes of the same user. Any step of that may fail, as
+// between containers. A board is then missing, and gets go to their primaries.
+class NodeBoards : Watcher {
+ public:
+  NodeBoards(Reactor& reactor, const Identity& identity, const View& view, uint64_t memory_budget);
+  NodeBoards(const NodeBoards&) = delete;
+  NodeBoards& operator=(const NodeBoards&) = delete;
+  ~NodeBoards() override;
+
+  // The own board confirms nothing before the first of these or after the second. One thread calls
+  // both, and lives in between.
+  void open();
+  void close();
+
+  // Fetches the boards that are missing, and drops those of replaced members.
+  void review(const View& view);
+
+  [[nodiscard]] Board* own() { return own_ ? &own_->board : nullptr; }
+  [[nodiscard]] const Board* of(Member mate) const;
+
+ private:
+  struct Mapped {
+    std::unique_ptr<SharedMemory> memory;
+    Board board{memory->bytes()};
+  };
+  struct Fetch {
+    Member mate;
+    Descriptor socket;
+  };
+
+  void on_events(uint32_t events) override;
+  size_t on_work() override { return 0; }
+  [[nodiscard]] std::string name_of(Member member) const;
+  bool hand_out();
+  bool finish(const Fetch& fetch);
+  void begin_fetches();
+
+  Reactor& reactor_;
+  const Identity& identity_;
+  std::optional<Mapped> own_;
+  std::optional<LifeMark> life_;
+  Descriptor listener_;
+  absl::flat_hash_map<Member, Mapped> boards_;
+  std::vector<Member> mates_;
+  size_t next_mate_ = 0;  // The earlier ones have been tried.
+  std::vector<Fetch> fetches_;
+};
+
+}  // namespace holdfast::core
