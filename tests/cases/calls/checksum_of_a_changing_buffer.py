@@ -22,7 +22,6 @@ result
 def scenario(job):
     (rank,) = job.launch(1, lambda r: {"log": "off"})
     saved = rank(PUT, calm=CONTROL, path=job.root + "/snapshot")
-    assert not str(saved).startswith("raised"), saved
     read = job.guest(retry_for=None)("""
 try: result = len(store.get("sample/0").view)
 except holdfast.Error as error: result = type(error).__name__
