@@ -45,3 +45,8 @@ One run each, on 64 shared virtual machines of 2 cores. The chassis was cut off 
   So cheaper small calls are what the full run needs most.
 - About ten puts starved behind the repair while the rest of the job was quiet.
 - A rank needs under 10 MB beyond its copies: 16 ranks with 1,815 MiB of data took about 1,900 MiB of their machine.
+
+## 128 cores, with coding and the walking get
+
+The questions, before 4,096 ranks are tried: does coding hold 125 MB a rank through the script where the processors are the limit, and in how much memory?
+What does the walk gain in capacity where packets are dear? Do puts still starve behind a repair? The same 64 machines answer them.

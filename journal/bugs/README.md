@@ -31,11 +31,7 @@ Numbers are not consecutive. All testers were models.
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 | [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes (partly fixed) |
-| [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
 | [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
-| [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
-| [1223](1223-reset-forgets-write-of-surviving-key.md) | 3 | A reset that keeps a key still forgets its writes that are under way |
-| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
 
 ## Fixed
 
