@@ -8,4 +8,5 @@ Rank: 3. Status: fixed. Test: `sim.SlowNodes.OneUnusuallyFastPeerKeepsNoRankFrom
 
 **Cause.** Traced in seed 52029987. To return, a node had to keep up with each of four controls. One examiner reached one control at memory speed, 70 GB/s against the links' 3, and so failed every node.
 
-**Fix.** It takes two far faster controls to keep a node out, as it does to suspend one.
+**Fix.** It takes two far faster controls to keep a node out, as it does to suspend one. For a node that is also late one is still enough: on links of
+2 Mbit/s a second trial put off its next try, and in 2 seeds of 24 it returned after over 6 s (simulated).

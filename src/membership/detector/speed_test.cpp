@@ -175,8 +175,10 @@ void SpeedTest::on_control_tried(const Effort& effort) {
   }
   if (is_for_return()) {
     ++(is_slower(suspects_.front(), effort) ? faster_controls_ : other_controls_);
-    if (faster_controls_ < kControlsToSuspend && !controls_.empty()) return;
-    if (faster_controls_ < kControlsToSuspend && faster_controls_ < other_controls_) {
+    // A node that was also late in the survey has that against it already.
+    const size_t enough = suspects_.front().wait > Duration::zero() ? 1 : kControlsToSuspend;
+    if (faster_controls_ < enough && !controls_.empty()) return;
+    if (faster_controls_ < enough && faster_controls_ < other_controls_) {
       suspects_.clear();
       peer_speed_.was_for_return = false;  // The last control may have been the unusual one.
     }
