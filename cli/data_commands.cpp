@@ -9,7 +9,9 @@
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "config/options.h"
+#include "holdfast/binding.h"
 #include "holdfast/store.h"
+#include "recipes/array_head.h"
 #include "snapshot/series.h"
 #include "tools/system/files.h"
 #include "tools/system/interrupts.h"
@@ -63,7 +65,11 @@ int report(const Arguments& arguments, const Result& result, const Json& more = 
 }
 
 int get(const Arguments& arguments) {
-  const Result item = arguments.attach().get(arguments.key.bytes());
+  const std::string key = arguments.key.bytes();
+  const Result item(holdfast_get_as_one_value(arguments.attach().raw(), key.data(), key.size()));
+  if (item && core::ArrayHead::names_chunks(item.value())) {
+    throw std::invalid_argument(shown(key) + " is an array above 64 MiB; read it with get_array");
+  }
   Json more = Json::object();
   if (item && arguments.guest.json) {
     set_bytes(more, "value", item.value());

@@ -4,7 +4,7 @@
 
 1. **Fields.** Whatever is killed, paused, repeated or restored, a whole step's part has all the fields of one put. A read of a field uses that put's table.
 2. **A background put** stores the bytes that the model had when it started the put, in the life that it was in then. It stores its part, or its failure is
-   reported once, by `wait`, the next put or `close`. Only a crash, a leave or a resume in a new life ends that duty, and a resume says which step was saved.
+   reported once, by `wait`, the next put, `close` or [the exit code](bugs/1430-orderly-end-drops-background-put.md). Only a crash, an end after an error or a resume in a new life ends that duty, and a resume says which step was saved.
 3. **Another number of parts.** A step has the number of parts of its life. No handle reads a step with another number until it has been told that number.
 4. **Files.** A file that changes size or time while it is read is not saved. After `get_file` the path has its old contents or all the new ones.
 

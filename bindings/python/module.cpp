@@ -203,6 +203,14 @@ struct Store {
     checked(without_gil([&] { return holdfast_close(store.get(), seconds); }));
   }
 
+  void close_implicitly() const {
+    without_gil([&] {
+      holdfast_close_implicitly(store.get());
+      return 0;
+    });
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();  // Ctrl-C cut it short.
+  }
+
   // Returns whether the store will end at exit. This object is then never freed.
   [[nodiscard]] bool close_at_exit(bool begins_early) const {
     if (!end_at_exit(store.get(), begins_early)) return false;
@@ -333,6 +341,7 @@ PYBIND11_MODULE(_native, module) {
       .def("size", [](const Store& self) { return holdfast_size(self.store.get()); })
       .def("confined", &Store::confined)
       .def("close", &Store::close)
+      .def("close_implicitly", &Store::close_implicitly)
       .def("close_at_exit", &Store::close_at_exit)
       .def("leave", &Store::leave)
       .def("down_ranks", &Store::down_ranks)

@@ -94,8 +94,9 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_put_file(holdfast_checkpoints*
  * repeating for 30 s after UNAVAILABLE or UNKNOWN. Every put first waits for the handle's
  * background puts of other steps, and of the same part. If one has failed, the next put does
  * nothing but give its error; so does holdfast_checkpoints_wait, or else holdfast_close, as FAILED.
- * Close waits for them, also if the handle is freed. A leave, an exit without close or a resume in
- * a new life does not. */
+ * Close waits for them, also if the handle is freed. So do holdfast_leave, holdfast_free and an
+ * exit with 0; they print a failure to stderr, and the process then exits with 1. An end after an
+ * error, or a resume in a new life, does not wait. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_start_put(holdfast_checkpoints* checkpoints,
                                                             int64_t step, int64_t part,
                                                             const struct holdfast_array* array);

@@ -1,6 +1,7 @@
 #include "api/checkpoint_handle.h"
 
 #include "api/failure.h"
+#include "api/process_exit.h"
 
 namespace holdfast::core {
 
@@ -13,6 +14,7 @@ void OpenCheckpoints::await_turn(PutQueue::Place place) {
 
 void OpenCheckpoints::start_put(PutQueue::Place place, ArrayShape shape, PartBuffer& elements) {
   session_.before_close().add(shared_from_this());
+  finish_puts_at_exit();
   queue_.add(place, std::move(shape), elements, [&] {
     session_.spawn(Need::kOptional, [self = shared_from_this()]() mutable {
       std::exchange(self, nullptr)->queue_.work();

@@ -66,15 +66,21 @@ void note_opened(const std::shared_ptr<Session>& session) {
   sessions.emplace_back(session);
 }
 
-std::vector<OpenStore> open_stores() {
+std::vector<std::shared_ptr<Session>> noted_sessions() {
+  std::vector<std::shared_ptr<Session>> sessions;
   auto& [mutex, all] = opened_sessions();
-  std::unique_lock lock(mutex);
-  const std::vector<std::weak_ptr<Session>> sessions = all;
-  lock.unlock();  // The loop may drop a session's last owner.
+  const std::scoped_lock lock(mutex);
+  sessions.reserve(all.size());  // No session may lose its last owner under the lock.
+  for (const std::weak_ptr<Session>& each : all) {
+    if (auto session = each.lock()) sessions.push_back(std::move(session));
+  }
+  return sessions;
+}
+
+std::vector<OpenStore> open_stores() {
   std::vector<OpenStore> stores;
-  for (const std::weak_ptr<Session>& each : sessions) {
-    const auto open = each.lock();
-    if (!open || !is_in_use(*open)) continue;
+  for (const std::shared_ptr<Session>& open : noted_sessions()) {
+    if (!is_in_use(*open)) continue;
     const std::optional<OpenStore> store =
         open->forked() || open->local() != nullptr ? open->place() : attached_store(open->place());
     if (store) stores.push_back(*store);

@@ -10,6 +10,8 @@ namespace holdfast::core {
 class Session;
 
 void note_opened(const std::shared_ptr<Session>& session);
+// Those that still exist, guests too.
+std::vector<std::shared_ptr<Session>> noted_sessions();
 
 // The stores that this process has open, and the running jobs that it is attached to. In a forked
 // child, also its parent's store in HOLDFAST_DIR.

@@ -18,7 +18,7 @@ class PendingWork {
   virtual bool is_pending() = 0;                // One is under way, or has a failure to report.
 };
 
-// The work that close finishes first, so that no failure goes unreported. Thread-safe.
+// The work that any orderly end finishes first, so that no failure goes unreported. Thread-safe.
 class PendingWorkList {
  public:
   void add(std::shared_ptr<PendingWork> work);  // Unless it is listed.

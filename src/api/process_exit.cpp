@@ -10,6 +10,7 @@
 #include <cstdlib>
 
 #include "api/boundary.h"
+#include "api/open_stores.h"
 #include "base/thread_slot.h"
 
 namespace holdfast::core {
@@ -24,6 +25,7 @@ std::atomic<const Opened*> last_opened;
 std::atomic<Leaving> exit_leaving = Leaving::kNo;
 std::atomic<bool> knows_exit_status = false;
 std::atomic<bool> has_untold_failure = false;
+std::atomic<bool> exit_awaits_puts = false;
 std::atomic<uint32_t> calls_since_open = UINT32_MAX;
 
 ThreadSlot<const InsideLibrary>& innermost_call() {
@@ -85,6 +87,14 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 #endif
 }
 
+[[maybe_unused]] void finish_all_puts(int status, void* /*unused*/) {
+  exit_awaits_puts = false;  // A later exit handler may start another put.
+  if (status != 0 || innermost_call().get() != nullptr) return;
+  guarded([] {
+    for (const auto& session : noted_sessions()) session->finish_background_puts();
+  });
+}
+
 // A static program has no names. In one that is not position-independent, &exit may be a stub's.
 [[maybe_unused]] bool is_exit(uintptr_t function) {
   Dl_info symbol{};
@@ -121,6 +131,12 @@ void hand_over_at_exit(const std::shared_ptr<Session>& session) {
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
   // destructors of its thread, and a handler that one of those adds is the latest of all.
   abi::__cxa_thread_atexit(watch_exit_status, nullptr, &exit_leaving);
+}
+
+void finish_puts_at_exit() {
+#ifdef __GLIBC__
+  if (!exit_awaits_puts.exchange(true)) on_exit(finish_all_puts, nullptr);
+#endif
 }
 
 void fail_at_exit(const char* message) {

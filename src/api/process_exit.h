@@ -11,6 +11,9 @@ class Session;
 // Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
 void hand_over_at_exit(const std::shared_ptr<Session>& session);
 
+// Has an exit with the status 0 wait for the background puts of every store that is still open.
+void finish_puts_at_exit();
+
 // Says why on stderr, and turns an exit status of 0 into 1.
 void fail_at_exit(const char* message);
 

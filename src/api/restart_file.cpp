@@ -55,7 +55,9 @@ void replace_restart_file(const std::string& path, std::string_view bytes) {
   struct stat old {};
   const bool exists = stat(path.c_str(), &old) == 0;
   if (exists) check_is_regular(old, path);
-  const fs::path target = exists ? fs::canonical(path) : fs::path(path);  // A link stays a link.
+  if (!exists && errno != ENOENT) fail_on_restart_file("write", path);  // As for a loop of links.
+  fs::path target = path;  // A link stays a link, also if its file does not exist yet.
+  while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
   const fs::path draft =
       target.parent_path() /
       fmt::format(".holdfast-{:08x}{:08x}", randombytes_random(), randombytes_random());
@@ -64,6 +66,7 @@ void replace_restart_file(const std::string& path, std::string_view bytes) {
       [&] { return open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode); });
   if (!file) fail_on_restart_file("write", path);
   absl::Cleanup remove_draft = [&] { unlink(draft.c_str()); };
+  if (exists) fchmod(file.get(), mode);  // Undoes the umask, where the file system has modes.
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(write(file.get(), bytes.data(), bytes.size()));
     if (count < 0) fail_on_restart_file("write", path);

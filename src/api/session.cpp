@@ -1,5 +1,6 @@
 #include "api/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -212,13 +213,31 @@ bool Session::finish_work(Duration timeout) const {
   });
 }
 
+void Session::finish_background_puts(bool interruptible) {
+  if (forked() || closing_) return;
+  const auto have_ended = [&](Duration slice) { return before_close_.wait_for(slice); };
+  try {
+    while (!(interruptible ? block(1h, have_ended) : have_ended(kSlice))) continue;
+    before_close_.report_failure();
+  } catch (const std::exception&) {
+    const holdfast_result failure = result_of_exception();
+    if (failure.status == HOLDFAST_INTERRUPTED) throw;
+    fail_at_exit(failure.message);
+  }
+}
+
 void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
-  closing_ = true;
   if (autosaver_ && !stopped_) autosaver_->expect_end();
   const Leaving way = std::max(how, leaving_at_exit());
   const bool may_work_on = !stopped_ && way == Leaving::kInGoodOrder;
-  way_out_.ask_to_leave(way);
+  {
+    const absl::Cleanup leaves_even_if_interrupted = [&] {
+      closing_ = true;
+      way_out_.ask_to_leave(way);
+    };
+    if (may_work_on) finish_background_puts(interruptible);
+  }
   while (!stop_when_let_go(1h, interruptible)) continue;
   try {
     if (may_work_on && note_left_) note_left_();

@@ -98,6 +98,8 @@ class Session {
   std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
 
   [[nodiscard]] PendingWorkList& before_close() { return before_close_; }
+  // For an orderly end that can return no error. A put's failure goes to fail_at_exit.
+  void finish_background_puts(bool interruptible = false);
   // If it fails, the rank goes on to hand its copies over. Another close, or leave, waits for that.
   void close(Duration timeout);
   // Hands this rank's copies over, and stops. With `interruptible`, the user can end the wait,

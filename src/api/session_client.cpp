@@ -125,7 +125,7 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
 Duration SessionClient::retry_for() const {
   const Duration users = session_.call_options().retry_for;
   if (caller_ == Caller::kTask) return std::max(users, kPatienceOfTasks);
-  return caller_ == Caller::kUser ? users : Duration{};
+  return caller_ == Caller::kLibrary ? Duration{} : users;
 }
 
 CrewPtr SessionClient::held_crew(Epoch wanted) {

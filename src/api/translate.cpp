@@ -11,11 +11,13 @@
 #include "runtime/call_source.h"
 #include "wire/codec.h"
 #include "wire/excerpt.h"
+#include "wire/uncut_values.h"
 
 namespace holdfast::core {
 namespace {
 
 static_assert(HOLDFAST_MAX_KEY_SIZE == kMaxKeyBytes && HOLDFAST_MAX_VALUE_SIZE == kMaxValueBytes);
+static_assert(ArrayHead::kMostHeadBytes <= kMostUncutBytes);
 
 constexpr const char* kBadTimeout = "a timeout must be 0 or more seconds";
 
@@ -160,6 +162,13 @@ holdfast_result lost_result(bool knows_lost) {
 
 holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost) {
   if (outcome.is_lost) return tagged(lost_result(knows_lost), shape.tag);
+  if (reads_range(shape.op) && shape.capacity > 0 && !is_excerpt(outcome) &&
+      ArrayHead::names_chunks(outcome.value.bytes())) {
+    return tagged(result_of(HOLDFAST_INVALID_ARGUMENT,
+                            "the key holds an array above 8 MiB, which has no byte ranges; read a "
+                            "slice with get_array"),
+                  shape.tag);
+  }
   if (const auto excerpt = excerpt_of(shape)) excerpt->apply_to(outcome);
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;

@@ -12,6 +12,14 @@ namespace holdfast::core {
 inline constexpr std::string_view kLengthSuffix{"\0holdfast1/log", 14};
 inline constexpr size_t kPositionBytes = 8;
 
+// The counter's low bits are the length. The bits above are a random tag that the first append
+// sets, by which a reader can tell a later log of the same name.
+inline constexpr int64_t kMostLogRecords = (int64_t{1} << 44) - 1;
+inline int64_t records_in(int64_t counter) { return counter & kMostLogRecords; }
+inline int64_t log_tag_in(uint64_t counter) {
+  return static_cast<int64_t>(counter & (INT64_MAX - kMostLogRecords));
+}
+
 inline std::string length_key(std::string_view log) {
   return std::string(log).append(kLengthSuffix);
 }

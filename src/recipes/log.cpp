@@ -37,11 +37,12 @@ int64_t RecordLog::append(std::string_view record) {
   const uint64_t hash = hash_with(record);
   WriteFate fate = client_.untold_appends().take(hash).value_or(WriteFate{});
   try {
-    if (client_.has_happened(fate)) return fate.number;
+    if (client_.has_happened(fate)) return records_in(fate.number);
     if (fate.status == Status::kInvalid) {
       throw_missing(fmt::format("the outcome of an earlier append to the log {:?}", name_));
     }
-    return client_.run({Op::kAppend, length_key_, Value::copy_of(record)}, &fate).number;
+    Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
+    return records_in(client_.run(std::move(call), &fate).number);
   } catch (const std::exception&) {
     if (fate.status == Status::kOk || fate.status == Status::kUnknown) {
       client_.untold_appends().add(hash, fate);
@@ -57,7 +58,8 @@ void RecordLog::give_back(std::string_view record, int64_t position) {
 RecordLog::Length RecordLog::length_in(const Outcome& got) const {
   if (got.status != Status::kOk) return {};
   if (got.value.size() != kCounterBytes) throw_erased();
-  return {read_counter(got.value), got.version};
+  const int64_t counter = read_counter(got.value);
+  return {records_in(counter), got.version, log_tag_in(counter)};
 }
 
 Outcome RecordLog::get(int64_t position) { return client_.get(record_key(length_key_, position)); }
@@ -69,8 +71,9 @@ void RecordLog::throw_erased() const {
 // A log that is erased or lost begins again at 0, and its readers must not carry on in the new one.
 void RecordLog::check_same_log(Length earlier, Length later, int64_t from) {
   if (from == 0 || earlier.records == 0) return;
-  if (later.records < earlier.records) throw_erased();
-  // Each append raises the version, so a new log of this length would have raised it further.
+  if (later.tag != earlier.tag || later.records < earlier.records) throw_erased();
+  // Two logs may have one tag. Each append raises the version, so a new log of this length would
+  // have raised it further.
   if (std::cmp_less(later.version - earlier.version, later.records)) return;
   if (get(earlier.records - 1).version > earlier.version) throw_erased();
 }

@@ -36,6 +36,7 @@ class RecordLog {
   struct Length {
     int64_t records = 0;
     Version version = 0;
+    int64_t tag = 0;
   };
 
   [[nodiscard]] uint64_t hash_with(std::string_view record) const;

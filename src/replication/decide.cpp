@@ -58,11 +58,12 @@ void decide(const Request& request, const KeyState& current, Version version, En
       }
       break;
     case Op::kAppend:
-      if (!is_counter || current.count < 0 || current.count == INT64_MAX ||
+      if (!is_counter || current.count < 0 || records_in(current.count) == kMostLogRecords ||
           request.value.size() >= kLargeValueBytes || !request.key.ends_with(kLengthSuffix)) {
         entry.result = {Status::kInvalid, current.version};
       } else {
-        store(request.value, {Status::kOk, version, current.count});
+        const int64_t counter = current.version != 0 ? current.count : log_tag_in(request.argument);
+        store(request.value, {Status::kOk, version, counter});
         entry.effect = Effect::kStoreRecord;
       }
       break;

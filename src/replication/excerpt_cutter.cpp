@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/uncut_values.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -83,7 +85,7 @@ std::optional<Value> ExcerptCutter::find_copy(const Asked& asked, Version versio
 }
 
 bool ExcerptCutter::should_cut(uint64_t bytes, uint64_t whole_bytes) {
-  if (bytes > whole_bytes - whole_bytes / 4) return false;
+  if (whole_bytes <= kMostUncutBytes || bytes > whole_bytes - whole_bytes / 4) return false;
   if (bytes < kLargeValueBytes) return true;
   forget_delivered();
   for (const Copy& other : on_their_way_) bytes += other.part.size();

@@ -173,7 +173,7 @@ void Writes::decide_one(const Request& request, Version version, KeyState& curre
                         Entry& entry) const {
   decide(request, current, version, entry);
   if (entry.effect == Effect::kStoreRecord) {
-    entry.key = record_key(request.key, entry.result.number);
+    entry.key = record_key(request.key, records_in(entry.result.number));
     current = state_of(entry.key, request.op);
   }
   if (current.version != 0 && entry.effect != Effect::kNone && entry.effect != Effect::kStoreAll) {

@@ -10,6 +10,7 @@
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
 #include "wire/excerpt.h"
+#include "wire/uncut_values.h"
 #include "wire/usage.h"
 #include "wire/view_image.h"
 
@@ -60,7 +61,8 @@ class SavedStore final : public Endpoint {
   Outcome answer(const Call& call) {
     if (call.op == Op::kGet) {
       Outcome got = get(call.key);
-      if (const auto excerpt = Excerpt::asked_by(call.value)) excerpt->apply_to(got);
+      const auto excerpt = Excerpt::asked_by(call.value);
+      if (excerpt && got.value.size() > kMostUncutBytes) excerpt->apply_to(got);
       return got;
     }
     if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);

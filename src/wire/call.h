@@ -27,7 +27,7 @@ enum class Op : uint8_t {
   // with kAnyVersion matches each version up to `argument`.
   kEraseIf,
   // Adds 1 to the counter `key`, and stores `value`, which is not large, as the record that it
-  // counts. Outcome::number is the record's position. See base/log_keys.h.
+  // counts. Outcome::number is the old count. `argument` tags a new log. See base/log_keys.h.
   kAppend,
   kAdd,  // Adds `argument` to 8 little-endian bytes; the sum is Outcome::number.
   // A put that keeps the version in `argument`. If that is 0, `value` is a list of Items of `key`'s

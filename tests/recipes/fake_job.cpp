@@ -88,8 +88,8 @@ Outcome FakeJob::write(const Call& call, const Outcome& stored) {
           guard != table.end() ? guard->second.version : 0},
          ++last_number, entry);
   if (entry.effect == Effect::kStoreRecord) {
-    table[record_key(call.key, entry.result.number)] = {.version = last_number,
-                                                        .value = entry.value};
+    table[record_key(call.key, records_in(entry.result.number))] = {.version = last_number,
+                                                                    .value = entry.value};
     table[call.key] = {.version = last_number, .value = length_after(entry)};
   }
   if (entry.effect == Effect::kErase) table.erase(call.key);

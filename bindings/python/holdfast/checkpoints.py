@@ -131,9 +131,15 @@ class Checkpoints:
         """All fields of a part, from one save. None unless the step is whole and still kept."""
         listed = self._saved.field_names(*_place(step, part))
         while listed is not None:
-            fields = {name: self.get_field(step, part, name) for name in _names_in(listed.value)}
-            save, listed = listed.version, self._saved.field_names(*_place(step, part))
+            save, names, refusal = listed.version, _names_in(listed.value), None
+            try:
+                fields = {name: self.get_field(step, part, name) for name in names}
+            except InvalidArgument as error:  # A later save of the step may have other fields.
+                refusal = error
+            listed = self._saved.field_names(*_place(step, part))
             if listed is not None and listed.version == save:
+                if refusal is not None:
+                    raise refusal
                 return fields
         return None
 

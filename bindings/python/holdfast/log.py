@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
 from . import _native
 from .arrays import whole_number
 from .calls import Buffer
+from .errors import Timeout, Trimmed
 
 NO_END = 2**63 - 1
 
@@ -41,9 +43,16 @@ class Records:
 class Log:
     """From `store.log`. Its records have the positions 0, 1, 2 and so on, with no gap."""
 
-    def __init__(self, store: object, log: _native.Log) -> None:
+    def __init__(self, store: object, open_log: Callable[[], _native.Log]) -> None:
         self._store = store
-        self._log = log
+        self._open = open_log
+        self._log = open_log()
+
+    def _reader(self, start: int) -> _native.Log:
+        """A read from 0 makes a handle forget its last log, so earlier readers keep the old one."""
+        if whole_number(start, "start") == 0:
+            self._log = self._open()
+        return self._log
 
     def append(self, record: Buffer) -> int:
         """Adds up to 16 KiB, and gives its position. A repeat after an error adds it only once."""
@@ -60,11 +69,16 @@ class Log:
     def read(self, start: int = 0, stop: int | None = None) -> Records:
         """(position, bytes) for the records from `start` to `stop` that the log has now."""
         end = self.end() if stop is None else min(whole_number(stop, "stop"), self.end())
-        return Records(lambda first: self._log.read(first, end - max(first, 0), 0), start, end)
+        log = self._reader(start)
+        if start >= end:
+            with suppress(Timeout, Trimmed):  # Raises Lost if the log has begun again.
+                log.read(start, 1, 0)
+        return Records(lambda first: log.read(first, end - max(first, 0), 0), start, end)
 
     def follow(self, start: int = 0, timeout: float | None = None) -> Records:
         """Like `read`, but waits for more. Raises Timeout after `timeout` seconds with none."""
-        return Records(lambda first: self._log.read(first, NO_END, timeout), start)
+        log = self._reader(start)
+        return Records(lambda first: log.read(first, NO_END, timeout), start)
 
     def first(self) -> int:
         """The position of the first record that is not trimmed, or else the end."""

@@ -6,7 +6,7 @@ import json
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from multiprocessing import parent_process
 from multiprocessing.util import Finalize
@@ -232,7 +232,7 @@ class Store:
 
     def log(self, name: Key) -> Log:
         """A log that any process appends to, and others follow in order."""
-        return Log(self, _native.Log(self._capsule, name))
+        return Log(self, partial(_native.Log, self._capsule, name))
 
     def zarr(self, path: str, *, read_only: bool = False) -> ZarrStore:
         """The keys under `path`, as a store for Zarr 3, xarray and Dask. It needs Zarr 3.1."""
@@ -322,12 +322,7 @@ class Store:
             if not has_threads:
                 Finalize(None, closer.join, exitpriority=-1)
             return
-        try:
-            self.__exit__(None, error, None)
-        except Error:
-            # multiprocessing only prints a finalizer's error. This one runs after all others.
-            Finalize(None, sys.exit, (1,), exitpriority=-sys.maxsize)
-            raise
+        _end_or_fail(partial(self.__exit__, None, error, None))
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"
@@ -337,8 +332,19 @@ def _end_guest(guest: weakref.ref[Store], native: _native.Store) -> None:
     """Runs at exit, or once nothing refers to the guest or to its handles."""
     if (store := guest()) is not None:
         store._at_exit()
-    else:
-        native.close(None)
+    elif parent_process() is None:
+        native.close_implicitly()
+    else:  # A child of multiprocessing may never reach C's exit.
+        _end_or_fail(partial(native.close, None))
+
+
+def _end_or_fail(end: Callable[[], None]) -> None:
+    try:
+        end()
+    except Error:
+        # multiprocessing only prints a finalizer's error. This one runs after all others.
+        Finalize(None, sys.exit, (1,), exitpriority=-sys.maxsize)
+        raise
 
 
 def _gets(keys: Iterable[Key]) -> Iterable[Call]:

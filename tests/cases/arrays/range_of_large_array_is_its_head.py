@@ -25,9 +25,13 @@ def scenario(job):
         rank.must(f"_ = store.put_array('field', numpy.full({mib} << 20, 7, 'u1'))")
         env = job.env(retry_for=60)
         done = subprocess.run([HOLDFAST, "get", "field"], env=env, capture_output=True)
-        is_right = b"get_array" in done.stderr if mib > 64 else done.stdout.startswith(b"\7" * (mib << 20))
+        is_right = (
+            b"get_array" in done.stderr if mib > 64 else done.stdout.startswith(b"\7" * (mib << 20))
+        )
         if not is_right or done.returncode != (mib > 64):
-            faults.append(f"get of {mib} MiB: exit code {done.returncode}, {len(done.stdout)} bytes")
+            faults.append(
+                f"get of {mib} MiB: exit code {done.returncode}, {len(done.stdout)} bytes"
+            )
     return "\n".join(faults)
 
 

@@ -34,7 +34,9 @@ def scenario(job):
     guest.must(READ)
     time.sleep(3)
     rank.resume()
-    got = guest("[repr(read.exception())[:11] if read.exception() else read.result() for read in reads]")
+    got = guest(
+        "[repr(read.exception())[:11] if read.exception() else read.result() for read in reads]"
+    )
     return got != [8, 7, 3, 1, [(0, b"done")]] and f"the reads gave {got}"
 
 

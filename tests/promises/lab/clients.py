@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 import traceback
+import zlib
 from pathlib import Path
 
 import contents
@@ -53,7 +54,12 @@ class Client:
             for n in range(KEYS):
                 key = f"array/{n}"
                 self.write(
-                    "put_array", key, stamp + n, self.store.put_array, key, contents.array(stamp + n)
+                    "put_array",
+                    key,
+                    stamp + n,
+                    self.store.put_array,
+                    key,
+                    contents.array(stamp + n),
                 )
                 key = f"value/{n}"
                 self.write("put", key, stamp + n, self.store.put, key, contents.value(stamp + n))
@@ -80,7 +86,7 @@ class Client:
         key, size = f"value/{n}", int(2 ** random.uniform(0, 21.3))
         with self.call("range", key, offset=offset, size=size, version=0) as line:
             if got := self.reader.get_range(key, offset, size):
-                line.update(version=got.version, whole=got.whole_size, crc=contents.crc(got.view))
+                line.update(version=got.version, whole=got.whole_size, crc=zlib.crc32(got.view))
 
     def model(self, life, part):
         life, part = int(life), int(part)

@@ -1,7 +1,5 @@
 """What each write holds. It follows from the write's stamp, so a reader can check every byte."""
 
-from zlib import crc32 as crc  # noqa: F401
-
 import numpy
 
 # Small, large enough to be coded, and in chunks. Equal sizes with other shapes test a stale guess.

@@ -3,7 +3,7 @@ nodes are killed, paused and restarted, and across a snapshot and a restore at a
 
     PYTHONPATH=build/python python tests/promises/lab/lab_run.py --seed 1 --seconds 60 [--coding]
 
-It needs the environment of tests/science. It exits with 1, and keeps the record, if a promise is broken.
+It needs the environment of tests/science. If a promise is broken, it keeps the record and fails.
 """
 
 import argparse

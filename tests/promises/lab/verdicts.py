@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import zlib
 from collections import defaultdict
 
 import contents
@@ -46,7 +47,7 @@ def excerpts(calls):
         else:
             whole = contents.value(stamp)
             right = whole[call["offset"] :][: call["size"]]
-            is_right = (call["whole"], call["crc"]) == (len(whole), contents.crc(right))
+            is_right = (call["whole"], call["crc"]) == (len(whole), zlib.crc32(right))
         if not (stamp and is_right):
             yield "an answer is not that of its version", call
 
