@@ -26,10 +26,18 @@ if(TARGET holdfast_static)
   install(FILES ${CMAKE_ARCHIVE_OUTPUT_DIRECTORY}/libholdfast.a TYPE LIB)
 endif()
 install(DIRECTORY include/holdfast TYPE INCLUDE)
-install(FILES LICENSE TYPE DOC)
 install(FILES examples/slurm/job.sbatch examples/slurm/ensemble.sbatch examples/slurm/member.f90
   examples/slurm/acceptance.sbatch
   DESTINATION ${CMAKE_INSTALL_DATADIR}/holdfast)
+
+# The manual, with the examples that it links to. `--component manual` installs only these.
+file(RELATIVE_PATH doc_to_include ${CMAKE_INSTALL_FULL_DOCDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+install(FILES LICENSE TYPE DOC COMPONENT manual)
+install(DIRECTORY examples TYPE DOC USE_SOURCE_PERMISSIONS COMPONENT manual
+  PATTERN *.md EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(SCRIPT cmake/InstallManual.cmake
+  CODE "holdfast_install_manual([[${PROJECT_SOURCE_DIR}]] [[${CMAKE_INSTALL_DOCDIR}]] [[${doc_to_include}]])"
+  COMPONENT manual)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Holdfast)
 install(EXPORT Holdfast FILE HoldfastConfig.cmake NAMESPACE Holdfast::

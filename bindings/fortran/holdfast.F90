@@ -4,6 +4,35 @@
 ! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
 ! is stored as it lies in memory. A matrix or a batch that is put must be of an intrinsic type.
 ! Times are in seconds, as reals or integers of any kind.
+!
+! - A value has up to 7 dimensions, and may be a section. A derived type must have no pointer or
+!   allocatable component. For a matrix of one, put reshape(cells, [size(cells)]); in put_many, pass
+!   transfer(cells, [0_int8]).
+! - get and wait return the value as a string, and get_into fills an array.
+! - put_many(keys, values) and get_many(keys, into) give key i the i-th equal part, such as
+!   values(:, i).
+! - put_array takes integers, reals and complex numbers. get_array(key, a, start=[11, 1]) fills a
+!   from that corner, and array_shape(key, extents) gives the shape.
+! - Versions, amounts and tickets are integer(int64). Counts, steps and parts may be of any kind.
+! - Loop over cursor%next, ledger%claim and ledger%results until HOLDFAST_NOT_FOUND. End every
+!   handle with its free. A close that succeeds frees the store; otherwise leave does.
+! - One build serves programs under -Ofast, -fcoarray, -fdefault-real-8 and -fdefault-integer-8.
+!   Components keep their kinds, so pass int(store%rank) to a promoted procedure of your own.
+!
+! gfortran does not describe these arrays clearly, so they may be INVALID_ARGUMENT:
+! - One that an assignment from cshift, pack, reshape or the like has allocated. Allocate it first.
+! - A polymorphic array with elements larger than its declared type. Copy it to one of their type.
+! - A pointer to components, such as p => cells%depth. Pass cells%depth.
+! - An assumed-size y(*). Pass y(:n).
+! - The transpose of a part, such as z%re. Copy it to an array.
+! - An empty expression or z(1:-1), except in put, put_if and get_into. Assign it to an allocatable
+!   array.
+!
+! These are faults of the compiler:
+! - gfortran 12 to 16 take names(2:3) of a character(:) array for names(1:2). Give the strings a
+!   fixed length.
+! - gfortran 12 crashes on put_array(key, z%im). Pass aimag(z).
+! - gfortran 15 and 16 crash on get_many into strings. Leave `into` out.
 #include "holdfast_fields.inc"
 #include "holdfast_checkpointing.inc"
 

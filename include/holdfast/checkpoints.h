@@ -59,7 +59,11 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
 /* A whole step's parts are all of one life. So a handle of an earlier life gets CONFLICT, until it
  * has resumed too, and with several parts a put before any resume is refused. A step that is put
  * again is replaced once it has all its parts again. A writer that is ahead of the others waits,
- * and then gets FULL, rather than take the room that their parts need. */
+ * and then gets FULL, rather than take the room that their parts need.
+ *
+ * That room is judged from the last whole step, so other keys or far larger parts can still fill
+ * the store. A model of one part need not resume: a handle's first put then replaces the last
+ * writer, or gets CONFLICT if another has begun since it asked for the latest step. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const struct holdfast_array* array);
@@ -106,7 +110,10 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_start_put_fields(
 HOLDFAST_API holdfast_result holdfast_checkpoints_wait(holdfast_checkpoints* checkpoints,
                                                        double timeout);
 
-/* OK with the highest step that has all its parts as `number`, or NOT_FOUND. */
+/* OK with the highest step that has all its parts as `number`, or NOT_FOUND.
+ *
+ * After `holdfast recover --reset-lost`, this and a resume read every part once, and discard the
+ * steps that lack one. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints);
 /* OK with the number of parts of a whole step as `number`, or NOT_FOUND. If that is not the
  * handle's own number, the gets refuse the step until this has been called. */

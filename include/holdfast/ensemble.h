@@ -5,7 +5,9 @@
  * of the first plain call that fails, and may then be repeated as it is, also after UNKNOWN.
  *
  * A name, or an array's key, has 1 to 900 bytes. The library keeps keys of its own behind it, which
- * scans leave out, and holdfast_erase_prefix and snapshots include. */
+ * scans leave out, and holdfast_erase_prefix and snapshots include.
+ *
+ * A chunk, part or result that `holdfast recover --reset-lost` took is LOST, never absent. */
 #ifndef HOLDFAST_ENSEMBLE_H
 #define HOLDFAST_ENSEMBLE_H
 
@@ -53,7 +55,12 @@ typedef struct holdfast_slice {
 } holdfast_slice;
 
 /* Stores an array of any size. Readers see all of it or none. `version` is the key's, or that of a
- * write which replaced it at once. */
+ * write which replaced it at once.
+ *
+ * Above 8 MiB it is stored in chunks of 4 MiB. A plain get then gives only a head that names them,
+ * and a plain put of that head is INVALID_ARGUMENT. A put that runs out of time keeps its chunks
+ * for 60 s, so that a repeat sends only the rest. The job frees a dead rank's unfinished chunks
+ * within 10 s of finding it down, and a guest's within 80 s. */
 HOLDFAST_API holdfast_result holdfast_put_array(holdfast_store* store, const char* key,
                                                 size_t key_size, const holdfast_array* array);
 /* Reads an array, or what `slice_count` slices select of its first axes. OK with `version`, or
@@ -61,7 +68,11 @@ HOLDFAST_API holdfast_result holdfast_put_array(holdfast_store* store, const cha
  * `data` set, the shape must be that of the selection; otherwise `data` is allocated, for
  * holdfast_free_array. The fields that were unset are filled in. After an error or NOT_FOUND, the
  * caller's `data` may have been written to. A chunk that is missing is LOST. Only the selected
- * elements travel, and they are all of one version. */
+ * elements travel, and they are all of one version.
+ *
+ * The read begins again if the array is replaced meanwhile. From the third try it holds all its
+ * chunks in memory, and after 32 it is UNAVAILABLE. A whole chunk travels if over three quarters of
+ * it is wanted. */
 HOLDFAST_API holdfast_result holdfast_get_array(holdfast_store* store, const char* key,
                                                 size_t key_size, const holdfast_slice* slices,
                                                 size_t slice_count, holdfast_array* array);
@@ -101,12 +112,23 @@ typedef struct holdfast_claim {
 
 /* Any process may open it, with the same `count`. Others take over this process's tasks when it is
  * down, restarted or closed, and any task that it has neither finished nor renewed for `lease`
- * seconds. */
+ * seconds.
+ *
+ * A guest's tasks are taken over only after their lease, or its close. After `holdfast recover
+ * --reset-lost`, tasks whose record or result is gone are handed out and finished once more. If the
+ * reset took the ledger's own key, and the job was restored at another size or from the first
+ * release with ledgers, its calls may end LOST: give it a new name. */
 HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
                                                   size_t name_size, int64_t count, double lease,
                                                   holdfast_ledger** ledger);
 /* This handle sets a task aside as failed once `count` of its owners have crashed, or exited
- * without close. The default is 2. */
+ * without close. The default is 2.
+ *
+ * Pauses never fail a task, and owners that die together in one domain count as one. After two
+ * silent owners, each further try waits four times as long, from 8 s. If repair cannot make any
+ * rank spare for a second try, as with three nodes left, a task fails at its first crash. It is
+ * still tried if all dead ranks are in one domain, if the job keeps three copies, or after
+ * holdfast_ledger_retry_failed. A crash then loses no data, but may need `holdfast recover`. */
 HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger,
                                                              int64_t count);
 /* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. If any task
@@ -117,7 +139,9 @@ HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
                                                    const holdfast_claim* claim);
 /* `number` is 1 for exactly one claim of each task, and then only once: the first to get here, even
  * if its lease has run out. The result has up to 64 MiB. After an error, repeat it with the same
- * `*claim`, through any handle of the ledger. */
+ * `*claim`, through any handle of the ledger.
+ *
+ * One other store may repeat it too, until the ledger is retired. */
 HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                                     const void* result, size_t result_size);
 /* Like holdfast_get, for the result of a finished task. Else NOT_FOUND, TASK_FAILED or RETIRED. */
@@ -133,7 +157,10 @@ HOLDFAST_API holdfast_result holdfast_ledger_failed(holdfast_ledger* ledger, int
                                                     size_t capacity);
 /* Lets the failed tasks be claimed again, with their crashes forgotten. `number` counts them. */
 HOLDFAST_API holdfast_result holdfast_ledger_retry_failed(holdfast_ledger* ledger);
-/* Erases the tasks and their results. Once it is OK, none is ever claimed or finished again. */
+/* Erases the tasks and their results. Once it is OK, none is ever claimed or finished again.
+ *
+ * It needs room for up to 1,025 small keys, which stay. The progress and the failed tasks can still
+ * be read. */
 HOLDFAST_API holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger);
 HOLDFAST_API void holdfast_ledger_free(holdfast_ledger* ledger);
 

@@ -110,7 +110,9 @@ typedef struct holdfast_options {
 
   /* For so many seconds from its start a call waits, is repeated and is settled by the library, and
    * only then ends UNAVAILABLE or UNKNOWN. A write still happens at most once. An interruption ends
-   * it sooner, as INTERRUPTED or UNKNOWN. Else 0, which keeps every call within 2 s. */
+   * it sooner, as INTERRUPTED or UNKNOWN. Else 0, which keeps every call within 2 s.
+   * CONFLICT, FULL, LOST and CLOSED still come at once. A wait may take this much longer than its
+   * timeout, and a guest's call 0.3 s more. */
   double retry_for;
 } holdfast_options;
 
@@ -156,7 +158,12 @@ HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeou
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* The same for a program that has failed and must end. If the hand-over is not done in 5 s, it
  * stops as soon as it has no council seat, each of its copies has another holder that is up, and no
- * last snapshot is being saved. So does a process that exits with a status other than 0. */
+ * last snapshot is being saved. So does a process that exits with a status other than 0.
+ *
+ * After such an exit, a close in an exit handler or a static destructor leaves too. So does a close
+ * in a handler that was added late, if the exiting thread is not the one that opened, as it cannot
+ * learn the status. Exiting from a signal handler counts as a crash if the signal interrupted the
+ * library's work on the rank. */
 HOLDFAST_API void holdfast_leave_after_error(holdfast_store* store);
 /* Frees the handle, leaving first if it has not closed. Like every *_free, it accepts NULL. */
 HOLDFAST_API void holdfast_free(holdfast_store* store);
@@ -179,7 +186,33 @@ HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ran
                                                  size_t capacity);
 
 /* Like holdfast_get, for the text of `holdfast status --json`. It asks every rank twice, and
- * measures rates over the `interval` between. */
+ * measures rates over the `interval` between.
+ *
+ * Besides the verdict, it has these sections:
+ * - job: ranks, nodes, domains, copies, view, closing, restoring, domains_known, on_one_host.
+ * - ranks: up and down in the view, and not_answering among those up. down_by_domain has the nodes,
+ *   and their silent and dead ranks. A silent rank may return with its data.
+ * - silent: what to name to `holdfast recover`, as nodes and ranks_on_other_nodes. whole_domains
+ *   and nodes_outside_those name the same nodes more briefly.
+ * - council: seats, and how many are up. A failover needs a majority.
+ * - ranges: short_of_copies, filling (serving while older keys are copied), in_one_domain,
+ *   unavailable, lost, in_doubt (perhaps lost), refusing_values, fewest_copies, missing_copies. A
+ *   copy counts only if its rank has just answered.
+ * - survives: how many more nodes may die with no loss, and whether any_domain may.
+ *   five_percent_loss_chance is an upper bound for five_percent_nodes dying at once.
+ * - repair: copies_under_way, bytes_per_second.
+ * - data: keys and bytes, counting one copy.
+ * - memory: used_bytes, budget_bytes, fullest_rank_ratio, full_ranks (within 1% of what writes may
+ *   fill), full_writes_per_second.
+ * - snapshots: directory, every_seconds, saved, unsaved_seconds, failing with its error, and
+ *   overdue (after twice the usual time between two, plus 10 s).
+ * - slow_calls: those under way for over 0.25 s, as awaiting_answer and awaiting_turn. The oldest
+ *   has its seconds, range, nodes and nodes_not_answering.
+ * - calls: reads_per_second, writes_per_second, errors_per_second, read_bytes_per_second,
+ *   written_bytes_per_second, and p50_microseconds and p99_microseconds, which are rounded up to a
+ *   power of two.
+ * - trouble: slow_nodes, full_nodes and hot_keys, as `holdfast top` shows them.
+ * For Prometheus, each number is named holdfast_SECTION_FIELD, with times in seconds. */
 HOLDFAST_API holdfast_result holdfast_status_json(holdfast_store* store, double interval);
 
 /* ---- One key. Every key is linearizable. Any write may end FULL or UNKNOWN, and any call
@@ -219,7 +252,10 @@ HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key
                                           int64_t amount);
 /* Like holdfast_get, once the key exists with a version above `newer_than`. It does not poll, and
  * survives failovers. TIMEOUT means that at some moment during the call the key was not newer.
- * A timeout of up to 2 s ends by 1.92 s, so that the call keeps within 2 s. */
+ * A timeout of up to 2 s ends by 1.92 s, so that the call keeps within 2 s.
+ *
+ * A rank has at most 131,072 waits, with those of its guests, and a guest 16,384. More end
+ * UNAVAILABLE. A guest that was paused may take 1.9 s after waking to read a wait's answer. */
 HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                                            uint64_t newer_than, double timeout);
 /* Like holdfast_wait, but the value does not travel: OK with `version`, and its size as `number`.
@@ -230,7 +266,11 @@ HOLDFAST_API holdfast_result holdfast_wait_version(holdfast_store* store, const 
 /* The result of a write that this store reported as UNKNOWN: what it would have returned, or
  * CANCELLED. UNKNOWN again, and never UNAVAILABLE, means that nobody can tell yet; ask again.
  * INVALID_ARGUMENT is final: the ticket is another store's, too old, or from before a reset of its
- * key (docs/guarantees.md). Only the key can tell then. The calls of ensemble.h give no ticket. */
+ * key. Only the key can tell then. The calls of ensemble.h give no ticket.
+ *
+ * A process can settle its newest 262,144 unknown writes. A guest's ticket outlives the rank that
+ * the write went through, until that rank has been restarted four times or has served about 1,000
+ * more writing guests. A guest counts again after each UNKNOWN. */
 HOLDFAST_API holdfast_result holdfast_settle(holdfast_store* store, uint64_t ticket);
 
 /* ---- Many calls at once. Each has its own result, and they take effect in no set order. ---- */
@@ -289,7 +329,12 @@ typedef struct holdfast_task holdfast_task;
 
 /* Starts a batch, and does not wait for it. The task is OK once every call has a result. While
  * calls under way fill their share of the memory budget, or the rank is overloaded, this and
- * holdfast_submit wait for room; calls that find none in time end UNAVAILABLE. */
+ * holdfast_submit wait for room; calls that find none in time end UNAVAILABLE.
+ *
+ * Calls for a range that is down end at once beyond 2,048 calls or 1/32 of the budget; with
+ * `retry_for` they keep their share of memory, and others may wait for it. A large get that is
+ * repeated within 2 s, or a put of the same bytes within 30 s, goes on from where it stopped. A
+ * large put that is not repeated may hold back others of its size for 10 s. */
 HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
                                             size_t count, holdfast_task** task);
 /* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that
@@ -316,7 +361,12 @@ typedef struct holdfast_queue holdfast_queue;
 
 HOLDFAST_API holdfast_result holdfast_queue_create(holdfast_store* store, holdfast_queue** queue);
 /* Starts the calls as holdfast_start does, or on an error none. Each yields one result, which
- * carries its `tag`. Calls that are submitted together share messages and system calls. */
+ * carries its `tag`. Calls that are submitted together share messages and system calls.
+ *
+ * It waits for room only until the deadline of the oldest call that has not been collected. So a
+ * program that submits and collects by turns has each result within 2 s. Successes stop counting
+ * once they have been left for longer, or after three submits without a collect. With `retry_for`,
+ * each submit has that long. */
 HOLDFAST_API holdfast_result holdfast_submit(holdfast_queue* queue, const holdfast_call* calls,
                                              size_t count);
 /* Waits until a call has finished, and hands over up to `capacity` results; `size` counts them.
@@ -346,6 +396,31 @@ HOLDFAST_API holdfast_result holdfast_scan(holdfast_store* store, const char* pr
 HOLDFAST_API holdfast_result holdfast_cursor_next(holdfast_cursor* cursor,
                                                   const holdfast_entry** entries);
 HOLDFAST_API void holdfast_cursor_free(holdfast_cursor* cursor);
+
+/* ---- Memory beyond the budget ----
+ *
+ * A rank may use this much on top of `memory`. For values of up to 8 MiB, the first six come to
+ * about 200 MiB and a tenth of its data. Each further MiB of the largest value can add 6 MiB, and
+ * one for each copy.
+ * - Two large values of its own calls, so that any size fits any budget: 64 MiB each.
+ * - Other ranks' large values under way: 32 MiB, and one value for each range that it holds.
+ * - Old values that slow readers are still getting: 8 MiB and one value. Answers that it carries
+ *   round a cut link: 32 MiB or one value.
+ * - The pieces of failed puts, for 30 s: 16 MiB or one value.
+ * - Freed memory, kept for a second: 40 MiB, the largest value or 1/32 of the data.
+ * - Gaps between stored values: about 2 MiB and 1/16 of the data.
+ * - Slices on their way to readers: 4 to 32 MiB for each range that it leads.
+ * - Each guest's small calls: 2 MiB. The guest's own process holds up to 128 MiB of calls.
+ * - Small messages for a slow or silent peer: 32 MiB for each such link.
+ * - The latest results of each rank that has written to a range, so that writes happen once: about
+ *   12 MB at 16,000 ranks.
+ * - Waits, and results that you have not collected or released.
+ * - In a forked child that does not exec, the small values that the rank held or had read.
+ *
+ * To outlive a refused allocation, each process reserves 32 MiB of addresses, and installs a C++
+ * new handler that passes the program's own failures on. Once under 128 MiB of addresses are left,
+ * it limits malloc to one arena. Under mlockall, add MCL_ONFAULT, or the reserve and the room for
+ * large values, which is mapped 128 MiB at a time, use real memory. */
 
 #ifdef __cplusplus
 }

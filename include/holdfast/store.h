@@ -5,6 +5,9 @@
 //   store.put("member/7", block).check();
 //   if (holdfast::Result item = store.get("member/7")) use(item.value(), item.version());
 //   store.close().check();
+//
+// If the destructor closes the store and that fails, as after a failed last snapshot, the cause
+// goes to stderr and the process exits with 1.
 #pragma once
 
 #include <cstddef>
