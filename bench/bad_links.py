@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `holdfast chaos` on 16 one-rank nodes whose links are full, cut, narrow or half broken.
 
-    bench/bad_links.py                      # every row of docs/faults.md's second table, 3 times
+    bench/bad_links.py                      # every kind of bad link, 3 times
     bench/bad_links.py --runs 1 two-chassis
 
 It needs root, iproute2 and nftables, and changes only the job's own network namespaces.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `holdfast chaos` through each fault of docs/faults.md, and tabulates the worst of each.
+"""Runs `holdfast chaos` through each fault, and tabulates the worst runs for docs/performance.md.
 
     bench/faults.py --out results                   # everything: about three hours
     bench/faults.py --out results --runs 1 kill     # one row, once

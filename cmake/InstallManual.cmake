@@ -5,7 +5,7 @@
 function(holdfast_install_manual source destination to_include)
   cmake_path(ABSOLUTE_PATH destination BASE_DIRECTORY "${CMAKE_INSTALL_PREFIX}/")
   cmake_path(ABSOLUTE_PATH destination BASE_DIRECTORY "${CMAKE_CURRENT_BINARY_DIR}")
-  set(up "(\\.\\./|)")
+  set(up "([./]*)")
   set(text "\\[([^][]*)\\]")
   set(source_only "CONTRIBUTING|docs/contributing/|bench/|journal/|packaging/|src/|tests/")
 

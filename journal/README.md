@@ -154,6 +154,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
+| [faults](faults-0.4.0.md), [performance](performance-0.4.0.md), [overload](overload-0.4.0.md), [scale](scale-0.4.0.md) | The full tables of release 0.4.0, with their methods | |
+| [peers](peers.md) | Other systems, run or read about | |
+| [manual](manual.md) | Rewriting the manual, and where each fact went | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |
 | [guests-under-load](guests-under-load.md) | A checked run of guests through leaves, drains, restarts and rejecting cuts | |

@@ -2,7 +2,7 @@
 
 The goal was twice Valkey Cluster's speed on the same work. Such a claim is easy to get by accident,
 from a slow client or an untuned server, so most of the work went into the peer.
-[docs/performance.md](../docs/performance.md) has the results.
+[docs/performance.md](performance-0.4.0.md) has the results.
 
 ## One client, two targets
 

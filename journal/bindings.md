@@ -16,7 +16,7 @@ allocates nothing. The price is that they name the limit but not the offending k
 ## What a binding costs
 
 `python3 bench/languages/costs.py` times the same calls from each language. The figures are in
-[docs/performance.md](../docs/performance.md#what-a-language-costs).
+[docs/performance.md](performance-0.4.0.md#what-a-language-costs).
 
 - Python's methods are written in Python, over one native `run`, so that they can be typed and
   checked by mypy. The guess was that this layer and pybind11 together might pass the 5 µs allowed. They

@@ -51,7 +51,7 @@ the failure where rank 0 would, and only a rank that waits in `open` is affected
 | `recover --accept-old-values` can bring back an old value | Without the option the command refuses, in exactly the case where the dead could have moved on, and a test holds it to that. The survivors cannot tell; the other choice is to lose the job |
 | `recover --dead` trusts that the nodes are off; `--reset-lost` empties ranges | The user's own word. Ranks that answer are refused |
 | `HOLDFAST_READS=leased` can read stale values | Off by default |
-| Exactly-once records are outside the memory budget | They are bounded by the job's size ([scale](../docs/scale.md)), and the default budget leaves three quarters of the host free. Counting them could make an erase `Full`, as it needs a record too |
+| Exactly-once records are outside the memory budget | They are bounded by the job's size ([scale](scale-0.4.0.md)), and the default budget leaves three quarters of the host free. Counting them could make an erase `Full`, as it needs a record too |
 | A random 5% at one instant may lose data | No number of copies prevents it. The keys then stay `unavailable`, and the odds are under 1 in 1,000 |
 | With no topology, a chassis is not covered | It cannot be guessed. `open` logs it, and `status` does not claim it |
 | A small job needs `holdfast recover` | Half a job cannot tell a dead half from a cut cable. Nothing is lost meanwhile |

@@ -2,8 +2,8 @@
 
 These figures are of release 0.4.0 or earlier.
 
-What failures cost on real processes at default settings, on one machine. [chaos.md](chaos.md) describes the load,
-the faults and each figure. [scale.md](scale.md) has larger jobs on many machines.
+What failures cost on real processes at default settings, on one machine. [chaos.md](../docs/contributing/chaos.md) describes the load,
+the faults and each figure. [scale.md](scale-0.4.0.md) has larger jobs on many machines.
 
 ## Method
 
@@ -20,7 +20,7 @@ beforehand, as the first touch is very slow there.
 
 The whole script takes three hours. The table has four of its scenarios, each run three times with `--route default`
 and **shortened** to the length shown. The fault comes 5 s into the load. **All four rows are of an earlier version**, before this release's
-changes to failure detection, replication and placement. [Three later runs](../journal/measurements.md#faults-again-at-215bcaa) stalled
+changes to failure detection, replication and placement. [Three later runs](measurements.md#faults-again-at-215bcaa) stalled
 for 97 and **421** ms after a killed node, and 312 ms after a silent chassis.
 
 ## Results
@@ -47,7 +47,7 @@ Requests, and p99 during repair, are over their calm values (targets 1.5 and 2).
   gigabytes to stall keys as long as a silent one.
 
 The other scenarios, and routes of three hops, were not measured on this release. The journal has
-[the previous release's results](../journal/measurements.md#faults-on-the-previous-release).
+[the previous release's results](measurements.md#faults-on-the-previous-release).
 
 ## Bad links, and repair under load
 

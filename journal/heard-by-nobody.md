@@ -110,7 +110,7 @@ keep the node out and bring it back. It is out after 3.8 to 12.3 s (median 5.3),
 
 ## The table on real processes
 
-[docs/faults.md](../docs/faults.md#bad-links-and-repair-under-load) has it. The links' rows are from 7f7569b. The repair rows are from an earlier build, without the last two fixes, and shared their cores with test suites.
+[docs/faults.md](faults-0.4.0.md#bad-links-and-repair-under-load) has it. The links' rows are from 7f7569b. The repair rows are from an earlier build, without the last two fixes, and shared their cores with test suites.
 Keys still return 1.2 to 1.4 times later in a flood than without; nothing here worked on that. Of the two sets of runs of twelve cut pairs, the earlier (ee90cbd) had the one that stalled 10 s, which two repeats of its seed did not show.
 
 ## Not found: the tail on 512 ranks

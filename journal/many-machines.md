@@ -1,6 +1,6 @@
 # The stall on many machines
 
-Continues [scale.md](scale.md). The current figures are in [docs/scale.md](../docs/scale.md).
+Continues [scale.md](scale.md). The current figures are in [docs/scale.md](scale-0.4.0.md).
 
 Each change to membership and flow control went to real machines within minutes of landing: 32 or 128 virtual machines of 8 cores, with
 64 ranks on each. **Three defects that decided the result showed nowhere else**, though each rule had passed in the simulator.

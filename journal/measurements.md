@@ -1,7 +1,7 @@
 # Two releases on a quiet machine
 
-The released b7aa303 against its successor, on a VM with 32 AMD EPYC cores. [faults](../docs/faults.md) and
-[performance](../docs/performance.md) have the method. The figures that left those pages are at the end.
+The released b7aa303 against its successor, on a VM with 32 AMD EPYC cores. [faults](faults-0.4.0.md) and
+[performance](performance-0.4.0.md) have the method. The figures that left those pages are at the end.
 
 ## Faults, old against new
 

@@ -67,7 +67,7 @@ We count each running measure of the load or the network that paces or refuses c
 
 ## The sweeps at `b7ee1e5`
 
-Real, with the machine under a load of 60 to 100. [overload.md](../docs/overload.md#measured) has the overload sweep.
+Real, with the machine under a load of 60 to 100. [overload.md](overload-0.4.0.md#measured) has the overload sweep.
 
 **Calm.** `bench/calm.py --against` a build of `ebc0968`, one run on 4 cores: neither refused a call in 680 loads. A load takes us 1.2 times as long in the median.
 One put of 64 KiB at 2 ms takes 5.3 ms against 8.0. **But 1,000 of them are slower**, 1.16 times in the median from ranks, and once 1.5 s against 0.4. That is each job's first load; we did not trace it.

@@ -7,9 +7,9 @@ the calling process.
 |---|---|
 | Start more than the job can do at once | Calls take longer. They are served oldest first. Small calls pass large ones, and a blocking call passes a flood. |
 | Start more than it can do in 1.6 s | The rest end `Unavailable`, unsent, puts and gets alike. While that goes on, a call waits 0.8 s at most. One that you repeat goes ahead. |
-| Set [`retry_for`](api.md#calls-that-wait) | Nothing is turned away before that time is nearly up, so a burst takes as long as the links need. |
+| Set [`retry_for`](../docs/api.md#calls-that-wait) | Nothing is turned away before that time is nearly up, so a burst takes as long as the links need. |
 | Flood one range, or call one that is down | Only that range's calls wait. Those for ranges that are down end at once beyond 2,048 calls, or 1/32 of the memory budget. |
-| Fill your [share of memory](settings.md#memory) with calls, or go on starting them after a queue has stood for 0.8 s or one was turned away | Starting more waits for room. |
+| Fill your [share of memory](../docs/settings.md#memory) with calls, or go on starting them after a queue has stood for 0.8 s or one was turned away | Starting more waits for room. |
 | Put or get a block that the links cannot move in time | It ends `Unavailable`. A put has 1.6 s, so 64 MiB needs about 0.4 Gbit/s. A get that is repeated within 2 s, or a put of the same bytes within 30 s, goes on from where it was. If you do not repeat such puts, others of that size may be held back, for up to 10 s. |
 | Put blocks over a slow link | Only they are slow. Other ranks' blocks, and repair, pass them. |
 | Keep many waits | Old ones are checked less often, down to every 16 s, and checks take turns with other calls. A write wakes them at once. |
@@ -17,7 +17,7 @@ the calling process.
 | Fill a link that a repair or a `leave` needs | Calls keep a third of that link, or a fifth while data is on too few nodes or a rank is leaving. If they ask for more, most of those of 1 KiB or more end `Unavailable`. |
 | Restore large values over slow links | Each has as long as `HOLDFAST_TIMEOUT`. |
 
-There is nothing to set. [architecture.md](architecture.md#flow-control) says how it works.
+There is nothing to set. [architecture.md](../docs/contributing/architecture.md#flow-control) says how it works.
 
 ## Measured
 
@@ -60,7 +60,7 @@ have so few keys that gets share transfers, which overstates their capacity.
 
 ### Large jobs
 
-Simulated, with `holdfast sim overload`. The journal has the options, for [hot ranges](../journal/hops-admit.md) and for [refusals](../journal/who-is-refused.md).
+Simulated, with `holdfast sim overload`. The journal has the options, for [hot ranges](hops-admit.md) and for [refusals](who-is-refused.md).
 
 | Load | Result |
 |---|---|
@@ -90,7 +90,7 @@ A job with room serves what it is given. `python3 bench/calm.py` offers idle job
 ## Limits
 
 - In a job of thousands of ranks, a few machines that cannot carry their share make calls to their ranges fail until they are suspended.
-  [scale.md](scale.md) has such a run.
+  [scale.md](scale-0.4.0.md) has such a run.
 - Calls under 1 KiB do not yield to repair. A flood of them makes keys return about twice as late (simulated).
 - On links of 5 to 20 Mbit/s, a flood of puts can leave over 1% of them `Unknown`, mostly if the links slow down in its midst: about 1 seed in 300 of `holdfast sim --overload-alone`.
 - Gets are told apart by their keys, digits aside. A small get waits behind its rank's flood of large ones only if its key is like theirs, or of a new kind.

@@ -4,7 +4,7 @@ These figures are of release 0.4.0 or earlier.
 
 Unless a section says otherwise, figures are from three runs of commit 41c00be on an otherwise idle VM with 32 AMD EPYC cores and 128 GiB, on loopback TCP.
 The previous release, b7aa303, ran in turn with it; both were unity builds. Other tenants took up to 4% of the cores' time in a run, which slows small calls most, so compare only
-within a table. [`holdfast bench`](command.md#bench) describes the loads, and checks every answer. No run had a failed call or a wrong answer.
+within a table. [`holdfast bench`](../docs/command.md#the-others) describes the loads, and checks every answer. No run had a failed call or a wrong answer.
 
 ## Against Valkey Cluster
 
@@ -30,7 +30,7 @@ bench/compare.py --seconds 1 --clients 32 --cases small-32 small-1 --out build/c
 
 `--earlier BUILD` adds another version to each round. Both systems get the same client code, calls and checks. Valkey 9.1.0 has two replicas a shard and no disk, and a put counts
 once `WAIT 2` returns. It runs each case in the best of up to eight shapes (three for the step), from 1 shard with 16 I/O threads to 32 plain shards,
-as an earlier sweep on the same kind of VM found it. [bench/results](../bench/results) has the runs, and the journal has [the method](../journal/benchmark.md).
+as an earlier sweep on the same kind of VM found it. [bench/results](../bench/results) has the runs, and the journal has [the method](benchmark.md).
 
 | Case | Each client |
 |---|---|
@@ -38,7 +38,7 @@ as an earlier sweep on the same kind of VM found it. [bench/results](../bench/re
 | `put-` and `get-` `64k`, `1m`, `8m` | 16, 4 or 2 in flight; uniform over 2 GiB of blocks |
 | `step` | Writes 1 MiB, makes 32 small calls, waits for all, and reads four others' blocks. Valkey's clients wait by polling every 2 ms |
 
-Holdfast's default is 4 copies for 32 and 64 ranks. [Leased reads](settings.md) trust clocks, and are off by default.
+Holdfast's default is 4 copies for 32 and 64 ranks. [Leased reads](../docs/settings.md) trust clocks, and are off by default.
 The p99 and CPU columns are medians.
 
 ### 32 clients, one a core
@@ -141,10 +141,10 @@ The p99 of small calls in each run, in ms, at 4 copies. Each command follows `ho
 
 Two more were measured on the way to this version:
 
-- Just after each rank has erased 1 GiB of blocks, the p99 is [1.3 to **2.7** times calm](../journal/fast-blocks.md). The goal is twice.
-- At 47 calls a second a rank, with two hops and 5 copies, a call costs [**10.9** packets](../journal/chain.md#what-it-gains), against 15.7 in the previous release. The goal is 10.
+- Just after each rank has erased 1 GiB of blocks, the p99 is [1.3 to **2.7** times calm](fast-blocks.md). The goal is twice.
+- At 47 calls a second a rank, with two hops and 5 copies, a call costs [**10.9** packets](chain.md#what-it-gains), against 15.7 in the previous release. The goal is 10.
 
-These have not been measured again. The [journal](../journal/measurements.md#tidewaters-load) has the previous release's results, which missed the last goal.
+These have not been measured again. The [journal](measurements.md#tidewaters-load) has the previous release's results, which missed the last goal.
 
 | Load | Goal | Command |
 |---|---|---|
@@ -156,11 +156,11 @@ These have not been measured again. The [journal](../journal/measurements.md#tid
 
 - **Small calls pay for each message**, and two thirds of their time is the kernel's. Valkey's best set-up has so few shards that many calls share a packet. In Holdfast every rank is a
   shard, so 32 calls go to nearly 32 ranks, and a get also waits for its holders to confirm it. Valkey's gets confirm nothing, and can be
-  stale after a failover. The journal has [the profiles and the limits](../journal/small-calls.md#the-limit).
+  stale after a failover. The journal has [the profiles and the limits](small-calls.md#the-limit).
 - **A busy host hurts Holdfast more.** A confirmed call needs three or more ranks to run, one after another, so a core that is taken away
   for a moment holds up many calls.
 - **Blocks pay for each copy of their bytes.** Three copies mean three transfers in both systems. A get adds a checksum and a confirmation
-  to what a plain stream does, but is [sent without a copy](../journal/fast-blocks.md).
+  to what a plain stream does, but is [sent without a copy](fast-blocks.md).
 
 ## Getting the most
 
@@ -168,7 +168,7 @@ These have not been measured again. The [journal](../journal/measurements.md#tid
   calls made one at a time.
 - Run one rank a core.
 - A job of a few hundred ranks with bursts or hot keys may be faster with `HOLDFAST_LINKS=128`; see
-  [the measurements](../journal/hops-or-direct.md).
+  [the measurements](hops-or-direct.md).
 
 ## Start-up and idle ranks
 

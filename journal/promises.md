@@ -60,7 +60,7 @@ These were read for schedules that the simulator cannot reach, and no wrong answ
 - No caller's memory reaches a socket: a put is copied first, and `get_into` copies last. Lent pages are the library's own.
   Under `mlockall` they cannot be given back, so after a late receipt they may be reused while a socket reads them. Only the checksum of 32 bits guards that.
 
-All of it ran on one machine, with at most 120 ranks. [scale.md](../docs/scale.md) has the authors' runs on many, where promises 4 and 5 have been broken.
+All of it ran on one machine, with at most 120 ranks. [scale.md](scale-0.4.0.md) has the authors' runs on many, where promises 4 and 5 have been broken.
 
 ## The check of 802e249
 
@@ -218,7 +218,7 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 
 | Promise | The authors' own evidence |
 |---|---|
-| 16,000 ranks, a chassis of 64 nodes, and no storm of repair or retries. The largest job here has 120 ranks, though [two records of 16,000](#the-records-of-16000-ranks) were read | [scale](../docs/scale.md), [faults](../docs/faults.md) |
+| 16,000 ranks, a chassis of 64 nodes, and no storm of repair or retries. The largest job here has 120 ranks, though [two records of 16,000](#the-records-of-16000-ranks) were read | [scale](scale-0.4.0.md), [faults](faults-0.4.0.md) |
 | Placement by XOR distance, and logarithmic hops | The tests `LookupWithBudget` and `RoutesAtSize` |
 | The odds at 5%, and the default number of copies | `Odds` |
 | A write is on three nodes in two domains when it is acknowledged. Only the effect is checked here | The simulator |
@@ -227,11 +227,11 @@ Rows 1 to 6 are the requirements; the rest come from the README, the manual and 
 | Proof of a death on another machine. Here all ranks share one kernel, which can always give it | The simulator; `Join`, `Recover` and `Close` |
 | A snapshot holds writes for 200 ms, or 1.3 s in a job that is always slower. Only the 2 s are checked here | `tests/sim/cut_test.cpp` |
 | A dead writer's chunks are freed within 10 s, or 80 s for a guest | The simulator, which checks that they are freed but not when |
-| The order in which an overloaded rank serves and turns away calls, and memory beyond the budget to the MiB | [overload](../docs/overload.md), `tests/users/test_memory_limits.py` |
+| The order in which an overloaded rank serves and turns away calls, and memory beyond the budget to the MiB | [overload](overload-0.4.0.md), `tests/users/test_memory_limits.py` |
 | Slurm's spares, takeovers and requeues; `drain`; installing | `tests/users` |
 | Another process's ticket is refused | `GuestOfRankZero` |
 | The C, C++ and Fortran layers, launchers, topology files and the secret | `tests/users`, and the suites of those parts |
-| The times in which ranks are suspended, and the table of when a call gives up | [faults](../docs/faults.md), `Unanswered` |
+| The times in which ranks are suspended, and the table of when a call gives up | [faults](faults-0.4.0.md), `Unanswered` |
 | Python's limits on converting and starting a batch, and the calls that they spare | `tests/users/test_huge_batches.py` |
 | Periodic snapshots, an array's slices and types, and `retire` | `tests/users`, and the simulator |
 | Tickets at their limits (262,144 writes, four restarts, 1,000 tools), and `--accept-old-values` | Not looked into |

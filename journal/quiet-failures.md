@@ -85,7 +85,7 @@ in 37 views, with no error and no healthy rank suspended. At 2.5 times the load 
 
 ## On real machines
 
-2,048 ranks on 32 machines, one run each, with other work landing between them. [docs/scale.md](../docs/scale.md) has the current figures.
+2,048 ranks on 32 machines, one run each, with other work landing between them. [docs/scale.md](scale-0.4.0.md) has the current figures.
 
 | Build | Start: errors, healthy suspended | Cut: stall | Return: stall, errors | Healthy suspended, views |
 |---|---|---|---|---|

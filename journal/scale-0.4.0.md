@@ -14,7 +14,7 @@ No run gave a wrong answer or lost a write. **Offered twice what its machines ca
 
 Virtual machines with 8 EPYC cores and 64 ranks each. Their traffic passes through a userspace tunnel with a round trip of 2 to 3 ms.
 They share their hosts: in most runs a few lost 15 to 65% of their processor time, and passed that many fewer packets.
-This is the command for machine `$M` of 32; [chaos.md](chaos.md#on-several-machines) has the rest.
+This is the command for machine `$M` of 32; [chaos.md](../docs/contributing/chaos.md#on-several-machines) has the rest.
 
 ```sh
 HOLDFAST_RENDEZVOUS=$FIRST_MACHINE:9000 HOLDFAST_SECRET=$SECRET \
@@ -69,7 +69,7 @@ One run each, with the same faults. The larger two have 64 nodes a chassis and 5
 | Processor time lost by the worst machine | 50% | 25% | 46% |
 
 The first and last runs predate a fix for late results of a queue on a rank that is cut off, which may explain their slowest calls.
-[The journal](../journal/many-machines.md) has the runs that led here, and what is known of the causes.
+[The journal](many-machines.md) has the runs that led here, and what is known of the causes.
 
 ## Simulated
 
@@ -98,7 +98,7 @@ holdfast sim --scale --peak-seconds 1 --calm-share 0.005 --fault power:domain=1@
 | `power:percent=5@0.1` | 328 ms | 0 | 16 | 44 s |
 
 On those 16,000 ranks a barrier takes 11 ms. In a ledger of 40 million tasks, the first 640,000 cost 2.2 calls each, a claim took 365 µs beside 318 for a `put_if`,
-and no key was asked over 81 times (`holdfast sim ensemble --nodes 2000`). Each rank reads one key to open a ledger, and at its end [only a few ranks watch each part](../journal/ledger-watchers.md#figures).
+and no key was asked over 81 times (`holdfast sim ensemble --nodes 2000`). Each rank reads one key to open a ledger, and at its end [only a few ranks watch each part](ledger-watchers.md#figures).
 
 A copy of a range keeps one record for each rank that has ever written to it, at about 150 bytes. So a long job's memory grows until
 every rank has written to every range: by about 12 MB a rank at 16,000 ranks.

@@ -97,7 +97,7 @@ These stood in the manual up to b7aa303, and predate flow control. [many-machine
 
 Virtual machines with 5 or 6 EPYC cores, whose traffic passes through a userspace tunnel. It has a
 round trip of about 2 ms and carries about 20,000 packets a second for a machine. This is the command for
-machine `$M` if each holds 8 nodes; [chaos.md](../docs/chaos.md#on-several-machines) has the rest.
+machine `$M` if each holds 8 nodes; [chaos.md](../docs/contributing/chaos.md#on-several-machines) has the rest.
 
 ```sh
 HOLDFAST_RENDEZVOUS=$FIRST_MACHINE:9000 HOLDFAST_SECRET=$SECRET \
@@ -257,7 +257,7 @@ Each simulated run has the real job's shape, rate and nearly its bytes, on the m
 
 | Ranks | Real hardware | Fault | Real stall | Simulated | Real time to full copies | Simulated |
 |---|---|---|---|---|---|---|
-| 512 | [One machine](../docs/faults.md) | Node killed | 49 to 60 ms | 1 ms | 13 to 15 s | 13 s |
+| 512 | [One machine](faults-0.4.0.md) | Node killed | 49 to 60 ms | 1 ms | 13 to 15 s | 13 s |
 | 512 | | Node paused | 286 to 295 ms | 255 ms | 24 to 26 s | 21 s |
 | 512 | | Chassis silent | 313 to 331 ms | 228 ms | 43 to 44 s | 43 s |
 | 512 | | Two nodes of a group silent | 499 to 630 ms | 327 ms | 43 s | 43 s |

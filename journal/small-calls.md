@@ -124,7 +124,7 @@ Moving the duty by each rank's own count of idle seconds was worse, with up to 2
 
 ## Where it ended
 
-[docs/performance.md](../docs/performance.md) has the comparison at 41c00be, with the other work of the same days. Its misses:
+[docs/performance.md](performance-0.4.0.md) has the comparison at 41c00be, with the other work of the same days. Its misses:
 
 | Row | Times Valkey, and the aim | The limit |
 |---|---|---|

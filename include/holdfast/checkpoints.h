@@ -63,7 +63,10 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
  *
  * That room is judged from the last whole step, so other keys or far larger parts can still fill
  * the store. A model of one part need not resume: a handle's first put then replaces the last
- * writer, or gets CONFLICT if another has begun since it asked for the latest step. */
+ * writer, or gets CONFLICT if another has begun since it asked for the latest step.
+ *
+ * A part that is put again takes room for both saves meanwhile. Two gets on either side of a step's
+ * replacement read different saves. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,
                                                       int64_t step, int64_t part,
                                                       const struct holdfast_array* array);

@@ -1,4 +1,4 @@
-// Keeps the code in the shape that docs/architecture.md draws.
+// Keeps the code in the shape that docs/contributing/architecture.md draws.
 
 #include <gmock/gmock.h>
 

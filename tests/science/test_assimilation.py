@@ -1,6 +1,9 @@
 """examples/assimilation gives the same bits through failures. MEMBER names its Fortran program."""
 
+import contextlib
 import os
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -8,6 +11,8 @@ from pathlib import Path
 
 import numpy
 import xarray
+
+import holdfast
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples/assimilation"
 
@@ -37,3 +42,29 @@ def test_the_export_is_the_same_through_a_lost_node_a_pause_and_restarts(servers
     depth = xarray.load_dataset(rough).depth
     assert numpy.isfinite(depth).all() and (depth.std(["y", "x"]) > 0).all()
     assert {key.split("/")[1] for key in servers.store.scan("cycle/")} == {"8"}
+
+
+def test_the_guide_resumes_and_exports_the_result_of_an_unbroken_run(tmp_path, monkeypatch):
+    calm, log = tmp_path / "calm.nc", tmp_path / "log"
+    subprocess.run([EXAMPLE / "run", os.environ["MEMBER"], calm], check=True, timeout=300)
+
+    page = (EXAMPLE.parents[1] / "docs" / "guide.md").read_text()
+    script, program = (
+        "".join(re.findall(rf"(?s)```{language}\n(.*?)```", page)) for language in ("sh", "python")
+    )
+    monkeypatch.chdir(shutil.copytree(EXAMPLE, tmp_path / "copy"))
+    with log.open("w") as output:
+        shell = subprocess.Popen(
+            ["bash", "-ec", script], stdout=output, stderr=output, start_new_session=True
+        )
+    try:
+        assert shell.wait(600) == 0, log.read_text()
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGTERM)
+    exec(program, {})
+
+    # The second job neither began empty nor did a cycle again.
+    assert log.read_text().count("starts empty") == 1, log.read_text()
+    assert holdfast.open_snapshot("saved").log("done").end() == 8 * 2
+    assert Path("depth.nc").read_bytes() == Path("again.nc").read_bytes() == calm.read_bytes()

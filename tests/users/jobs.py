@@ -99,6 +99,29 @@ def blocks(page, language):
     return re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
 
 
+def script_with(page, command):
+    """The one script on a page that runs this command."""
+    (script,) = (block for block in blocks(page, "sh") if command in block)
+    return script
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def dead_links(pages):
+    """The links of these pages that lead to no file, or to no heading in it."""
+    dead = []
+    for page in pages:
+        prose = re.sub(r"(?s)```.*?```|`[^`\n]*`", "", page.read_text())
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                dead.append(f"{page.name}: {path}#{anchor}")
+    return dead
+
+
 class PageTest(Test):
     def follow(self, page):
         """Saves a page's programs and runs its commands, in a copy of the checkout."""

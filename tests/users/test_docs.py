@@ -38,9 +38,10 @@ class Pages(PageTest):
 
     def test_every_page_with_an_example_has_a_test(self):
         tests = "".join(path.read_text() for path in SOURCE.glob("tests/*/test_*.py"))
-        for page in SOURCE.glob("docs/*.md"):
-            if blocks(page.name, "(?:sh|python|console|json)"):
-                self.assertIn(f'"{page.name}"', tests)
+        for page in SOURCE.glob("docs/**/*.md"):
+            name = page.relative_to(SOURCE / "docs")
+            if blocks(name, "(?:sh|python|console|json)"):
+                self.assertIn(f'"{name}"', tests)
 
     def test_launchers(self):
         output = self.follow("launchers.md")

@@ -7,7 +7,7 @@ import sys
 import tarfile
 import unittest
 
-from jobs import BUILD, SOURCE, PageTest, run_job, shell
+from jobs import BUILD, SOURCE, PageTest, dead_links, run_job, shell
 
 RING = SOURCE / "examples/python/ring.py"
 RUNTIME = r"linux-vdso|ld-linux|lib(c|m|gcc_s|stdc\+\+|atomic)\.so"
@@ -20,11 +20,18 @@ class Install(PageTest):
         for line in shell("ldd", *programs).splitlines():
             self.assertTrue(str(folder) in line or re.search(RUNTIME, line), line)
 
+    def assert_has_the_manual(self, prefix):
+        manual = prefix / "share/doc/Holdfast"
+        pages = [SOURCE / "README.md", SOURCE / "CHANGELOG.md", *SOURCE.glob("docs/*.md")]
+        pages += SOURCE.glob("examples/*/*.md")
+        self.assertEqual(dead_links(manual / page.relative_to(SOURCE) for page in pages), [])
+
     def test_the_page(self):
         # A Python job from the prefix, three through CMake, two through pkg-config, two static,
         # and one by pip.
         self.assert_ring(self.follow("install.md"), jobs=9)
         self.assert_self_contained(self.scratch / "holdfast")
+        self.assert_has_the_manual(self.scratch / "holdfast")
         self.assert_self_contained(next(self.scratch.glob("venv/lib/*/site-packages/holdfast")))
 
         unpacked = self.scratch / "unpacked"
@@ -33,6 +40,7 @@ class Install(PageTest):
         launcher = unpacked / "usr/bin/holdfast"
         self.assert_ring(run_job(sys.executable, RING, launcher=launcher, env=env))
         self.assert_self_contained(unpacked)
+        self.assert_has_the_manual(unpacked / "usr")
 
     def test_only_the_c_api_is_exported(self):
         symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")

@@ -6,7 +6,7 @@ import shutil
 import sys
 import unittest
 
-from jobs import BUILD, SOURCE, Test, blocks, free_port, shell
+from jobs import BUILD, SOURCE, Test, blocks, free_port, script_with, shell
 
 # Each takes the page's arguments, and then those that make it short.
 STAND_INS = {
@@ -38,31 +38,32 @@ class Miniatures(Test):
         script = script.replace(":9000", f":{free_port()}")
         return shell("bash", "-ec", script, cwd=self.scratch, env=env, timeout=900)
 
-    def follow_page(self, page):
-        return self.follow("".join(blocks(page, "sh")))
+    def follow_measurement(self, command):
+        return self.follow(script_with("performance.md", command))
 
     def test_chaos(self):
-        self.follow_page("chaos.md")
+        self.follow("".join(blocks("contributing/chaos.md", "sh")))
         self.assertIn("<svg", (self.scratch / "run.svg").read_text())
 
     def test_faults(self):
-        self.assertIn("| kill | default | 1 | 0 |", self.follow_page("faults.md"))
+        self.assertIn("| kill | default | 1 | 0 |", self.follow_measurement("faults.py"))
 
     def test_scale(self):
-        self.assertRegex(self.follow_page("scale.md"), "(?i)stall")
+        self.assertRegex(self.follow_measurement("holdfast chaos"), "(?i)stall")
 
     @unittest.skipUnless(
         shutil.which("valkey-server") or shutil.which("redis-server"), "it needs Valkey or Redis"
     )
     def test_comparison(self):
-        script = "".join(block for block in blocks("performance.md", "sh") if "compare.py" in block)
-        self.assertIn("| small-1 | Holdfast", self.follow(script))
+        self.assertIn("| small-1 | Holdfast", self.follow_measurement("compare.py"))
 
     def test_bench(self):
-        page = (SOURCE / "docs/performance.md").read_text()
-        loads = re.findall(r"`(?:holdfast bench |\$JOB |(?=--ranks ))(--[^`]*)`", page)
+        load_pattern = r"`(?:holdfast bench |\$JOB |(?=--ranks ))(--[^`]*)`"
+        loads = re.findall(load_pattern, (SOURCE / "docs/performance.md").read_text())
         self.assertGreater(len(loads), 3)
-        self.follow("".join(f"holdfast bench {load}\n" for load in loads))
+        # The full tables, to which the page links, have more loads.
+        loads += re.findall(load_pattern, (SOURCE / "journal/performance-0.4.0.md").read_text())
+        self.follow("".join(f"holdfast bench {load}\n" for load in dict.fromkeys(loads)))
 
     def test_start_up(self):
         self.assertRegex(shell(BUILD / "bin/startup_bench", 4), "open")

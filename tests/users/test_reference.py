@@ -5,10 +5,10 @@ import signal
 import unittest
 
 import holdfast
-from jobs import BUILD, HOLDFAST, SOURCE, JobTest, blocks, shell
+from jobs import BUILD, HOLDFAST, SOURCE, JobTest, blocks, dead_links, script_with, shell
 
 STAY = "import holdfast; store = holdfast.open(); print('open'); store.wait('end', timeout=None)"
-PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/*.md"), *SOURCE.glob("examples/*/*.md")]
+PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md"), *SOURCE.glob("examples/*/*.md")]
 
 
 def sessions(page):
@@ -18,11 +18,6 @@ def sessions(page):
 
 def labels(report):
     return re.findall(r"^[a-z]+(?=  )", report, re.M)
-
-
-def anchors(page):
-    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
-    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
 class Examples(JobTest):
@@ -65,12 +60,12 @@ class Examples(JobTest):
         self.assertTrue((self.scratch / "step-1200/manifest").exists())
 
     def test_snapshot_speed(self):
-        (script,) = (block for block in blocks("performance.md", "sh") if "snapshot_bench" in block)
+        script = script_with("performance.md", "snapshot_bench")
         self.type(script, {"4000000": "4000", "/tmp/": "", "build/bin/": ""})
         self.assertTrue((self.scratch / "saved/manifest").exists())
 
     def test_overload(self):
-        (script,) = blocks("overload.md", "sh")
+        script = script_with("performance.md", "overload sweep")
         cases = self.type(script.strip() + " --list", {"bench/": f"{SOURCE}/bench/"})
         self.assertIn("burst link=100m", cases)
 
@@ -81,7 +76,7 @@ class Examples(JobTest):
         self.assertIn("nodes 138, domains 3", self.type("holdfast plan --topology hosts"))
 
     def test_testing(self):
-        script = blocks("testing.md", "sh")[0]
+        script = blocks("contributing/testing.md", "sh")[0]
         self.assertIn("key/00000000", self.type(script, {"1..100000": "1..3"}))
 
     def test_tidewater(self):
@@ -89,7 +84,7 @@ class Examples(JobTest):
         self.assertIn("depth of", self.type(script, {"16 60": "4 2"}))
 
     def test_history_as_json(self):
-        (history,) = blocks("chaos.md", "json")
+        (history,) = blocks("contributing/chaos.md", "json")
         (self.scratch / "own.jsonl").write_text(history)
         self.type("holdfast check own.jsonl", code=1)  # The get misses an acknowledged put.
         (self.scratch / "own.jsonl").write_text(history.splitlines()[0])
@@ -101,7 +96,7 @@ class Examples(JobTest):
         helps = {name: shell(HOLDFAST, *name.split(), "--help") for name in names}
         uses = [
             (page.name, name, option)
-            for page in PAGES
+            for page in [*PAGES, *SOURCE.glob("journal/*-0.4.0.md")]
             for name, rest in re.findall(
                 rf"holdfast ({'|'.join(helps)}) ([^`|;#\n]*)", page.read_text().replace("\\\n", "")
             )
@@ -126,11 +121,4 @@ class Examples(JobTest):
 
 class Links(unittest.TestCase):
     def test_every_link_leads_to_a_file_and_a_heading(self):
-        dead = []
-        for page in [*PAGES, *SOURCE.glob("journal/*.md")]:
-            prose = re.sub(r"(?s)```.*?```|`[^`\n]*`", "", page.read_text())
-            for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
-                target = page.parent / path if path else page
-                if not target.exists() or (anchor and anchor not in anchors(target)):
-                    dead.append(f"{page.name}: {path}#{anchor}")
-        self.assertEqual(dead, [])
+        self.assertEqual(dead_links([*PAGES, *SOURCE.glob("journal/*.md")]), [])

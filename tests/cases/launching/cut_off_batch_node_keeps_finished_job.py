@@ -1,7 +1,7 @@
 """If the batch node is cut off but keeps the file system, the job holds its nodes after all ranks have ended."""
 
 # Needs: slurm.
-# slurm.md: once the ranks of a job without its batch node end, it is cancelled. Slurm has taken the
+# The rule: once the ranks of a job without its batch node end, it is cancelled. Slurm has taken the
 # node out, so it never hears of the script's exit. In the control the node loses power.
 
 from slurm import CONTROL, give_up, play, verdict

@@ -1,7 +1,7 @@
 """After a drain, `launch` does not keep the store open for a spare whose program takes over 30 s to open it."""
 
 # Needs: slurm.
-# slurm.md: "its ranks restart on a spare; the store stays open for those that had not finished".
+# The rule: "its ranks restart on a spare; the store stays open for those that had not finished".
 # The control cuts the node's power instead of draining it.
 
 from slurm import CONTROL, give_up, play, verdict

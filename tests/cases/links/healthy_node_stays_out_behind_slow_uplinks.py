@@ -1,7 +1,7 @@
 """Where all domains have equally slow uplinks, a node whose fault is mended never returns from suspension."""
 
 # Needs: root.
-# recovery.md: a node that drops large packets is suspended "until it works". Each of 3 chassis has a
+# The rule: a node that drops large packets is suspended "until it works". Each of 3 chassis has a
 # switch of its own, and all uplinks get 20 Mbit/s. In the control they keep their full speed.
 
 import re

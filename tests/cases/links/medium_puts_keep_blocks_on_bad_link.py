@@ -1,7 +1,7 @@
 """If a caller whose link to a primary drops large packets also puts values of 4 KB, its gets of blocks go on failing."""
 
 # Needs: root.
-# recovery.md: after about 4 s the caller's large values go through another rank, and one call may
+# The rule: after about 4 s the caller's large values go through another rank, and one call may
 # fail at each new try of the link. In the control the other thread's values have 8 bytes.
 
 import threading

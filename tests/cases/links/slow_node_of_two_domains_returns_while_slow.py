@@ -1,7 +1,7 @@
 """With two domains, one node with a slow link returns from its suspension while it is still slow."""
 
 # Needs: root.
-# recovery.md: a node whose link is far slower than the others' is suspended "until it works".
+# The rule: a node whose link is far slower than the others' is suspended "until it works".
 # The uplinks get 200 Mbit/s and the node 10. In the control the uplinks keep their full speed.
 
 import time

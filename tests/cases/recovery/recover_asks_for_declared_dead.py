@@ -1,6 +1,6 @@
 """With two seats left, `recover` demands an answer from a node that an earlier `recover` declared dead."""
 
-# recovery.md: nodes that `status` lists as dead can be left out, if the job has a shared record.
+# The rule: nodes that `status` lists as dead can be left out, if the job has a shared record.
 # The control names both nodes.
 
 from saving import CONTROL, HOLDFAST, main, until

@@ -1,6 +1,6 @@
 """A job that crashes in every life is restarted for ever if rank 0 leaves and works on for a while."""
 
-# command.md: a rank "is given up at its fourth failure with under ten minutes between them".
+# The rule: a rank "is given up at its fourth failure with under ten minutes between them".
 # Rank 0 leaves and works for longer than the timeout of open. In the control it ends sooner.
 
 import time

@@ -1,6 +1,6 @@
 """If all ranks die, a rank that has left and still works is killed if it was ever restarted."""
 
-# snapshots.md: launchers "first let a rank that has left the store run to its end".
+# The rule: launchers "first let a rank that has left the store run to its end".
 # Rank 5 is killed once, early on. In the control it is not.
 
 from saving import CONTROL, main, until

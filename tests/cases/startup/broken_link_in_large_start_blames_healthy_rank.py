@@ -1,7 +1,7 @@
 """A start of over 64 ranks with one blocked link now waits out HOLDFAST_TIMEOUT, and names a healthy rank."""
 
 # Needs: root.
-# startup.md: if a second round of all networks fails, so does the start, with the reason, and (S2)
+# The rule: if a second round of all networks fails, so does the start, with the reason, and (S2)
 # each rank gets the same message. Host n5 drops all from n1. That takes about 25 s to say.
 # In the control the job has 60 ranks, and so no collector.
 

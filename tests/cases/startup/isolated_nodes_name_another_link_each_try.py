@@ -1,7 +1,7 @@
 """On a network with many broken links, each try of a start names another, so that the start is slow to fail."""
 
 # Needs: root.
-# startup.md: the start fails once a second round fails between the same ranks. Here each node
+# The rule: the start fails once a second round fails between the same ranks. Here each node
 # reaches only rank 0's, and all find that out at once. Only a fixed order, which begins with rank
 # 1, makes the rounds agree. In the control, ranks 1 and 2 alone are kept from each other.
 

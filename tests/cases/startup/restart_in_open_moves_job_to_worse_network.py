@@ -1,7 +1,7 @@
 """A rank that dies in `open` and is started again moves the whole job from ib0 to eth0, though ib0 never failed."""
 
 # Needs: root.
-# startup.md: the job uses the first network on which the ranks connect, and tries the next "if that
+# The rule: the job uses the first network on which the ranks connect, and tries the next "if that
 # fails for 5 s". Rank 3 is killed after it has arrived, and started again 1 s after the last rank
 # arrives. HOLDFAST_PORTS is set, as behind a firewall. In the control it is not.
 

@@ -1,6 +1,6 @@
 """Two pauses of 11 s during `open`, one after the other, fail the start, and the network is blamed."""
 
-# startup.md: "A rank that has arrived and is paused is waited for until HOLDFAST_TIMEOUT". Rank 3 is
+# The rule: "A rank that has arrived and is paused is waited for until HOLDFAST_TIMEOUT". Rank 3 is
 # paused for 11 s, and then rank 2. In the control rank 3 alone is paused, for the whole 22 s.
 
 import time

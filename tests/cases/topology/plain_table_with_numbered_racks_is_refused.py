@@ -1,6 +1,6 @@
 """Tables that the last release read rightly are refused: `Row 1 Rack #2`, `Rack #1A`, a rack `DO`."""
 
-# topology-files.md: "A spreadsheet's export works as it is", and domains are "any text". Every row
+# The rule: "A spreadsheet's export works as it is", and domains are "any text". Every row
 # here has the same form, so no `#` can begin a comment. `DO` follows `DN`, and even quoting it does
 # not help. In the control the names lack the `#`, and the racks are CM to CP.
 
