@@ -50,3 +50,27 @@ One run each, on 64 shared virtual machines of 2 cores. The chassis was cut off 
 
 The questions, before 4,096 ranks are tried: does coding hold 125 MB a rank through the script where the processors are the limit, and in how much memory?
 What does the walk gain in capacity where packets are dear? Do puts still starve behind a repair? The same 64 machines answer them.
+
+One run each, with 1,024 ranks on another 64 machines. Both also have slow start, and the new sharing of links with repair. No answer was wrong or lost.
+
+| | Whole copies, 30.5 GB | Coded, 128 GB |
+|---|---|---|
+| Stored in; memory of a machine for its data | 31 s | 108 s; about 1.6 times |
+| Processors busy when calm; median call | | 82%; 42 ms (were 85%; 63 ms) |
+| A calm burst; one beside the 5% repair | 14 s; 23 s | 16 s; 36 s |
+| Longest wait of a block | 19 s | 29 s |
+| Small calls' stall: chassis silent; back | 1.0; **2.2 s** | 1.9; **7.0 s** |
+| Two holders killed; 5% killed; in a burst | 0.84; 1.7; **3.1 s** | 1.1; 1.9; **3.5 s** |
+| Small calls unserved, of 15 million | 4,291 (was 329) | **178,656** |
+| Healthy ranks suspended under the load | **3** | **2**, and 19 while storing and 5 in the audit |
+| Slowest call | **2.3 s** | **2.9 s**; 1.78 s less its wait for a processor |
+| At the end | **15 ranges short of a copy** | **One rank's share of the audit was not read** |
+
+- Offered 307,000 small calls a second, the job served 177,000 with no suspension, where the last release served 134,000 of 205,000. A repeated call waited up to 8 s.
+- I had expected the walk to free the processors at the ordinary rate. It shortened the calls, but the machines are nearly as busy as before.
+- Puts no longer starve for 30 s. Blocks now take more of the processors, though, and small calls stall for longer beside them.
+- Coding's harm to small calls came in the bursts and while blocks were rewritten. Its pacing watches links, and here the processors are the limit.
+  The coded job also held four times the data, so the two columns do not separate the causes fully.
+- Single ranks fell silent for long enough to be suspended. The first touch of a machine's memory may explain those while storing; I did not touch it beforehand.
+
+Neither run passes, so 4,096 ranks must wait.
