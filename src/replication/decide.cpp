@@ -15,6 +15,10 @@ Value write_counter(int64_t count) {
   return Value::copy_of({bytes.data(), bytes.size()});
 }
 
+int64_t counter_before_append(const Request& request, const KeyState& current) {
+  return current.version != 0 ? current.count : log_tag_in(request.argument);
+}
+
 }  // namespace
 
 Value length_after(const Entry& entry) { return write_counter(entry.result.number + 1); }
@@ -62,8 +66,7 @@ void decide(const Request& request, const KeyState& current, Version version, En
           request.value.size() >= kLargeValueBytes || !request.key.ends_with(kLengthSuffix)) {
         entry.result = {Status::kInvalid, current.version};
       } else {
-        const int64_t counter = current.version != 0 ? current.count : log_tag_in(request.argument);
-        store(request.value, {Status::kOk, version, counter});
+        store(request.value, {Status::kOk, version, counter_before_append(request, current)});
         entry.effect = Effect::kStoreRecord;
       }
       break;
