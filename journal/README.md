@@ -159,6 +159,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [manual](manual.md) | Rewriting the manual, and where each fact went | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |
+| [lab-calls-checked](lab-calls-checked.md) | Slices, `erase`, checkpoints' fields, Zarr, the log and confined handles, checked from outside | |
 | [guests-under-load](guests-under-load.md) | A checked run of guests through leaves, drains, restarts and rejecting cuts | |
 | [review](review.md) | Outside readings of the code, and of changed tests; two seats; what a reset forgets | |
 | [first-use](first-use.md) | A newcomer's first use | |

@@ -31,6 +31,8 @@ Numbers are not consecutive. All testers were models.
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 | [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes (partly fixed) |
+| [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
+| [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
 
 ## Fixed
@@ -275,6 +277,10 @@ Numbers are not consecutive. All testers were models.
 | [1147](1147-cyclic-job-has-two-rank-numbers.md) | 1 | With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's |
 | [1150](1150-ranks-reread-scripts-input.md) | 1 | Ranks got the input that the batch script had already read |
 | [1201](1201-recover-succeeds-before-ranges-serve.md) | 1 | `recover` exited with 0 though ranges did not serve |
+| [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
+| [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
+| [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
+| [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -565,3 +571,6 @@ Numbers are not consecutive. All testers were models.
 | [1350](1350-repeated-range-never-ends.md) | 3 | A large range on a slow link never arrived, however often it was repeated |
 | [1310](1310-reseating-floods-full-links.md) | 3 | A chassis that left or returned to full links stalled keys for seconds |
 | [1311](1311-speed-judged-on-wrong-readings.md) | 3 | A busy node was suspended as slow before its work had been measured |
+| [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
+| [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
+| [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |

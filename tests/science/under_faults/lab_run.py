@@ -1,7 +1,7 @@
 """Checks slices, `holdfast erase`, checkpoints' fields, Zarr, the log and confined handles while
 nodes are killed, paused and restarted, and across a snapshot and a restore at another size.
 
-    PYTHONPATH=build/python python tests/promises/lab/lab_run.py --seed 1 --seconds 60 [--coding]
+    PYTHONPATH=build/python python tests/science/under_faults/lab_run.py [--seed 1] [--coding]
 
 It needs the environment of tests/science. If a promise is broken, it keeps the record and fails.
 """

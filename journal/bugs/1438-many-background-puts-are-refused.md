@@ -1,0 +1,9 @@
+# While 64 handles have background puts under way, another's is refused despite `retry_for`
+
+Rank: 3. Status: open. Test: `cases.checkpoints.many_background_puts_are_refused`.
+
+**Found by** a model [checking a lab's calls](../lab-calls-checked.md).
+
+**How it shows.** A process that saves 70 models during a failover gets `Unavailable` at once from the 65th `start_put`. The message names the limit, and nothing is lost.
+
+**Cause.** Each handle's queue takes one of the store's 64 threads for tasks. The put should wait for one, or the queues should share them.
