@@ -50,3 +50,8 @@ Each was seen once or twice, or only read in the code, by a model that tested or
   takes in every rank that has ended. The leaver's own limit bounds that (`respawning/crashing_job_with_leaver_restarts_for_ever`).
 - With `retry_for`, `get_many_async` of 129,000 keys did not return while the job had no majority. By reading, a submit that lasts over 0.9 s finds a standing queue
   and waits for room (`calls/many_pending_ignore_retry_for`).
+
+## Seen once, in a whole test run
+
+`Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` did not end in 600 s under ASan, and printed nothing. It then passed 96 runs, 48 at a time.
+Its cut is timed by a sleep of one second, but I do not know whether the test or the start hung.
