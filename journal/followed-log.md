@@ -42,7 +42,7 @@ It cost 40 lines in `replication`. The price is that a log lies in one range, so
 - **No mark of where the log begins.** The first design kept one in a second key. A paused trimmer could write it into a later log of the same name, and a full store could not write it at all.
   Trims now erase strictly from the front, so a binary search finds the first record. That makes a trim of one record cost about nine calls.
 - **A trim names no versions.** It would have had to read every record. Its list of keys instead matches any version up to that of the length which it read.
-- **A log has no identity.** A reader must still notice that one has begun again and already grown past it. Each append raises the version, so if that has risen by less
+- **A log had no identity,** until [bug 1432](bugs/1432-follower-carries-on-in-new-log.md) added a tag. A reader must notice that one has begun again and already grown past it. Each append raises the version, so if that has risen by less
   than the length, the log is the same. Only otherwise does the reader look at the version of the last record that it knew.
 - **A repeat is known by its bytes.** A ticket would need code in every program, and state in the handle would miss `store.log("x").append(r)` in a loop.
   The cost: a program that gives up on a record after `Unknown`, and later appends the same bytes anew, may get only one.
