@@ -55,6 +55,7 @@ class Learner;
 struct RepairShare {
   Window pages;  // Those that this rank has sent, until their learners ask for the next.
   Pacer rate;
+  Pacer rewrite_rate;  // Rewrites of coded blocks use it only while no copy uses the other.
   std::vector<const Learner*> learners;
   std::vector<Table> discarded;  // Each flush frees a part.
   LastExit last_exit;
