@@ -349,27 +349,34 @@ void LinkPolicy::on_out_of_sockets() {
 }
 
 // Closes the links that were used longest ago: idle ones down to the budget, and any that has
-// nothing under way to get below the ceiling.
+// nothing under way to get below the ceiling. Bulk links go first, and make no small one close
+// for the budget: a burst of blocks may open thousands, and a failover needs the small ones.
 void LinkPolicy::shed() {
   shed_at_ = kNever;
   if (links_.size() <= std::min(budget_, ceiling_)) return;
   std::vector<std::pair<Time, LinkId>> quiet;
   size_t staying = 0;
+  size_t small = 0;
   for (const auto& [id, link] : links_) {
     if (link.current ? link.current->is_leaving() : !link.waiting) continue;
     ++staying;
+    small += static_cast<size_t>(id.lane == Lane::kSmall);
     if (link.is_open() && link.current->is_quiet()) {
       quiet.emplace_back(link.current->last_moved(), id);
     }
   }
-  std::ranges::sort(quiet);
+  std::ranges::sort(quiet, {}, [](const auto& each) {
+    return std::pair(each.second.lane == Lane::kSmall, each);
+  });
   // Goodbyes to silent peers hold their sockets for seconds, so a dial that waits has one more
   // link closed for it even if few enough are staying.
   const size_t needed = std::exchange(needs_socket_, false) && staying > 0 ? 1 : 0;
   const size_t target = staying > ceiling_ ? ceiling_ - ceiling_ / 16 : staying - needed;
   for (const auto& [last_moved, id] : quiet) {
     const bool idle = now_ - last_moved >= kIdleAfter;
-    if (staying <= (idle ? std::min(budget_, target) : target)) break;
+    const bool is_small = id.lane == Lane::kSmall;
+    if (staying <= target && !(idle && (is_small ? small : staying) > budget_)) continue;
+    small -= static_cast<size_t>(is_small);
     count(idle ? "idle_link_closed" : "busy_link_closed");
     links_.at(id).current->say_goodbye();
     --staying;

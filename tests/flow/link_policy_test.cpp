@@ -351,6 +351,19 @@ TEST_F(Policy, OurOwnReturnRenewsEveryLinkOnlyAfterABreak) {
   EXPECT_TRUE(silent.said_goodbye);
 }
 
+TEST_F(Policy, ABurstOfBulkLinksClosesNoSmallLinkWithinTheBudget) {
+  start(2);
+  const FakeStream& contact = connect(1);
+  pass(5s);
+  for (uint32_t rank = 10; rank < 15; ++rank) {
+    send(rank, 0, kLargeValueBytes);
+    policy->on_opened(streams.back().link);
+  }
+  pass(5s);
+  EXPECT_FALSE(contact.said_goodbye);
+  EXPECT_EQ(std::ranges::count(streams, true, &FakeStream::said_goodbye), 4);
+}
+
 TEST_F(Policy, IdleLinksBeyondTheBudgetCloseOldestFirstUnlessBusy) {
   start(3);
   for (const uint32_t rank : {9, 8, 7, 1, 2}) {
