@@ -161,6 +161,7 @@ CLI::App* declare_overload(CLI::App& parent, Options& options) {
   add("--processor-slowdown", run.processor_slowdown, "Multiplies processor time", 0.1, 1e4);
   add("--value-bytes", run.value_bytes, "Size of each value", 1, core::kMaxValueBytes);
   app.add_flag("--gets", run.gets, "Flood with gets instead of puts");
+  app.add_flag("--coding", run.codes_blocks, "Erasure-code the blocks");
   add("--get-share", run.get_share, "Gets among a flood of puts", 0, 1);
   add("--skew", run.skew, "Zipf's exponent over the keys; 0 is uniform", 0, 10);
   add("--senders", run.senders, "How many ranks flood; 0 means all", 0, 1e8);

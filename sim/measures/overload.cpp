@@ -96,7 +96,8 @@ Job job_for(const OverloadOptions& options) {
           .copies = options.copies,
           .settings = {.memory_budget = uint64_t{8} << 30},
           .model = model,
-          .first_generation = Stock::kGeneration.next()};
+          .first_generation = Stock::kGeneration.next(),
+          .codes_blocks = options.codes_blocks};
 }
 
 // The loop is made deeper for as long as that helps.

@@ -14,6 +14,7 @@ struct OverloadOptions {
   uint32_t ranks_per_node = 1;
   uint32_t domains = 4;
   uint32_t copies = 0;
+  bool codes_blocks = false;
   LinkOptions link{.gigabits = 0.1, .queue_ms = 40};
   double processor_slowdown = 1;
   double round_trip_ms = 0.05;
