@@ -2,10 +2,27 @@
 
 namespace holdfast::core {
 
+// In a small job a caller can keep a link to every rank. In a large one each fragment may cost it a
+// dial, which takes processor time but few bytes. So it dials more readily while links are full.
+bool Coding::suits(Member caller, size_t fragment_bytes) const {
+  constexpr size_t kBytesWorthADial = size_t{256} << 10;
+  const Context& context = parts_.context;
+  const bool are_links_full =
+      parts_.receiver.usual_wait(caller) > kLeastQueueDelay + 2 * context.lateness.usual();
+  return 2 * context.layout().size() <= context.settings.link_budget ||
+         fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial);
+}
+
 bool Coding::take(Member from, const TransferMessage& message) {
   if (const auto* ready = std::get_if<Ready>(&message);
       ready != nullptr && is_fragment(ready->block) && ready->supply == Supply::kGone) {
     gathers.on_denied(from, fragment_of(ready->block));
+  }
+  // A coder's window needs an answer to each of its pieces.
+  if (const auto* piece = std::get_if<Piece>(&message);
+      piece != nullptr && is_fragment(piece->block) &&
+      !gathers.has(fragment_of(piece->block).stripe)) {
+    parts_.send(from, Kept{fragment_of(piece->block), KeepResult::kWaiting});
   }
   const auto* pull = std::get_if<Pull>(&message);
   if (pull == nullptr || !is_fragment(pull->block)) return false;
@@ -15,8 +32,8 @@ bool Coding::take(Member from, const TransferMessage& message) {
 
 // Fragments never change and are named in full by each pull, so nothing is kept about who pulls.
 void Coding::answer(Member from, const Pull& pull) {
-  const Value* fragment = keeper.find(fragment_of(pull.block));
-  if (fragment == nullptr) fragment = scatters.on(from, pull);
+  const Value* kept = keeper.find(fragment_of(pull.block));
+  const Value* fragment = kept != nullptr ? kept : scatters.on(from, pull);
   const Context& context = parts_.context;
   if (fragment == nullptr || uint64_t{pull.offset} + pull.bytes > fragment->size()) {
     context.send(from, Ready{pull.block, 0, Supply::kGone});
@@ -24,7 +41,8 @@ void Coding::answer(Member from, const Pull& pull) {
     const auto size = static_cast<uint32_t>(fragment->size());
     context.send(from, Ready{pull.block, size, Supply::kInterrupted});
   } else {
-    context.send(from, Piece{pull.block, pull.offset, fragment->slice(pull.offset, pull.bytes)});
+    Piece piece{pull.block, pull.offset, fragment->slice(pull.offset, pull.bytes)};
+    kept != nullptr ? context.send(from, std::move(piece)) : scatters.send(from, std::move(piece));
   }
 }
 

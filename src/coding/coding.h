@@ -24,6 +24,8 @@ class Coding {
   ExcerptGathers excerpts{parts_, keeper};
 
   [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
+  // Whether the caller should move fragments of this size to or from their keepers by itself.
+  [[nodiscard]] bool suits(Member caller, size_t fragment_bytes) const;
   void set_room(std::function<uint64_t(bool)> room) { parts_.room = std::move(room); }
   // Also to this rank itself. The peer picks those messages up.
   void send(Member to, CodingMessage&& message) { parts_.send(to, std::move(message)); }

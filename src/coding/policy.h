@@ -65,12 +65,4 @@ inline Coder coder_for(const Context& context, const ReturnPath& path, bool is_r
   return is_repeat ? Coder::kOriginAgain : Coder::kOrigin;
 }
 
-// Whether a caller should move fragments of this size to or from their keepers by itself. In a
-// small job it can keep a link to every rank. In a large one each fragment may cost it a dial.
-inline bool suits_caller(const Context& context, size_t fragment_bytes) {
-  constexpr size_t kBytesWorthADial = size_t{256} << 10;
-  return 2 * context.layout().size() <= context.settings.link_budget ||
-         fragment_bytes >= kBytesWorthADial;
-}
-
 }  // namespace holdfast::core

@@ -10,17 +10,9 @@ constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
 
 }  // namespace
 
-Scatter::Scatter(CodingParts& parts, PushWindow& pushes, Task task)
-    : parts_(parts),
-      pushes_(pushes),
-      task_(std::move(task)),
-      began_(parts.context.now),
-      due_(began_) {
+Scatter::Scatter(CodingParts& parts, FragmentSender& sender, Task task)
+    : parts_(parts), sender_(sender), task_(std::move(task)), due_(parts.context.now) {
   task_.head.sure = {};
-}
-
-Scatter::~Scatter() {
-  for (Row& row : rows_) pushes_.abandon(row.ticket);
 }
 
 bool Scatter::serves_stragglers() const {
@@ -60,14 +52,13 @@ void Scatter::on(Member from, const Kept& kept) {
   if (!is_from_keeper(from, kept.name.row) || task_.head.sure.has(kept.name.row)) return;
   Row& row = rows_[kept.name.row];
   due_ = parts_.context.now;
-  pushes_.on_answer(row.ticket);
   note_word(row);
   if (kept.result == KeepResult::kFull) end(ScatterResult::kFull);
   if (kept.result != KeepResult::kKept) return;
   task_.head.sure.add(kept.name.row);
   row.fragment = {};
   last_kept_ = due_;
-  pushes_.on_kept(from, due_ - row.first_sent);
+  sender_.on_kept(from, due_ - row.first_sent);
 }
 
 // A keeper whose pieces are stuck on their way still sends empty pulls.
@@ -81,7 +72,6 @@ void Scatter::on_link_lost(Member peer) {
   for (uint32_t number = 0; number < rows_.size(); ++number) {
     if (keeper_of(number) != peer) continue;
     Row& row = rows_[number];
-    pushes_.abandon(row.ticket);
     row.send_at = std::min(row.send_at, parts_.context.now + kSetbackPause);
     due_ = std::min(due_, row.send_at);
   }
@@ -97,12 +87,12 @@ Time Scatter::send(uint32_t number) {
   Value pushed;
   if (keeper == context.self) {
     pushed = Value::or_refused(bytes.size(), [&] { return bytes.compact(); });
-  } else if (is_first && !task_.is_repeat) {
-    row.ticket = pushes_.admit(keeper, bytes.size());
-    if (row.ticket != Window::kNoTicket) pushed = bytes;
+  } else if (is_first && !task_.is_repeat &&
+             sender_.admit_push(keeper, name_of(number), bytes.size())) {
+    pushed = bytes;
   }
   if (is_first) row.first_sent = row.quiet_from = context.now;
-  parts_.send(keeper, Keep{.name = {task_.head.name, static_cast<uint8_t>(number)},
+  parts_.send(keeper, Keep{.name = name_of(number),
                            .terms = task_.terms,
                            .size = static_cast<uint32_t>(bytes.size()),
                            .kept = static_cast<uint32_t>(bytes.bytes().size()),
@@ -128,7 +118,7 @@ Time Scatter::judge() {
     return head.rows_where([&](uint32_t row) {
       if (head.sure.has(row)) return true;
       if (!context.view->is_up(keeper_of(row))) return false;
-      if (rows_[row].quiet_from == kNever) return true;
+      if (context.now >= rows_[row].quiet_from && sender_.owes(name_of(row))) note_word(rows_[row]);
       const Time silent_at = rows_[row].quiet_from + patience + slack;
       if (context.now < silent_at) next = std::min(next, silent_at);
       return context.now < silent_at;
@@ -162,11 +152,8 @@ Time Scatter::tick(int64_t& work) {
   const Head& head = task_.head;
   due_ = kNever;
   for (uint32_t row = 0; row < rows_.size(); ++row) {
-    if (head.sure.has(row) || !context.view->is_up(keeper_of(row))) {
-      pushes_.abandon(rows_[row].ticket);
-    } else {
-      due_ = std::min(due_, context.now >= rows_[row].send_at ? send(row) : rows_[row].send_at);
-    }
+    if (head.sure.has(row) || !context.view->is_up(keeper_of(row))) continue;
+    due_ = std::min(due_, context.now >= rows_[row].send_at ? send(row) : rows_[row].send_at);
   }
   if (!result_) due_ = std::min(due_, judge());
   return due_ = result_ ? std::min(due_, ended_ + kPromisedBound) : due_;

@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "coding/fragment_sender.h"
 #include "coding/parts.h"
 #include "coding/policy.h"
-#include "coding/push_window.h"
 
 namespace holdfast::core {
 
@@ -23,10 +23,7 @@ class Scatter {
     Time deadline = kNever;
   };
 
-  Scatter(CodingParts& parts, PushWindow& pushes, Task task);
-  Scatter(const Scatter&) = delete;
-  Scatter& operator=(const Scatter&) = delete;
-  ~Scatter();
+  Scatter(CodingParts& parts, FragmentSender& sender, Task task);
 
   [[nodiscard]] std::optional<ScatterResult> result() const { return result_; }
   // With the checksums, and the rows that have been confirmed.
@@ -49,10 +46,12 @@ class Scatter {
     Time send_at = Time::min();
     Time quiet_from = kNever;  // A keeper that runs is heard again before this.
     bool was_heard = false;
-    Window::Ticket ticket = Window::kNoTicket;
   };
 
   [[nodiscard]] Member keeper_of(uint32_t row) const { return task_.head.rows[row].keeper; }
+  [[nodiscard]] FragmentName name_of(uint32_t row) const {
+    return {task_.head.name, static_cast<uint8_t>(row)};
+  }
   [[nodiscard]] bool is_from_keeper(Member from, uint32_t row) const {
     return row < rows_.size() && keeper_of(row) == from && rows_[row].first_sent != kNever;
   }
@@ -63,12 +62,11 @@ class Scatter {
   void end(ScatterResult result);
 
   CodingParts& parts_;
-  PushWindow& pushes_;
+  FragmentSender& sender_;
   Task task_;
   std::optional<FragmentEncoder> encoder_;
   std::vector<Row> rows_;  // None until the block has been coded.
   std::optional<ScatterResult> result_;
-  Time began_;
   Time last_kept_;
   Time ended_;
   Duration slowest_word_{};  // From a fragment's sending to its keeper's first answer.

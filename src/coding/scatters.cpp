@@ -11,7 +11,7 @@ constexpr uint64_t kMostStragglerBytes = uint64_t{32} << 20;
 std::shared_ptr<const Scatter> Scatters::begin(Scatter::Task task) {
   Scatter*& named = by_name_[task.head.name];
   std::erase_if(line_, [&](const auto& earlier) { return earlier.get() == named; });
-  named = line_.emplace_back(std::make_shared<Scatter>(parts_, pushes_, std::move(task))).get();
+  named = line_.emplace_back(std::make_shared<Scatter>(parts_, sender_, std::move(task))).get();
   parts_.has_news = true;
   return line_.back();
 }
@@ -34,11 +34,13 @@ void Scatters::on(Member from, ScatterOrder&& order) {
 }
 
 void Scatters::on(Member from, const Kept& kept) {
+  sender_.on_answer(kept.name);
   if (Scatter* scatter = find(kept.name.stripe)) scatter->on(from, kept);
 }
 
 const Value* Scatters::on(Member from, const Pull& pull) {
   const FragmentName name = fragment_of(pull.block);
+  if (pull.bytes == 0) sender_.forget(name);
   Scatter* scatter = find(name.stripe);
   return scatter != nullptr ? scatter->on_pull(from, name.row, pull.bytes > 0) : nullptr;
 }
@@ -52,6 +54,7 @@ void Scatters::on_view() {
 }
 
 void Scatters::on_link_lost(Member peer) {
+  sender_.on_link_lost(peer);
   for (const auto& scatter : line_) scatter->on_link_lost(peer);
 }
 
@@ -85,9 +88,9 @@ void Scatters::forget_unwanted() {
 }
 
 Time Scatters::tick() {
-  if (line_.empty() && orders_.empty()) return kNever;
+  Time next = sender_.tick();
+  if (line_.empty() && orders_.empty()) return next;
   forget_unwanted();
-  Time next = kNever;
   int64_t work = kCodedBytesPerTurn;
   for (const auto& scatter : line_) next = std::min(next, scatter->tick(work));
   std::erase_if(orders_, [&](const auto& each) { return report(each.first, each.second); });

@@ -18,8 +18,9 @@ class Scatters {
 
   void on(Member from, ScatterOrder&& order);
   void on(Member from, const Kept& kept);
-  // The fragment that is pulled, or null.
+  // The fragment that is pulled, or null. Its pieces go by `send`.
   const Value* on(Member from, const Pull& pull);
+  void send(Member keeper, Piece&& piece) { sender_.send(keeper, std::move(piece)); }
   void on_view();
   void on_link_lost(Member peer);
   Time tick();
@@ -39,7 +40,7 @@ class Scatters {
 
   CodingParts& parts_;
   BlockSender& blocks_;
-  PushWindow pushes_{parts_.context};
+  FragmentSender sender_{parts_.context};
   std::vector<std::shared_ptr<Scatter>> line_;
   std::map<StripeName, Scatter*> by_name_;
   std::map<WriteId, Order> orders_;

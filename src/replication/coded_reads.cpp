@@ -43,7 +43,7 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
   const bool is_better_here =
       gathers.has(head->name) || (is_hot && !is_repeat && gathers.has_room_for(head->size));
   if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||
-      !suits_caller(context, head->fragment_bytes())) {
+      !services_.coding.suits(path.origin, head->fragment_bytes())) {
     return gather(std::move(read), {outcome.value}, is_hot);
   }
   context.count("gather_by_reader");

@@ -99,7 +99,7 @@ bool Primary::leave_at_origin(const Request& request, const BlockHandle& offer,
                               const std::function<void()>& pull) {
   const CodeChoice* choice = coded_writes_.code();
   if (choice == nullptr || offer.size > kMaxValueBytes || !codes(request.write_id(), offer.size) ||
-      !suits_caller(services_.context, fragment_size(offer.size, choice->code.data)) ||
+      !services_.coding.suits(offer.source, fragment_size(offer.size, choice->code.data)) ||
       !writes_.is_new(request) || writes_.would_conflict(request)) {
     return false;
   }
