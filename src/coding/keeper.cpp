@@ -35,7 +35,6 @@ void Keeper::on(Member from, Keep&& keep) {
   const auto [entry, is_new] = arrivals_.try_emplace(name.stripe);
   Arrival& arrival = entry->second;
   arrival.coder = from;
-  arrival.deadline = keep.time_left.from(context.now);
   if (is_new) {
     arrival.keep = std::move(keep);
     arrival.review_at = context.now + kAwaitRoom;
@@ -58,7 +57,7 @@ bool Keeper::fits(const Keep& keep) const {
 }
 
 void Keeper::take(Arrivals::iterator arrival) {
-  auto& [coder, keep, deadline, review_at, has_room, room_asked] = arrival->second;
+  auto& [coder, keep, review_at, has_room, room_asked] = arrival->second;
   const StripeName name = arrival->first;
   if (!std::exchange(has_room, true)) {
     bytes_ += memory_of_fragment(keep.size);
@@ -70,6 +69,8 @@ void Keeper::take(Arrivals::iterator arrival) {
     return on_pulled(name, keep.bytes, BlockReceiver::Arrival::kWhole);
   }
   review_at = review_at_ = parts_.context.now;
+  // It has no deadline, and ends when its coder no longer has it. After a late block the receiver
+  // would take the oldest first, and so all keepers would wait for the same coder's link.
   using enum BlockReceiver::Priority;
   parts_.receiver.fetch(
       {.block = block_of(keep.name),
@@ -79,7 +80,6 @@ void Keeper::take(Arrivals::iterator arrival) {
        .source = coder,
        .ready = keep.size},
       {.priority = keep.terms.is_rewrite ? kCopy : kUnderWay,
-       .deadline = deadline,
        .is_wanted = [this, name] { return arrivals_.contains(name); },
        .has_room = [] { return true; },
        .on_arrival = [this, name](const Value& bytes, auto how) { on_pulled(name, bytes, how); }});
@@ -114,9 +114,8 @@ void Keeper::end(Arrivals::iterator arrival, std::optional<KeepResult> result) {
 
 void Keeper::review(Arrivals::iterator arrival) {
   const Time now = parts_.context.now;
-  auto& [coder, keep, deadline, review_at, has_room, room_asked] = arrival->second;
+  auto& [coder, keep, review_at, has_room, room_asked] = arrival->second;
   if (!has_room) {
-    if (now >= deadline) return end(arrival, std::nullopt);
     if (fits(keep)) return take(arrival);
     if (now >= review_at || have_all_answered(room_asked)) return end(arrival, KeepResult::kFull);
     if (room_asked == 0 && now >= may_ask_at_) ask_for_room();

@@ -54,7 +54,6 @@ class Keeper {
   struct Arrival {
     Member coder;
     Keep keep;
-    Time deadline;
     Time review_at;
     bool has_room = false;
     uint64_t room_asked = 0;  // The number of the Inventories that asked for it.

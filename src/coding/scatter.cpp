@@ -97,8 +97,7 @@ Time Scatter::send(uint32_t number) {
                            .size = static_cast<uint32_t>(bytes.size()),
                            .kept = static_cast<uint32_t>(bytes.bytes().size()),
                            .checksum = bytes.checksum(),
-                           .bytes = std::move(pushed),
-                           .time_left = TimeLeft::until(task_.deadline, context.now)});
+                           .bytes = std::move(pushed)});
   return row.send_at = context.now + context.backstop();
 }
 

@@ -20,7 +20,6 @@ class Scatter {
     KeepTerms terms;
     Value block;
     bool is_repeat = false;  // As in ScatterOrder.
-    Time deadline = kNever;
   };
 
   Scatter(CodingParts& parts, FragmentSender& sender, Task task);

@@ -30,7 +30,7 @@ void Scatters::on(Member from, ScatterOrder&& order) {
   if (known.scatter && known.scatter->head().name == order.head.name) return;
   const Time deadline = order.time_left.from(parts_.context.now);
   known = {from, order.term, order.block, deadline,
-           begin({std::move(order.head), order.terms, block, order.is_repeat, deadline})};
+           begin({std::move(order.head), order.terms, block, order.is_repeat})};
 }
 
 void Scatters::on(Member from, const Kept& kept) {

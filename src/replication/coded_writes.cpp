@@ -136,7 +136,7 @@ void CodedWrites::begin(WriteId id, Pending& pending) {
   } else {
     context.count("scatter_by_primary");
     pending.scatter = services_.coding.scatters.begin(
-        {stripe.head, terms_for(pending), request.value, is_repeat, request.expires});
+        {stripe.head, terms_for(pending), request.value, is_repeat});
   }
 }
 

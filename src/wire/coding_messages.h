@@ -43,8 +43,7 @@ struct Keep {
   uint32_t kept = 0;
   uint32_t checksum = 0;
   Value bytes;  // If there are none, the keeper pulls them.
-  TimeLeft time_left;
-  HOLDFAST_FIELDS(name, terms, size, kept, checksum, bytes, time_left)
+  HOLDFAST_FIELDS(name, terms, size, kept, checksum, bytes)
 };
 
 // Another result may follow kWaiting, which only shows that the keeper runs.
