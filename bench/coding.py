@@ -2,7 +2,8 @@
 """Compares coded blocks with whole copies: all ranks put, overwrite, and then read each block once.
 
 The ways take turns. "caller" lets each rank scatter and gather its own blocks, and "primary" has a
-link budget that is too small for that, unless fragments are large. Every value is checked.
+link budget that is too small for that, unless fragments are large or links are full. Every value is
+checked.
 """
 
 from __future__ import annotations

@@ -6,15 +6,21 @@ namespace {
 constexpr Duration kGatherTrimPeriod = milliseconds(10);
 // Kept gathers take this part of the free room. However full the store is, one may be kept.
 constexpr uint64_t kRoomPerGatheredByte = 4;
+// Each has up to 16 rows in the receiver's line, which is searched for every piece.
+constexpr int kMostGathersAtOnce = 16;
 
 }  // namespace
 
 std::shared_ptr<const Gather> Gathers::begin(const Head& head, Gather::Purpose purpose,
                                              Time deadline, bool is_hot) {
   const Time now = parts_.context.now;
+  // One that was kept is whole, or has had its turn.
   wanted_.insert(kept_.extract(head.name));
-  Entry& entry = wanted_[head.name];
-  if (!entry.gather) entry = {std::make_shared<Gather>(parts_, keeper_, doubted_, head), now};
+  Entry& entry = (wanted_.contains(head.name) ? wanted_ : waiting_)[head.name];
+  if (!entry.gather) {
+    entry = {std::make_shared<Gather>(parts_, keeper_, doubted_, head), now};
+    line_.emplace_back(head.name, deadline);
+  }
   entry.is_hot = entry.is_hot || is_hot;
   entry.is_for_others = entry.is_for_others || purpose == Gather::Purpose::kPrimary;
   entry.gather->want(purpose, deadline);
@@ -25,7 +31,7 @@ std::shared_ptr<const Gather> Gathers::begin(const Head& head, Gather::Purpose p
 bool Gathers::has(StripeName name) const {
   const auto kept = kept_.find(name);
   return kept != kept_.end() ? kept->second.gather->state() == Gather::State::kWhole
-                             : wanted_.contains(name);
+                             : wanted_.contains(name) || waiting_.contains(name);
 }
 
 void Gathers::forget(StripeName name) { kept_.erase(name); }
@@ -72,8 +78,37 @@ void Gathers::trim() {
   }
 }
 
+// A gather gives up its place after a while, as it may be waiting for keepers that are down.
+void Gathers::start_waiting() {
+  if (line_.empty()) return;
+  const Time now = parts_.context.now;
+  auto under_way = std::ranges::count_if(wanted_, [&](const auto& each) {
+    return each.second.gather->state() == Gather::State::kUnderWay &&
+           each.second.started > now - kHoldUp;
+  });
+  const auto work_of = [](Time end) {
+    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
+  };
+  for (; !line_.empty() && under_way < kMostGathersAtOnce; line_.pop_front()) {
+    const auto [name, deadline] = line_.front();
+    auto next = waiting_.extract(name);
+    Entry& entry = next.mapped();
+    if (now >= deadline) triage_.on_late(now);
+    if (entry.gather.use_count() == 1) continue;
+    parts_.has_news = true;
+    if (triage_.gives_way(work_of(deadline), work_of(line_.back().second), now)) {
+      triage_.on_late(now);
+      entry.gather->stop(Gather::State::kTooLate);
+      continue;
+    }
+    entry.started = now;
+    ++under_way;
+    wanted_.insert(std::move(next));
+  }
+}
+
 Time Gathers::tick() {
-  if (wanted_.empty() && kept_.empty()) return kNever;
+  if (wanted_.empty() && kept_.empty() && line_.empty()) return kNever;
   const Time now = parts_.context.now;
   Time next = now + kHeartbeatPeriod;  // Owners drop their gathers without a word.
   int64_t work = kCodedBytesPerTurn;
@@ -89,6 +124,7 @@ Time Gathers::tick() {
     auto unwanted = wanted_.extract(each++);
     if (is_worth_keeping(unwanted.mapped())) kept_.insert(std::move(unwanted));
   }
+  start_waiting();
   if (now >= trim_at_) trim();
   return next;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "coding/gather.h"
 
 namespace holdfast::core {
@@ -29,17 +31,22 @@ class Gathers {
     Time used;
     bool is_hot = false;
     bool is_for_others = false;
+    Time started = kNever;  // Since it was last wanted.
   };
   using Entries = std::map<StripeName, Entry>;
 
   [[nodiscard]] bool is_worth_keeping(Entry& entry) const;
   [[nodiscard]] uint64_t limit() const;
   void trim();
+  void start_waiting();
 
   CodingParts& parts_;
   const Keeper& keeper_;
   DoubtedKeepers doubted_;
-  Entries wanted_;
+  Entries wanted_;  // Those that have started.
+  Entries waiting_;
+  std::deque<std::pair<StripeName, Time>> line_;  // The same, with their deadlines.
+  Triage triage_;
   Entries kept_;
   uint64_t kept_bytes_ = 0;  // At the last trim.
   Time trim_at_;

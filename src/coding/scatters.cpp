@@ -5,6 +5,8 @@ namespace {
 
 // Of the blocks that stay in memory only for keepers that were left out.
 constexpr uint64_t kMostStragglerBytes = uint64_t{32} << 20;
+// The others wait here. At the keepers, one coder's backlog would hide the fragments of all others.
+constexpr int kMostScattersAtOnce = 6;
 
 }  // namespace
 
@@ -62,9 +64,10 @@ void Scatters::on_link_lost(Member peer) {
 // that has withdrawn its block, and told its caller that the write did not happen, sends none.
 bool Scatters::report(WriteId id, const Order& order) {
   const Time now = parts_.context.now;
-  if (now >= order.deadline || blocks_.find_whole(order.block).size() == 0) return true;
+  if (now >= order.deadline) return true;
   const std::optional<ScatterResult> result = order.scatter->result();
   if (!result) return false;
+  if (blocks_.find_whole(order.block).size() == 0) return true;
   if (result == ScatterResult::kSafe) blocks_.note_left(order.block);
   if (result == ScatterResult::kFailed &&
       is_safe(*parts_.context.view, order.scatter->head(), RowSet::all())) {
@@ -92,7 +95,12 @@ Time Scatters::tick() {
   if (line_.empty() && orders_.empty()) return next;
   forget_unwanted();
   int64_t work = kCodedBytesPerTurn;
-  for (const auto& scatter : line_) next = std::min(next, scatter->tick(work));
+  int under_way = 0;
+  for (const auto& scatter : line_) {
+    if (!scatter->result() && under_way == kMostScattersAtOnce) continue;
+    next = std::min(next, scatter->tick(work));
+    if (!scatter->result()) ++under_way;
+  }
   std::erase_if(orders_, [&](const auto& each) { return report(each.first, each.second); });
   // Owners drop their scatters without a word, so look again even if nothing is due.
   return std::min(next, parts_.context.now + kSetbackPause);

@@ -1,4 +1,7 @@
 // Puts and gets of coded blocks, by the caller and by the primary.
+#include <nlohmann/json.hpp>
+
+#include "sim/measures/overload.h"
 #include "tests/sim/burst.h"
 #include "tests/sim/coded_job.h"
 
@@ -146,9 +149,9 @@ TEST_P(CodedCalls, AHotBlockIsServedWholeByItsPrimary) {
 
 TEST(Coding, AGetThatItsPrimaryIsGatheringOutlastsANewGeneration) {
   Job slow = CodedScript::job(/*has_few_links=*/true);
-  slow.model.node_bytes_per_second = 12e6;
+  slow.model.node_bytes_per_second = 1.8e6;
   CodedScript job(slow);
-  const std::string block = CodedScript::block(1, 2'000'000);
+  const std::string block = CodedScript::block(1);
   ASSERT_EQ(job.put(block).status, Status::kOk);
   const auto get = job.start(job.client(), Op::kGet);
   job.until([&] { return job.count("gather_by_primary") == 1; });
@@ -246,6 +249,53 @@ TEST(Coding, ARepeatedBurstSendsEachFragmentOnceAndBeatsWholeCopies) {
   EXPECT_LT(get.crossings, 1.05 * 15 / 16);
   EXPECT_GT(whole_put.seconds / put.seconds, 2.3);
   EXPECT_GT(whole_get.seconds / get.seconds, 0.9);
+}
+
+// How long the ranks of all other nodes take to put four blocks each, while one node does so too.
+Span checkpoint_beside(double slowdown) {
+  Job shaped = CodedScript::job();
+  shaped.sites = uniform_sites(16, 2, 4);
+  shaped.settings.repair_delay = 30s;
+  shaped.model.through_codec = false;
+  shaped.model.node_bytes_per_second = 50e6;
+  shaped.model.packet_bytes = 8948;
+  CodedScript job(shaped);
+  const NodeId slow = job.cluster.layout().node_of({6});
+  job.cluster.network().set_slowdown(slow, slowdown);
+  uint32_t finished = 0;
+  std::function<void(Rank, uint32_t)> put = [&](Rank rank, uint32_t done) {
+    if (done == 4) {
+      finished += job.cluster.layout().node_of(rank) != slow ? 1 : 0;
+      return;
+    }
+    const std::string key = fmt::format("b/{}/{}", rank.value, done);
+    Value block = Value::hollow(key, 8 << 20);
+    block.set_digest(block.checksum());
+    job.cluster.process(rank).call({Op::kPut, key, block}, [&put, rank, done](const auto& ended) {
+      if (ended) put(rank, done + (ended->status == Status::kOk ? 1 : 0));
+    });
+  };
+  const Instant began = job.cluster.now();
+  for (const Rank rank : first_ranks(32)) put(rank, 0);
+  job.until([&] { return finished == 30; });
+  return job.cluster.now() - began;
+}
+
+TEST(Coding, ASlowNodeHardlyDelaysTheCheckpointOfOthers) {
+  EXPECT_LT(seconds_of(checkpoint_beside(10)), 1.25 * seconds_of(checkpoint_beside(1)));
+}
+
+// The links could carry about 1,270 of these blocks a second.
+TEST(Coding, ALastingOverloadOfPutsKeepsTheLinksBusy) {
+  OverloadOptions flood;
+  flood.nodes = 16;
+  flood.ranks_per_node = 1;
+  flood.codes_blocks = true;
+  flood.link.gigabits = 1;
+  flood.value_bytes = 1'000'000;
+  flood.rate = 3600;
+  flood.seconds = 8;
+  EXPECT_GT(run_overload(flood)["flood"]["goodput"].get<double>(), 750);
 }
 
 }  // namespace
