@@ -70,9 +70,98 @@ Removing any of its 20 rules gave a counterexample of 4 to 16 steps. No rule res
 | Keepers answer the primary | They answer the coder, which reports once | The scatter is then the same at both places. A write cannot be ordered without that report, so a caller that never sent it can still say `Unavailable` by itself |
 | Every try has a new name | A repeated put goes on with the stripe of its failed try, which was never ordered | Otherwise a late burst sends its fragments again |
 | Fragments are offered as blocks are | A fragment's `BlockId` follows from its name | A read is one pull and one piece, keepers hold no state for readers, and kept pieces are found again |
-| Fragments under 32 KiB ride in the message | Up to 128 KiB, under a window | It is the boundary between values and blocks already |
+| Fragments under 32 KiB ride in the message | Up to 128 KiB, but only to a keeper that has just been prompt | It saves two messages on a fast network, and cannot flood a slow keeper |
 | A late row is joined by a parity row | It is replaced by one | Its pulls may be what fills the reader's window |
-| The last keeper is always left out | It gets an eighth more time, and at least 5 ms. The coder goes on serving it, and its inventory confirms the row | Otherwise every head starts one keeper short, and one real failure would have all blocks rewritten |
+| The last keeper is always left out | It gets 5 ms more. The coder goes on serving it, and its inventory confirms the row | Otherwise every head starts one keeper short, and one real failure would have all blocks rewritten |
 | A reset frees a range's fragments | The sweep does | A reset may keep the keys that a filler has |
 | A second get makes a block hot | A third does | Two gathers by callers cross the network twice, and with one at the primary three times |
 | Rebuilds make calls rest | Their pulls take turns with those of calls, and keep to the repair rate unless a block has no spare fragment | No call is to wait for a rebuild |
+
+## Measured
+
+Real processes on four cores of a very crowded machine, by `bench/coding.py`: 16 nodes in four domains, so 10+6 against four copies. Each cell has three runs, made in turn, in GB/s.
+They were made before the changes of the next two sections.
+
+| 200 Mbit/s | Whole copies | By the caller | Ratio of medians | By the primary |
+|---|---|---|---|---|
+| Put 1 MiB, 64 ranks | 0.070, 0.072, 0.072 | 0.143, 0.178, 0.173 | 2.4 | 0.091, 0.092, 0.096 |
+| First get | 0.236, 0.235, 0.250 | 0.287, 0.312, 0.307 | 1.3 | 0.134, 0.131, 0.135 |
+| Put 8 MiB, 32 ranks | 0.065, 0.067, 0.064 | 0.150, 0.153, 0.145 | 2.3 | |
+| First get | 0.179, 0.187, 0.183 | 0.221, 0.280, 0.239 | 1.3 | |
+
+| Loopback, 16 ranks | Whole copies | By the caller | Ratio of medians | The same by processor time |
+|---|---|---|---|---|
+| Put 1 MiB, new keys | 0.55, 0.40, 0.58 | 0.66, 0.63, 0.75 | 1.2 | 1.4 |
+| Overwrite | 1.02, 0.76, 1.16 | 0.84, 1.01, 1.02 | 1.0 | 1.15 |
+| First get | 2.90, 2.41, 3.58 | 1.36, 1.94, 0.89 | **0.47** | 0.6 |
+| Put 8 MiB, new keys | 0.34, 0.46, 0.54 | 0.76, 0.85, 0.84 | 1.8 | 1.8 |
+| Overwrite | 0.67, 0.88, 1.00 | 0.97, 1.52, 1.47 | 1.7 | 1.5 |
+| First get | 2.93, 3.77, 3.94 | 1.71, 3.06, 3.36 | 0.8 | 0.9 |
+
+`holdfast bench` with blocks of 1 MiB gave 1.45 times the puts and 1.12 times the repeated gets with 16 ranks, and 1.11 and 0.87 with 8. Valkey was not run.
+A block of 1 MiB is mostly the cost of its messages: each fragment wakes two processes.
+
+Ranks grew by 1.60 to 1.67 times their blocks, and by 1.71 for the brief's mix of sizes, of which the smallest are not coded. With whole copies it is 4.0 to 4.07.
+In one `holdfast chaos` run with 1 GiB of blocks, a chassis lost power, a node was killed 2 s later and another paused. Every promise was kept, and the longest stall was 300 ms.
+With 256 ranks on the same four cores, both ways of coding failed most first tries, and one rank was suspended in each. That was not traced, or compared with whole copies.
+
+| Tried on loopback | Gain by itself |
+|---|---|
+| Data rows arrive in their place in the block, which is then not hashed again | First gets of 8 MiB went from 3.3 to 3.7-5.2 GB/s. Those of 1 MiB did not change |
+| No lending of pages under 128 KiB | None, so it was not kept |
+| Drops share their messages for 100 ms instead of 10 | Overwrites of 1 MiB went from 3.0 to 2.6-3.0 s/GB, which is within the noise |
+
+## A slow node
+
+All ranks put blocks, and one node's link has a tenth of the speed. The cells are the seconds that the other nodes need: calm, with that node idle, and with it writing too. Simulated, one run each.
+
+| Rule | 32 ranks, 8 MiB | 128 ranks, 8 MiB | 64 ranks, 1 MiB |
+|---|---|---|---|
+| Small fragments are sent unasked; the last keeper gets an eighth more time | 3.1, 3.2, 5.3 | 4.2, 5.1, 6.6 | 3.0, 5.0, 5.1 |
+| Only to prompt keepers; it gets 5 ms | 2.9, 3.2, 5.1 | 4.3, 4.1, 6.7 | 2.9, 4.3, 3.3 |
+| **That, and the coder paces its pieces** ([1251](bugs/1251-keepers-fill-a-slow-coders-link.md)) | 2.9, 2.7, 3.0 | 3.9, 3.7, 4.7 | 2.7, 3.6, 4.4 |
+| The same, aiming for twice the queue | 3.0, 2.9, 3.7 | 4.2, 4.3, 4.5 | 2.8, 3.7, 4.0 |
+
+We had guessed that puts waited for the slow keeper. They waited for its ranges: it is also a holder, and fragments filled its link.
+On real processes the first shape took 5.5, 3.1 and 5.2 s under the second rule, and 3.1, 3.3 and 3.0 s under the third. Calm runs took 2.8 to 3.1 s. Blocks of 1 MiB still miss the aim of 1.25 times.
+
+## A lasting overload
+
+Puts served a second in `holdfast sim overload --coding --nodes 16 --gigabits 1 --seconds 15`. Simulated, one or two seeds.
+
+| | 16 ranks, 1 MB, 3,600 offered | 64 ranks, 8 MB, 560 offered |
+|---|---|---|
+| Whole copies | 262 to 273 | 34 |
+| Coded | 327, and falling | 82 |
+| A keeper's pulls have no deadline | 465 | 110 |
+| **That, and six scatters at once** ([1252](bugs/1252-one-coders-backlog-idles-all-links.md)) | 863 | 109 |
+
+## Large jobs
+
+A caller can keep a link to every rank only up to about 190 ranks.
+
+| Option | Verdict |
+|---|---|
+| Primaries always code | It misses both aims; see the second row below |
+| Keep a block's fragments on its writer's crew | Puts need no dial. But sweeps, drops and leaving would involve every range, and memory would follow the writers |
+| Relay through a rank of the caller's node and one of the keeper's, so that a node's ranks share 2,000 links | No dial, but two more copies of each byte and a second protocol. Not built |
+| **Dial, if the fragment has 256 KiB, or has 32 KiB and links are full** | A dial costs processor time and few bytes, and the primary's way the opposite. Such links close after 2 s |
+
+| 1,024 ranks on 1 Gbit/s, 8 MiB each; simulated seconds | Put | First get | Dials for both |
+|---|---|---|---|
+| Blocks of 1 MiB: whole copies | 2.77 | 1.00 | 25,000 |
+| By the primary | 1.99 | 1.57 | 35,000 |
+| Always by the caller | 1.17 | 0.76 | 208,000 |
+| **By that rule** | 1.28 | 0.80 | 201,000 |
+| Blocks of 8 MiB: whole copies | 3.36 | 1.13 | 6,000 |
+| By that rule | 1.32 | 0.83 | 32,000 |
+
+These runs charge a dial its packets, but no processor time. Its real cost at this size has not been measured.
+
+## What is left
+
+- A lone writer whose own link is the limit sends 1.6 times the bytes that it did.
+- A new generation of a range gives up the stripes under way, so those puts send their fragments again. So does a view that makes them unsafe.
+- A keeper does not check its fragments. A damaged one is passed over by readers, but still counts.
+- A primary looks at each of its writes under way in every turn, which is slow with hundreds of small blocks.
+- Coded seeds that hold many whole blocks of 3 MB, and repair at 1 MiB/s, do not have full copies after the 120 s that the simulator allows.

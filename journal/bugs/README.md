@@ -574,3 +574,8 @@ Numbers are not consecutive. All testers were models.
 | [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
 | [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
 | [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |
+| [1250](1250-gathered-get-lost-to-new-generation.md) | 3 | A get that its primary was gathering was dropped by a new generation |
+| [1251](1251-keepers-fill-a-slow-coders-link.md) | 3 | A slow node that wrote coded blocks nearly doubled the time of everybody's checkpoint |
+| [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
+| [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
+| [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
