@@ -16,7 +16,8 @@ Time Rewrites::begin_next() {
     const Time ready_at =
         line_.begin()->urgency <= Urgency::kCritical
             ? paused_until_
-            : std::max({paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(), services_.repair.rate.free_at() + kSetbackPause});
+            : std::max({paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(),
+                        services_.repair.rate.free_at() + kSetbackPause});
     if (context.now < ready_at) return ready_at;
     const Need first = std::move(line_.extract(line_.begin()).value());
     const std::optional<Row> row = replica_.table.find(first.key);
@@ -28,7 +29,8 @@ Time Rewrites::begin_next() {
     }
     if (need->urgency > Urgency::kCritical) {
       // The block comes in, and its fragments go out.
-      services_.repair.rewrite_rate.spend(context.now, 2 * row->whole_size(), context.settings.repair_rate);
+      services_.repair.rewrite_rate.spend(context.now, 2 * row->whole_size(),
+                                          context.settings.repair_rate);
     }
     Job& job = job_.emplace(Job{std::move(*need), row->version(), row->stripe()});
     if (const std::optional<Head> head = row->head()) {
