@@ -165,6 +165,6 @@ These runs charge a dial its packets, but no processor time. Its real cost at th
 - A keeper does not check its fragments. A damaged one is passed over by readers, but still counts.
 - A primary looks at each of its writes under way in every turn, which is slow with hundreds of small blocks.
 - Coded seeds that hold many whole blocks of 3 MB, and repair at 1 MiB/s, do not have full copies after the 120 s that the simulator allows.
-- Of 8,881 coded seeds 21 failed, none by a wrong answer or a leaked fragment. Ten lacked full copies, and the four of those that were traced are of that kind. Six ended with a rank suspended or
+- Of 8,881 coded seeds 21 failed, none by a wrong value or a leaked fragment. Ten lacked full copies, and the four of those that were traced are of that kind. Six ended with a rank suspended or
   data still moving, and the three that were traced were in endless tests of speed. Two had too many `Unknown` writes in an overload, and one a late audit. One acknowledged a head that a later primary
-  had replaced, which the check had forgotten in a recovery. One said `Lost` after five of eleven nodes had died, which the check disputes.
+  had replaced, which the check had forgotten in a recovery. One wrongly said `Lost`, which is fixed ([1255](bugs/1255-old-denial-makes-block-lost.md)).

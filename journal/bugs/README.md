@@ -579,3 +579,4 @@ Numbers are not consecutive. All testers were models.
 | [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
+| [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |

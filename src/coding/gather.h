@@ -31,7 +31,10 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] const Head& head() const { return head_; }
   [[nodiscard]] const Value& block() const { return block_; }  // Once it is whole.
-  [[nodiscard]] RowSet denied() const { return denied_; }      // Their keepers do not have them.
+  [[nodiscard]] RowSet denied() const { return denied_; }  // Their keepers lacked them when asked.
+  // The same, but only if they were denied again once too few others were left. A keeper that was
+  // left out of a put may get its fragment after a first denial.
+  [[nodiscard]] RowSet missing() const { return missing_; }
 
   void want(Purpose purpose, Time deadline);
   void stop(State state);
@@ -59,6 +62,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   void on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival how);
   void note_failed(uint32_t row);
   void replace_late_rows();
+  void on_too_few_rows();
   void fetch_enough();
   void add(uint32_t row, const Value& bytes);
   [[nodiscard]] bool has_enough() const { return arrived_.size() >= head_.data_rows; }
@@ -79,6 +83,8 @@ class Gather : public std::enable_shared_from_this<Gather> {
   RowSet placed_;  // They have been given their part.
   RowSet fetching_;
   RowSet denied_;
+  RowSet missing_;
+  bool has_asked_again_ = false;
   State state_ = State::kTooLate;
   Purpose purpose_ = Purpose::kReader;
   bool has_failed_row_ = false;
