@@ -565,6 +565,7 @@ Numbers are not consecutive. All testers were models.
 | [1331](1331-blocks-give-way-to-others-delay.md) | 3 | On busy processors a lone block of 8 MiB ran out of time on idle links |
 | [1332](1332-slow-path-is-tested-for-ever.md) | 3 | The two ends of a slow path tested each other for ever |
 | [1333](1333-ranks-pull-a-block-from-each-other.md) | 3 | Two ranks pulled a block from each other until its call failed |
+| [1272](1272-rewrite-waits-for-leavers.md) | 2 | A rewrite waited for ever for keepers that had begun to leave |
 | [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
 | [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
 | [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |

@@ -162,10 +162,11 @@ void FragmentRules::on_send(const Process& from, Member /*to*/, const Envelope& 
       check_range(id);
     }
     const auto put = puts_.find({reply->path.origin, reply->path.number});
-    if (put == puts_.end() || reply->verdict != Verdict::kAnswered) return;
-    if (reply->outcome.status == Status::kOk)
+    // A hop passes an answer on in a view of its own, which may be later.
+    if (put != puts_.end() && reply->verdict == Verdict::kAnswered &&
+        reply->outcome.status == Status::kOk && reply->outcome.epoch == envelope.epoch) {
       check_answer(from, put->second, reply->outcome.version);
-    puts_.erase(put);  // Hops pass the same answer on.
+    }
   }
 }
 

@@ -43,12 +43,14 @@ inline bool survives_faults(const Layout& layout, const Head& head, RowSet rows)
   return survives_faults(layout, head.data_rows, keepers);
 }
 
-// Those of the rows whose keepers are up and staying.
+// Whether the keeper is up and staying. One that is leaving stores no new fragment.
+inline bool counts_in(const View& view, Member keeper) {
+  return view.is_current(keeper) && view.takes_roles(keeper.rank);
+}
+
 inline RowSet rows_that_count(const View& view, const Head& head, RowSet rows) {
-  return head.rows_where([&](uint32_t row) {
-    const Member keeper = head.rows[row].keeper;
-    return rows.has(row) && view.is_current(keeper) && view.takes_roles(keeper.rank);
-  });
+  return head.rows_where(
+      [&](uint32_t row) { return rows.has(row) && counts_in(view, head.rows[row].keeper); });
 }
 
 inline bool is_safe(const View& view, const Head& head, RowSet confirmed) {

@@ -116,7 +116,7 @@ Time Scatter::judge() {
   const auto kept_or_heard_within = [&](Duration patience) {
     return head.rows_where([&](uint32_t row) {
       if (head.sure.has(row)) return true;
-      if (!context.view->is_up(keeper_of(row))) return false;
+      if (!counts_in(*context.view, keeper_of(row))) return false;
       if (context.now >= rows_[row].quiet_from && sender_.owes(name_of(row))) note_word(rows_[row]);
       const Time silent_at = rows_[row].quiet_from + patience + slack;
       if (context.now < silent_at) next = std::min(next, silent_at);
@@ -151,7 +151,7 @@ Time Scatter::tick(int64_t& work) {
   const Head& head = task_.head;
   due_ = kNever;
   for (uint32_t row = 0; row < rows_.size(); ++row) {
-    if (head.sure.has(row) || !context.view->is_up(keeper_of(row))) continue;
+    if (head.sure.has(row) || !counts_in(*context.view, keeper_of(row))) continue;
     due_ = std::min(due_, context.now >= rows_[row].send_at ? send(row) : rows_[row].send_at);
   }
   if (!result_) due_ = std::min(due_, judge());

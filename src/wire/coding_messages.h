@@ -144,7 +144,8 @@ using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventor
 // The others go with the bytes, so that a coder needs only one connection to each keeper.
 inline bool is_between_primary_and_keeper(const CodingMessage& message) {
   return std::holds_alternative<Inventory>(message) || std::holds_alternative<Drop>(message) ||
-         std::holds_alternative<CutFragment>(message);
+         std::holds_alternative<CutFragment>(message) ||
+         std::holds_alternative<NeedQuery>(message) || std::holds_alternative<NeedAnswer>(message);
 }
 
 }  // namespace holdfast::core

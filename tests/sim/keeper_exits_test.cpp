@@ -5,9 +5,24 @@
 namespace holdfast::sim {
 namespace {
 
+// The council must go on deciding while the key's holders are cut off from each other.
+Job job_with_unseated_holders() {
+  Job job = CodedScript::job();
+  for (size_t turns = job.sites.size(); turns > 0; --turns) {
+    const Cluster cluster(job, 0);
+    const View& view = cluster.view();
+    const auto is_seated = [&](Member who) { return view.is_seated(who); };
+    if (std::ranges::none_of(view.range(view.layout().range_of(Script::kKey)).holders, is_seated)) {
+      return job;
+    }
+    std::ranges::rotate(job.sites, job.sites.begin() + 1);
+  }
+  throw std::logic_error("every group of holders has a seat");
+}
+
 class KeeperExits : public testing::Test, public CodedScript {
  protected:
-  KeeperExits() {
+  explicit KeeperExits(const Job& launched = job()) : CodedScript(launched) {
     EXPECT_EQ(put(block(1)).status, Status::kOk);
     pass(3s);
   }
@@ -23,10 +38,31 @@ class KeeperExits : public testing::Test, public CodedScript {
     return sum;
   }
   void leave_no_room_for_rewrites() {
-    for (Process& process : cluster.processes()) process.memory().limit(45'000);
+    for (Process& process : cluster.processes()) {
+      if (!is_listed(process.rank())) process.memory().limit(45'000);
+    }
   }
 
   Departures departures{cluster};
+};
+
+class KeeperRaces : public KeeperExits {
+ protected:
+  KeeperRaces() : KeeperExits(job_with_unseated_holders()) {}
+
+  // Its primary dies, and the next one neither has its head nor reaches the followers that do.
+  void strand_a_put_at_followers() {
+    faults.obstruct({primary()}, {holder(1)}, {}, kForGood);
+    faults.obstruct({holder(2), holder(3)}, {holder(1)}, {}, 150ms);
+    start(primary(), Op::kPut, block(2));
+    until([&] { return !cluster.process(holder(2)).peer().replica(range())->tail().empty(); });
+    cluster.kill(cluster.process(primary()));
+    until([&] { return !view().is_up(primary()); });
+    faults.obstruct(faults.all_but({}), {holder(2), holder(3)}, 250ms, 250ms);
+    const Peer& next = cluster.process(holder(1)).peer();
+    until([&] { return !next.view().is_up(primary()); });
+    EXPECT_TRUE(next.replica(range())->tail().empty());
+  }
 };
 
 TEST_F(KeeperExits, AllRanksButOneCanLeaveAtOnce) {
@@ -121,6 +157,80 @@ TEST_F(KeeperExits, ABlockWhoseKeepersWereKilledIsReportedLost) {
   until([&] { return blocks().lost == 1; });
   EXPECT_EQ(blocks().lost_keys.at(0).first, kKey);
   EXPECT_TRUE(finish(start(client(), Op::kGet)).is_lost);
+}
+
+TEST_F(KeeperRaces, APrimaryThatHasNotHeardOfTheLeaversDoesNotLetThemGo) {
+  leave_no_room_for_rewrites();
+  const Ranks leavers = plain_keepers(3);
+  Ranks heard = leavers;
+  heard.insert(heard.end(), {holder(0), holder(1), holder(2), holder(3)});
+  faults.obstruct(faults.all_but(heard), {holder(0), holder(1), holder(2), holder(3)}, 50ms, 1s);
+  faults.obstruct({holder(0), holder(1), holder(2), holder(3)}, leavers, 50ms, 1s);
+  departures.leave(leavers, kForGood);
+  pass(20s);
+  EXPECT_EQ(find_unsafe_block(cluster), "");
+}
+
+TEST_F(KeeperRaces, AHeadInThePrimarysTailHoldsItsKeepers) {
+  const Ranks leavers = plain_keepers(3);
+  ASSERT_EQ(finish(start(client(), Op::kErase)).status, Status::kOk);
+  faults.obstruct({holder(1), holder(2), holder(3)}, {primary()}, 50ms, 1s);
+  start(client(), Op::kPut, block(2));
+  until([&] { return !cluster.process(primary()).peer().replica(range())->tail().empty(); });
+  leave_no_room_for_rewrites();
+  departures.leave(leavers, kForGood);
+  pass(20s);
+  EXPECT_EQ(head().size, kBlockBytes);
+  EXPECT_EQ(find_unsafe_block(cluster), "");
+}
+
+TEST_F(KeeperRaces, AHeadThatOnlyAFollowerHasHoldsItsKeepers) {
+  const Ranks leavers = plain_keepers(3);
+  ASSERT_EQ(finish(start(client(), Op::kErase)).status, Status::kOk);
+  pass(3s);
+  strand_a_put_at_followers();
+  departures.leave(leavers, kForGood);
+  until_sent(holder(1), "NeedAnswer");
+  EXPECT_TRUE(cluster.process(holder(2)).peer().replica(range())->tail().empty());
+  until([&] { return have_exited(leavers); });
+  EXPECT_EQ(find_unsafe_block(cluster), "");
+}
+
+TEST_F(KeeperRaces, AHeadThatOnlyAFollowerHasIsNotSwept) {
+  // Keepers list their new fragments a second after the first of them.
+  ASSERT_EQ(put(block(3)).status, Status::kOk);
+  pass(800ms);
+  strand_a_put_at_followers();
+  const Head stranded =
+      head_in(cluster.process(holder(2)).peer().replica(range())->tail().back().value)
+          .value_or(Head{});
+  until_sent(holder(1), "Drop");
+  pass(10ms);
+  ASSERT_FALSE(cluster.process(holder(2)).peer().replica(range())->tail().empty());
+  EXPECT_TRUE(is_readable(cluster, stranded));
+  until([&] { return keeps_only_the_key(); });
+}
+
+TEST_F(KeeperRaces, LeaversStoreNoNewFragmentAndNoPutWaitsForThem) {
+  ASSERT_EQ(finish(start(holder(1), Op::kPut, block(3))).status,
+            Status::kOk);  // It opens the links.
+  const Ranks leavers = plain_keepers(2);
+  faults.obstruct({holder(1)}, leavers, 60ms, kForGood);
+  faults.obstruct(leavers, {primary()}, 3s, 3s);  // So they are not cleared to go.
+  const Instant began = cluster.now();
+  const Pending pending = start(holder(1), Op::kPut, block(2));
+  departures.leave(leavers, kForGood);
+  EXPECT_EQ(finish(pending).status, Status::kOk);
+  EXPECT_LT(cluster.now() - began, 50ms);
+  const Head written = head();
+  ASSERT_EQ(written.rows.size(), 16);
+  const auto has_it = [&](Rank rank) {
+    const Process& process = cluster.process(rank);
+    return process.live() && process.peer().keeper().fragments().contains(written.name);
+  };
+  EXPECT_FALSE(
+      cluster.agenda().run_until([&] { return std::ranges::any_of(leavers, has_it); }, 1s));
+  EXPECT_FALSE(have_exited(leavers));
 }
 
 }  // namespace

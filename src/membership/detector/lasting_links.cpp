@@ -89,6 +89,9 @@ std::vector<Rank> LastingLinks::wanted() const {
   std::ranges::copy(listeners_of(view, self), std::back_inserter(ranks));
   // Any holder may become the primary.
   for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).list());
+  if (view.codes_blocks()) {
+    std::ranges::copy(view.layout().crew_of({self.value}), std::back_inserter(ranks));
+  }
   std::ranges::copy(router_.neighbours(), std::back_inserter(ranks));
   sort_from(for_detector);
   absl::flat_hash_set<uint32_t> seen;
