@@ -224,7 +224,9 @@ void FragmentRules::check_range(RangeId range) {
 void FragmentRules::check_answer(const Process& primary, const std::string& key,
                                  Version version) const {
   const View& view = primary.peer().view();
-  const Table* table = primary.peer().table(view.layout().range_of(key));
+  const RangeId range = view.layout().range_of(key);
+  if (view.primary(range) != primary.member()) return;  // A hop, whose table may lag.
+  const Table* table = primary.peer().table(range);
   const std::optional<Row> row = table != nullptr ? table->find(key) : std::nullopt;
   const std::optional<Head> found = row && row->version() == version ? row->head() : std::nullopt;
   if (!found) return;

@@ -388,5 +388,24 @@ TEST(View, SurvivesItsImageAndRefusesOneThatContradictsItself) {
   EXPECT_THROW(View::from_image(image), std::invalid_argument);
 }
 
+TEST(Reserves, OneThatHasBecomeAHolderIsAReserveNoMore) {
+  ViewPtr view = launch(8, 1, 0);
+  const Members first = view->range({0}).holders;
+  Member newcomer;
+  while (contains(first, newcomer)) newcomer.rank = newcomer.rank.next();
+  const auto list = [&](const Members& holders) {
+    const Promotion promotion{.generation = view->range({0}).generation,
+                              .holders = holders,
+                              .fillers = {{newcomer, 3}},
+                              .committed = 2};
+    view = View::advance(view, {.promotions = {promotion}});
+  };
+  list({first[0], first[1]});
+  ASSERT_TRUE(view->range({0}).has_reserve(first[2]));
+  list({first[0], first[1], first[2]});
+  EXPECT_FALSE(view->range({0}).has_reserve(first[2]));
+  EXPECT_TRUE(view->range({0}).has_reserve(first[3]));
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -211,6 +211,22 @@ TEST_F(KeeperRaces, AHeadThatOnlyAFollowerHasIsNotSwept) {
   until([&] { return keeps_only_the_key(); });
 }
 
+// Or a recovery through that keeper could go back to a view in which the head is current.
+TEST_F(KeeperRaces, AKeeperObeysADropOnlyOnceItHasItsSendersView) {
+  const Ranks plain = plain_keepers(2);
+  const Peer& keeper = cluster.process(plain[0]).peer();
+  faults.obstruct(faults.all_but({primary()}), {plain[0]}, 200ms, 200ms);
+  faults.obstruct({plain[0]}, {primary()}, 200ms, 200ms);
+  departures.close({plain[1]});
+  until([&] { return cluster.process(primary()).peer().view().epoch() > keeper.view().epoch(); });
+  start(primary(), Op::kErase);
+  until_sent(primary(), "Drop");
+  pass(5ms);
+  ASSERT_LT(keeper.view().epoch(), view().epoch());
+  EXPECT_EQ(keeper.keeper().fragments().size(), 1);
+  until([&] { return keeper.keeper().fragments().empty(); });
+}
+
 TEST_F(KeeperRaces, LeaversStoreNoNewFragmentAndNoPutWaitsForThem) {
   ASSERT_EQ(finish(start(holder(1), Op::kPut, block(3))).status,
             Status::kOk);  // It opens the links.

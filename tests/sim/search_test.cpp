@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "sim/faults/plan.h"
+
 namespace holdfast::sim {
 namespace {
 
@@ -11,6 +13,14 @@ TEST(Search, OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm) {
   const SearchResult result = search({.first = 1, .last = 100, .overload_alone = true, .jobs = 2});
   for (const auto& [seed, violation] : result.failures) {
     ADD_FAILURE() << "holdfast sim --overload-alone --seed " << seed << " --trace\n" << violation;
+  }
+}
+
+TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
+  const SearchResult result =
+      search({.first = kFirstCodedSeed, .last = kFirstCodedSeed + 99, .jobs = 2});
+  for (const auto& [seed, violation] : result.failures) {
+    ADD_FAILURE() << "holdfast sim --seed " << seed << " --trace\n" << violation;
   }
 }
 

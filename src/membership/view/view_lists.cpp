@@ -108,13 +108,13 @@ void View::relist(RangeId id, std::vector<Filler> members, Sequence committed) {
   if (range.fillers.empty()) end_fill(range);
 }
 
-// A reserve is of no more use once it is gone, once a gap parts its writes from the list's, or once
-// the whole list has them.
+// A reserve is of no more use once it is gone or is a holder, once a gap parts its writes from the
+// list's, or once the whole list has them.
 void View::prune_reserves(RangeId id) {
   RangeState& range = ranges_[id.value];
   const Sequence earliest = lost_before(id);
   std::erase_if(range.reserves, [&](const Reserve& each) {
-    return is_gone(each.member) || each.first < earliest ||
+    return is_gone(each.member) || contains(range.holders, each.member) || each.first < earliest ||
            each.first >= range.fillers.back().first;
   });
   if (range.reserves.size() > kMostReserves) range.reserves.resize(kMostReserves);
