@@ -46,3 +46,43 @@ The second check failed in 110 of the first 6,001 seeds. A repeated put whose re
 
 Three older checks had to learn of rewrites. A rewrite keeps its key's version but has a later place in the log, and may be under way when the job is otherwise at rest.
 A leaver that stays is excused if rewrites keep failing while some rank is full, as it already was if copies are refused.
+
+## Removing each rule
+
+Each rule was removed in turn from the product's code. Seeds were run until about six had failed, or 300 had run. With every rule in place, none of those 300 failed.
+
+| Without the rule that | Seeds that failed | By which check |
+|---|---|---|
+| A safe head outlasts any promised fault (one fragment fewer) | 8 of 29 | Unsafe put |
+| An answer waits until its head is safe | 6 of 70 | Unsafe put |
+| Leavers do not count | 7 of 149 | Unsafe put |
+| A replaced stripe is dropped only after the commit | 12 of 16 | Fragments |
+| The sweep spares puts under way | 11 of 17 | Fragments |
+| It waits for the inherited tail | 6 of 235 | Fragments |
+| It spares a later view's stripes | 2 of 300 | Fragments |
+| A filler does not sweep | 2 of 300 | Fragments |
+| Orphans are swept | 15 of 18 | Leaks |
+| Names are never reused | 9 of 27 | Fragments |
+| A name has only one value | 6 of 97 | Audit, and others |
+| A failed gather is not a loss | 1 of 300 | Needless `Lost` |
+| A restarted keeper does not count | 7 of 53 | Not safe again |
+| A rewrite needs the same version | 6 of 50 | Wrong answer |
+| A copy compares stripes, not only versions | 7 of 109 | Fragments |
+| A leaver asks first | 6 of 258 | Needed keeper, mostly |
+
+Those seeds missed nine rules, and a scripted test fails without each: the sweep's round, reading by name, a drop's view, a restart's question, a failed program's question,
+the round, the view and the tail of the answer to a leaver, and that a leaver stores nothing new. Seeds that aim faults at these moments are still to be written.
+
+## What the seeds still find
+
+27 of 20,000 fresh coded seeds failed. None had a fragment dropped too soon or leaked, an unsafe put, or a needed keeper gone.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 2 | A get answered `Lost` for a block that could be read | In the one traced, a keeper denied a fragment that was still arriving, and a gather reported that 2.7 s later. Both pass with the fix of [bug 1255](bugs/1255-old-denial-makes-block-lost.md) |
+| 17 | Copies were not complete after 120 s | Not confirmed. In like seeds, copies of values of up to 3 MB were still advancing slowly |
+| 6 | A rank was still suspended after 120 s | Not found. In like seeds, speed tests ran without end |
+| 1 | A range did not serve | Restarts waited for proof that two keepers had died, and the simulated user did not give it |
+| 1 | Overload left 4% of writes `Unknown` | Not examined |
+
+I first took the wrong `Lost` for a fault of the check, which does not look at a head that a pending write replaces. Changing that cured neither seed, so the check is as it was.
