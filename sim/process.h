@@ -49,6 +49,7 @@ class Process final : Host, Transport, Sleeper {
   void set_clock_rate(double rate);
   void jump_clock(Span forward);
   [[nodiscard]] SystemMemory& memory() { return memory_; }
+  Board* own_board() override { return board_ ? &*board_ : nullptr; }
 
   [[nodiscard]] uint32_t index() const { return index_; }
   [[nodiscard]] Address address() const;
@@ -97,7 +98,6 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override;
-  Board* own_board() override { return board_ ? &*board_ : nullptr; }
   [[nodiscard]] const Board* board_of(Member mate) const override;
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;

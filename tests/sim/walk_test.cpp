@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "kademlia/node_groups.h"
+#include "replication/replica.h"
 #include "sim/measures/meter.h"
 #include "tests/sim/script.h"
 
@@ -196,6 +197,10 @@ TEST(StaleWalk, TheHeadOfACodedBlockIsNotTakenForItsValue) {
   const std::string block(1'000'000, 'x');
   job.put(block);
   EXPECT_TRUE(job.walk() == block);
+  const Peer& primary = job.cluster.process(job.primary()).peer();
+  const auto row = primary.table(job.cluster.layout().range_of(Script::kKey))->find(Script::kKey);
+  EXPECT_TRUE(row && row->is_head());
+  EXPECT_EQ(job.count("walk_needs_round"), 1);
 }
 
 TEST(StaleWalk, AnyOneHolderThatHasMovedOnStopsIt) {
@@ -248,6 +253,43 @@ TEST(StaleWalk, ANewPrimaryAnswersNoneUntilItsInheritedTailHasCommitted) {
   job.pass(5ms);
   EXPECT_EQ(job.walk(), "new");
   EXPECT_EQ(job.count("walk_needs_round"), 1);
+}
+
+// The tail takes several messages, so it commits in parts. Its first entry has been overwritten.
+TEST(StaleWalk, ANewPrimaryPublishesNoPartOfItsInheritedTail) {
+  Job plan = walking_job(20, 5);
+  plan.model.node_bytes_per_second = 1e8;
+  WalkScript job(plan);
+  const Layout& layout = job.cluster.layout();
+  const auto append = [&](const std::string& key, const std::string& value) {
+    for (const Rank holder : job.holders()) {
+      const Peer& peer = job.cluster.process(holder).peer();
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): no window admits such a round.
+      auto* replica = const_cast<Replica*>(peer.replica(layout.range_of(Script::kKey)));
+      Entry entry;
+      entry.generation = job.range().generation;
+      entry.id = {job.view().member(job.outsider()), replica->last() + 1};
+      entry.effect = Effect::kStore;
+      entry.key = key;
+      entry.value = Value::copy_of(value);
+      entry.result.version = make_version(entry.generation, replica->last() + 1);
+      replica->append(std::move(entry));
+    }
+  };
+  append("inherited", "old");
+  for (int entries = 0; entries < 30; ++entries) append("padding", std::string(20'000, 'x'));
+  append("inherited", "new");
+  job.faults.apply(FaultKind::kKill, {job.primary()}, kForGood);
+
+  Process& heir = job.cluster.process(job.holder(1));
+  std::optional<Outcome> shown;
+  job.until([&] {
+    shown = heir.own_board()
+                ->find({layout.range_of(Script::kKey), job.range().generation}, "inherited");
+    const auto row = heir.peer().table(layout.range_of(Script::kKey))->find("inherited");
+    return shown || (row && row->value().bytes() == "new");
+  });
+  EXPECT_FALSE(shown && shown->value.bytes() == "old");
 }
 
 TEST(StaleWalk, AFillerDoesNotTakeAKeyThatItLacksForOneThatDoesNotExist) {
