@@ -34,7 +34,7 @@ void Walker::visit(Walk&& walk, bool is_handed_back) {
 // Where walks meet queues, they wait to share the packets of the next walk or chain that passes.
 Duration Walker::patience() const {
   if (queueing_ < kLeastQueueDelay || context_.now >= measured_at_ + kHalfLife) return {};
-  return std::min(std::max(std::min(4 * queueing_, kShortGathering), queueing_), kWayBack);
+  return std::min(std::max(std::min(2 * queueing_, kShortGathering), queueing_), kWayBack);
 }
 
 Time Walker::gather_until() const {

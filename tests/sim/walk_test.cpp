@@ -284,8 +284,8 @@ TEST(StaleWalk, ANewPrimaryPublishesNoPartOfItsInheritedTail) {
   Process& heir = job.cluster.process(job.holder(1));
   std::optional<Outcome> shown;
   job.until([&] {
-    shown = heir.own_board()
-                ->find({layout.range_of(Script::kKey), job.range().generation}, "inherited");
+    shown = heir.own_board()->find({layout.range_of(Script::kKey), job.range().generation},
+                                   "inherited");
     const auto row = heir.peer().table(layout.range_of(Script::kKey))->find("inherited");
     return shown || (row && row->value().bytes() == "new");
   });
