@@ -116,6 +116,9 @@ At saturation on 8 nodes of 8, gets alone take 24 µs and puts alone 69, so puts
 
 With 1,024 simulated ranks at 1,600 packets a second a node, and few keys on the boards, the job served 41,100 calls a second against 39,500.
 
+Of 30,000 fresh seeds, about one in seven had walks, and none had a stale or lost answer. Nine failed other checks: five with a rank that stayed suspended, as in
+[bug 1202](bugs/1202-healthy-rank-never-proves-its-speed.md), three in overload, and one as [bug 1291](bugs/1291-council-prepares-for-ever.md). Of the first 15,000, six failed with walks and three without.
+
 ## Not built
 
 | Step | What is known |

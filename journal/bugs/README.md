@@ -34,6 +34,7 @@ Numbers are not consecutive. All testers were models.
 | [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
+| [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 
 ## Fixed
 
