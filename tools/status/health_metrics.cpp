@@ -162,6 +162,8 @@ void add_node_counters(Exposition& out, const LabelledSums& sums) {
   add(",kind=\"full\"", &Stats::full_writes);
   out.family("served_total", "counter", "Requests that have reached the node as a primary");
   add("", &Stats::served);
+  out.family("walks_total", "counter", "The node's gets that were answered by a walk");
+  add("", &Stats::walks);
   out.family("messages_sent_total", "counter", "Messages that the node has sent to ranks");
   add("", &Stats::messages_sent);
   out.family("repair_sent_bytes_total", "counter", "What the node has sent for repair");
