@@ -14,8 +14,10 @@ namespace {
 constexpr Duration kAckMayHaveGone = 30ms;
 // Each peek copies the bytes that were left again.
 constexpr size_t kMostLeftBytes = 2048;
-// The sender's congestion window counts segments, however small, and must not run out.
-constexpr uint32_t kFramesPerAck = 4;
+// The sender's congestion window counts segments, however small, and must not run out. A read has
+// had at least one segment, and a frame at most one.
+constexpr uint32_t kReadsPerAck = 4;
+constexpr uint32_t kFramesPerAck = 9;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ ssize_t AckSaver::peek(std::span<char>& buffer) {
     return -1;
   }
   buffer = buffer.subspan(known);
+  ++reads_;
   last_heard_ = reactor_.now();
   heard_last_ = true;
   plan_reminder();
@@ -35,13 +38,14 @@ ssize_t AckSaver::peek(std::span<char>& buffer) {
 }
 
 bool AckSaver::consume_if_due() {
-  const bool awaits_answer = heard_last_ && frames_ < kFramesPerAck && peeked_ <= kMostLeftBytes;
+  const bool awaits_answer =
+      heard_last_ && reads_ < kReadsPerAck && frames_ < kFramesPerAck && peeked_ <= kMostLeftBytes;
   return awaits_answer || consume();
 }
 
 // With MSG_TRUNC, TCP writes nothing to the buffer.
 bool AckSaver::consume() {
-  frames_ = 0;
+  reads_ = frames_ = 0;
   if (peeked_ == 0) return true;
   const ssize_t result = recv(socket_.get(), reactor_.scratch().data(), peeked_, MSG_TRUNC);
   if (result > 0) peeked_ -= static_cast<size_t>(result);

@@ -38,7 +38,8 @@ class AckSaver {
   Reactor& reactor_;
   const Descriptor& socket_;
   size_t peeked_ = 0;
-  uint32_t frames_ = 0;  // In those bytes.
+  uint32_t reads_ = 0;  // Of those bytes.
+  uint32_t frames_ = 0;
   Time last_heard_;
   bool heard_last_ = true;  // Nothing has been sent since.
   bool has_sent_ = false;   // Since the connection was last idle. If not, delaying saves nothing.

@@ -33,4 +33,9 @@ inline void set_alarm(const Descriptor& alarm, Time when) {
   timerfd_settime(alarm.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
+inline void cancel_alarm(const Descriptor& alarm) {
+  const itimerspec none{};
+  timerfd_settime(alarm.get(), 0, &none, nullptr);
+}
+
 }  // namespace holdfast::core

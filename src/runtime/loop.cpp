@@ -190,10 +190,16 @@ void Loop::hand_over() {
     followers_.front()->woken->notify_one();
   } else if (!parked_) {
     if (reactor_.has_work()) reactor_.wake();
+    if (!stalled_) reactor_.postpone(due_);  // The alarm may be for this caller's deadline.
   } else if (last && (watchdog_at_ <= now + linger / 2 || watchdog_at_ > now + linger)) {
     watchdog_at_ = now + linger;
     set_alarm(watchdog_, watchdog_at_);
   }
+}
+
+// The caller is back in time, and about to sleep for what may be long.
+void Loop::cancel_watchdog() {
+  if (std::exchange(watchdog_at_, {}) > reactor_.now()) cancel_alarm(watchdog_);
 }
 
 // A caller that arrives finds this thread in epoll and leaves it there: epoll wakes its newest
@@ -240,9 +246,11 @@ void Loop::turn(bool block) {
   const bool is_bulk_turn = reactor_.has_work();
   block = block && !reactor_.has_work();
   if (block && caller != nullptr) reactor_.arm(caller->deadline);
-  if (block && caller == nullptr) reactor_.postpone(due_);
   // With the background thread in epoll, a packet would wake it instead of the spinning caller.
   const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
+  if (block && !spin)
+    reactor_.postpone(std::min(due_, caller != nullptr ? caller->deadline : kNever));
+  if (block && caller != nullptr && !burst_.is_hurried(now)) cancel_watchdog();
   Reactor::Events events;
   mutex_.unlock();
   if (is_bulk_turn) yield_between_slices();

@@ -133,6 +133,7 @@ class Loop {
   bool await(Waiter waiter);
   void follow(Waiter& waiter);
   void hand_over();
+  void cancel_watchdog();
   void serve_in_background();
   void park();
 

@@ -13,7 +13,8 @@ namespace {
 // Deferred work in one turn. Small messages wait no longer than it takes to move this much.
 constexpr size_t kTurnBytes = size_t{256} << 10;
 constexpr size_t kSliceOverheadBytes = size_t{8} << 10;
-constexpr Duration kPostponeInterval = 20ms;
+// A system call costs far less than a wake-up, but a busy rank must not make one in every turn.
+constexpr Duration kPostponeInterval = 1ms;
 
 }  // namespace
 

@@ -149,6 +149,22 @@ TEST_F(LinkPair, ALaterAnswerCarriesTheAcknowledgementToo) {
   }));
 }
 
+TEST_F(LinkPair, MessagesThatShareTheirSegmentsDrawNoEarlierAcknowledgement) {
+  ASSERT_TRUE(arrives(0));
+  uint64_t number = 0;
+  EXPECT_TRUE(eventually([&] {
+    const uint32_t before = bare_acks_from(b.address.port);
+    for (int segment = 0; segment < 2; ++segment) {
+      a.send(b, ++number);
+      a.send(b, ++number);
+      arrives(++number);
+    }
+    b.send(a, number);
+    run([&] { return !at_a.empty() && at_a.back() == number; });
+    return bare_acks_from(b.address.port) == before;
+  }));
+}
+
 // Otherwise the sender would stop at the end of its congestion window, until a timer went off.
 TEST_F(LinkPair, MessagesThatGetNoAnswerAreStillAcknowledged) {
   ASSERT_TRUE(arrives(0));
