@@ -23,13 +23,17 @@ using Clock = std::chrono::steady_clock;
 constexpr int kSignalExitBase = 128;  // As shells report a death by signal.
 constexpr auto kTimeToStop = 5s;
 
+int shell_code(const tools::Exit& exit) {
+  return exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
+}
+
 // Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
 // fail it. A rank that crashed or reported an error does.
 class ExitCode {
  public:
   void note(const tools::Exit& exit) {
     const bool killed = exit.signal == SIGKILL || exit.signal == SIGTERM;
-    const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
+    const int code = shell_code(exit);
     any_finished_ |= code == 0;
     int& first = killed ? first_kill_ : first_failure_;
     if (first == 0) first = code;
@@ -67,7 +71,7 @@ class Respawner {
   [[nodiscard]] bool has_unsettled_exits() const { return !unsettled_.empty(); }
 
   bool restarts(const tools::Exit& exit) {
-    const int code = exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
+    const int code = shell_code(exit);
     if (exit.ok() || !notes_.may_restart(exit.rank.value) ||
         !budgets_[exit.rank].spend(code, notes_.is_held_up(exit.rank.value))) {
       ended_.insert_or_assign(exit.rank, exit);
@@ -95,7 +99,7 @@ class Respawner {
   void end_stranded(uint32_t size) {
     if (budgets_.empty()) return;
     tools::DeadStoreWatch::Ranks ranks{size};
-    for (const auto& [rank, exit] : ended_) ranks.ended.insert(rank.value);
+    for (const auto& [rank, exit] : ended_) ranks.ended[rank.value] = shell_code(exit);
     if (!dead_store_.review(job_.directory(), ranks)) return;
     tools::say("holdfast: {}\n", tools::DeadStoreWatch::kNews);
     for (core::Rank rank; rank.value < size; rank = rank.next()) {
@@ -159,6 +163,7 @@ int run(const Arguments& arguments) {
   tools::StartWatch start(options.directory);
   tools::JobOptions told = options;
   told.environment = tools::changes_for_new_job(options.directory);
+  tools::become_owner(options.directory, told.environment);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
   if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
       !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {

@@ -129,7 +129,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |
 | [last-snapshot](last-snapshot.md) | Sealing a job for its last snapshot | |
-| [series](series.md) | Who may save and remove in a directory of snapshots | |
+| [series](series.md) | Who may save and remove in a directory of snapshots, and which one a store resumes from | |
 | [slow-saves](slow-saves.md) | A save that advances is kept, and `status` knows how saves fare | |
 | [deferred-sigterm](deferred-sigterm.md) | Ranks outlive Slurm's SIGTERM until the job is saved | |
 | [stand-ins-for-leavers](stand-ins-for-leavers.md) | Resuming beside a rank that has left | |

@@ -46,8 +46,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 ## Seen once, at five runnable threads a core
 
-- `run --respawn` gave ranks a fifth life. They had all been given up when a rank that had left was run again, and the restart of a dead store
-  takes in every rank that has ended. The leaver's own limit bounds that (`respawning/crashing_job_with_leaver_restarts_for_ever`).
 - With `retry_for`, `get_many_async` of 129,000 keys did not return while the job had no majority. By reading, a submit that lasts over 0.9 s finds a standing queue
   and waits for room (`calls/many_pending_ignore_retry_for`).
 

@@ -9,7 +9,7 @@ Each snapshot of a series now has an [origin](../docs/snapshot-format.md#the-ori
 |---|---|
 | What may a job remove? | Its own launch's snapshots, the one that it resumed from, and that one's ancestors |
 | Which is newest? | The highest number. It is drawn before the cut, so that snapshot has all that was acknowledged before any other was asked for |
-| What does a requeue take? | The newest with its batch job's ID |
+| What does a requeue take? | The newest of its [stage](#which-snapshot-a-store-resumes-from) |
 | May a store start in it? | Not while the store that it names answers ([bug 740](bugs/740-nested-run-saves-in-jobs-series.md)) |
 | When must a run stop saving? | When the series has something of a later run, numbered above all that was there at its own launch. That tells a requeue from an old job with the same ID |
 
@@ -21,3 +21,98 @@ Each snapshot of a series now has an [origin](../docs/snapshot-format.md#the-ori
 | An index or a lock file in the series | It can disagree with the directories, does not travel with a copied snapshot, and breaks scripts that list the series |
 | Take the next free number when the save ends | A slow save with an older cut would then come out newest |
 | Fence an old run only by the new run's first snapshot | Until then it could remove the snapshot that the new run is loading. So the new run first leaves a claim |
+
+## Which snapshot a store resumes from
+
+Five pieces of code chose that snapshot, and about 35 bugs lay among them. A model's design review proposed four rules in their place, and hoped to save 900 lines:
+
+1. Only an `open` that names no directory inherits the job's settings.
+2. A second `launch` needs `--stage`, which names a subdirectory.
+3. A store always resumes from the newest whole snapshot of its series.
+4. Each launch takes a numbered claim, and only the highest may save.
+
+Some conditions came first. A job that resumes unaided must not be refused or start empty, even if it is requeued across an upgrade. `HOLDFAST_RESTORE` can name an older snapshot. A run that starts empty must not begin to resume in silence.
+
+**None of the four keeps those conditions.** A blank cell means that the rule does not change that behaviour.
+
+| At b9d89b05 | Rule 1 | Rule 2 | Rule 3 | Rule 4 |
+|---|---|---|---|---|
+| One launch resumes after a requeue, and a dead store from its own snapshot | | | | |
+| A program that passes `dir` to `open` saves and resumes | Saves nothing | | | |
+| A scratch store that is named by `HOLDFAST_DIR`, or a nested `holdfast run`, is private | Is refused, or takes the job's data | | | Stops the job's saves, with rule 1 |
+| Two unnamed launches share a series, and resume separately | | Refused | Both get the last one's data | |
+| A stage carries on from the last one through `HOLDFAST_RESTORE` | | Finds nothing there | | |
+| A named stage is requeued across an upgrade | | Looks in a new folder | | |
+| An interrupted stage passes over a rerun stage's newer snapshot | | | Loses its work | |
+| The script names a new series in each run, and resumes | | | Starts empty, if it is the only rule | |
+| A job with no `HOLDFAST_RESTORE` starts empty in a used series | | | Resumes | |
+| `HOLDFAST_RESTORE` names an older snapshot | | | Is ignored | |
+| A second job is refused while the first runs | | | | The first can no longer save |
+| A requeued run stops the saves of the run before | | | | |
+
+Each rule was also built alone, roughly, and run once against the 62 cases in `tests/cases/series` that pass.
+
+| Rule | Cases that failed | For example |
+|---|---|---|
+| 1 | 13, two of them only as `serve` names its directory | `nested_series_of_second_store_starts_empty`, `nested_run_takes_requeues_snapshot` |
+| 2 | 11, counting its refusals | `stages_share_a_series`, `requeue_skips_step_between_stages` |
+| 3 | 11 | `requeue_overrides_second_open`, `reused_job_id_resumes_old_job` |
+| 4 | 3 | `run_beside_a_rank_saves_in_jobs_series`: the job's next run had the other store's data |
+
+### The rules that were kept
+
+The reading showed a different fault. A stage's identity was kept only in the job's folders, and was otherwise inferred from the order of snapshots. That gave stores the wrong data (bugs [1410](bugs/1410-cleared-folder-mixes-stages.md), [1411](bugs/1411-launch-loads-srun-step.md) and [1412](bugs/1412-restart-loads-earlier-stage.md)).
+
+| Rule | Where |
+|---|---|
+| Each snapshot [records](../docs/snapshot-format.md#the-origin) the `launch` or `run` that started its store, and the stage. A program learns that from its variables, or else from a mark that `launch` keeps in `HOLDFAST_DIR` while it runs | `config/store_owner`, `snapshot/save` |
+| A store that carries one on takes the newest whole snapshot with its own identity. Any other starts as it is told | Within a run, `newest_own` in `policy/outset`, in place of three searches. Across a requeue, `tools/batch/snapshot_owners` |
+| If the newest candidate may or may not be its own, it is refused | The same |
+| A store that is opened beside the job's does not inherit the series | `config/options`, `api/open_stores`, `tools/launcher/nesting`, as before |
+| A series has one running store, and only a requeue displaces it | `policy/tenancy`, `claim_series`, as before |
+
+`launch` still chooses after a requeue, and not rank 0, because the manual promises the choice in `HOLDFAST_RESTORE`, and a container may pass on nothing else.
+
+Three things count as one identity by definition: two launches with the same job ID and `--stage` name, a store and another of its launch that was restored from it,
+and a launch and the only store that saved in its series while it ran.
+
+### The first try
+
+The first version had no mark and no refusal. A container's snapshots then recorded no stage, just like an `srun` step's, so `launch` gave two answers: one in `HOLDFAST_RESTORE`, and another in variables that a container would hide.
+Of 29,500 simulated calls of `open`, 70 still got another store's data, or 187 with folders removed. 11 of 4,000 scripts newly started empty or from an older snapshot. A second model reviewed it, and replaced the two answers.
+
+| Also considered | Why not |
+|---|---|
+| Refuse every snapshot that has no owner | No job would resume across the upgrade |
+| Keep the mark in the series | It needs room there, and shows in scripts' listings |
+| Note the series' newest number at every exit of `launch` | At a requeue `launch` exits at once, and its ranks save afterwards. So the number is noted only if they have ended |
+| Compare a snapshot's time with the requeue's | It rests on the clocks of three machines |
+| Refuse all restarts that have neither a record nor an owner | Built. It refused 100 scripts that resume rightly. Taking a store that died in the same directory and run refuses none of them |
+
+### What is refused
+
+Each of these resumed at b9d89b05 by a guess, which was wrong for the job in the second column. None applies if `HOLDFAST_RESTORE` names the series.
+
+| Refused | As it looks just like |
+|---|---|
+| A snapshot with no owner, from a run whose launches are not on the list | A step before the first launch |
+| An unnamed launch with new arguments, or a repeated one, when the list is lost. With the list it was refused already | Another stage |
+| A launch that had unrelated stores in two directories, neither of them `HOLDFAST_DIR` | The same, with the other store as the one that matters |
+| A store in `HOLDFAST_DIR`, if its stage's snapshot is of a store elsewhere | A scratch store's snapshot |
+| A wrapper that hides `launch`'s variables, its `HOLDFAST_DIR` and `SLURM_JOB_ID` | A wrapped step of the next run |
+| After the batch node's loss, a wrapper that hides `launch`'s variables, `SLURM_JOB_ID` and `HOLDFAST_RESTARTS`, if the script sets `HOLDFAST_DIR` | A wrapped step that found the old mark |
+| A store with neither a note nor an owner, after the upgrade or the batch node's loss. It still resumes if it met in `launch`'s default directory, or knew its job and the script ends in an unnamed `exec` | A step after a launch that had failed |
+| Restarts with no record, outside `launch` and `run`, if the newest snapshot is of another directory or of a store that had closed | Restarts that failed before their first `open` |
+
+### The code grew
+
+The aim of fewer mechanisms was missed. These files had 2,179 lines, and now have 2,627: `outset`, `tenancy`, `open_stores`, `options`, `launch_variables`, `store_owner`, `earlier_runs`, `snapshot_owners`, `stages`, `job_directory`, `nesting`, `series` and `series_entries`.
+Each save also syncs one more small file.
+
+| Cannot go | As it is needed for |
+|---|---|
+| Inferring an owner from notes and order | Snapshots of b9d89b05, and programs that cannot see `HOLDFAST_DIR` |
+| The list of stages | A new series in each run, the refusal of a stage in doubt, and whether a stage had ended |
+| The notes | A series that only the program knows, and which `open` is a run's first |
+| The mark of e3f1ec6 | A requeue across that upgrade |
+

@@ -15,9 +15,11 @@ Rank: 3. Status: open. Tests: `cases.snapshots.batch_node_set_down_is_not_saved`
 | A slow node | One `slurmd` paused for 6 to 14 s, at the kill or at the new start | 0 of 5 |
 | A slow controller at the new start | Paused for 6 s | 0 of 1 |
 | A slow controller at the kill | Paused for 12 s | **1 of 1**, at 62 s |
+| Load, at b48d02a9 | Three at a time on three cores, with a load average near 200 | 0 of 12, in 23 to 27 s |
+| Two slow nodes | Two idle nodes paused until Slurm set them down, which took 26 s | **1 of 1**: the requeued job was still waiting for nodes after 20 s |
 | The neighbour table, which all namespaces share | Its limit on that machine is 262,144 | |
 
-In the one that timed out, Holdfast had asked for the requeue, and Slurm still showed the job as `COMPLETING` long after the controller woke.
+With the slow controller, Holdfast had asked for the requeue, and Slurm still showed the job as `COMPLETING` long after the controller woke.
 So a stalled controller, as on a disk that other tests fill, can give such a failure. Nothing shows that it gave the one that was seen.
 
 A Slurm case that times out now prints the last lines of every log.

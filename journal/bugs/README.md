@@ -282,6 +282,10 @@ Numbers are not consecutive. All testers were models.
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
 | [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
+| [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
+| [1411](1411-launch-loads-srun-step.md) | 1 | A requeued launch started from the snapshot of an `srun` step |
+| [1412](1412-restart-loads-earlier-stage.md) | 1 | Restarted ranks with no job on record resumed from an earlier stage's snapshot |
+| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
 | [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
 | [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
 | [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
@@ -581,4 +585,5 @@ Numbers are not consecutive. All testers were models.
 | [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
+| [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |

@@ -16,6 +16,9 @@ inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 inline constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
+// What snapshots record of their owner; see StoreOwner. `run` sets only the second.
+inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
+inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";
 // The process ID of the rank's task; see policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
 

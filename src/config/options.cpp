@@ -12,6 +12,7 @@
 #include "config/memory.h"
 #include "config/site.h"
 #include "config/sources.h"
+#include "config/store_owner.h"
 #include "snapshot/series_entries.h"
 
 namespace holdfast::core {
@@ -193,6 +194,7 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
     read.launch_resume = resume.text;
     read.launch_notes = sources.variable(kLaunchNotesVariable).text;
   }
+  if (read.owner) read.owner->is_main = is_jobs;
   read.itself = {dir, read.series.saves_itself() ? read.series.directory : "", is_jobs};
   for (const OpenStore& other : others) {
     if (other.series.empty() || !is_same_place(other.series, read.itself.series) ||
@@ -251,12 +253,17 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
                    sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
                    series_options(environment), read_system_job(sources)};
   read.earlier_launch = sources.variable(kEarlierLaunchVariable).text;
+  read.owner = find_store_owner(own, read.system_job, own("HOLDFAST_DIR"));
   choose_series(read, options, sources, others);
   return read;
 }
 
 BatchJob batch_job_of(const Environment& environment) {
   return read_batch_job(Sources(environment));
+}
+
+BatchJob system_job_of(const Environment& environment) {
+  return read_system_job(Sources(environment));
 }
 
 bool is_jobs_directory(const std::string& dir, const Environment& environment) {

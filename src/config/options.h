@@ -25,6 +25,7 @@ struct RankOptions {
   bool log = true;
   SeriesOptions series;
   BatchJob system_job;  // Whatever HOLDFAST_JOB says.
+  std::optional<StoreOwner> owner;
   std::string launch_notes;
   std::string launch_resume;
   std::string earlier_launch;
@@ -38,6 +39,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
                          std::span<const OpenStore> others = {});
 bool is_jobs_directory(const std::string& dir, const Environment& environment);
 BatchJob batch_job_of(const Environment& environment);
+BatchJob system_job_of(const Environment& environment);  // Whatever HOLDFAST_JOB says.
 SeriesOptions series_options(const Environment& environment);
 Duration retry_for_of(const holdfast_options& options, const Environment& environment);
 GuestConfig guest_options(const holdfast_options& options, const Environment& environment);

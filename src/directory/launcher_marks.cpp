@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
 constexpr const char* kUnusedMark = "unused";
+constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr std::string_view kLeftMark = "left.";
 
@@ -60,6 +61,20 @@ void LauncherMarks::forget(const std::string& name) const {
 void LauncherMarks::mark_unused() const { mark(kUnusedMark); }
 void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
 bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
+
+void LauncherMarks::mark_running(const RunningLaunch& launch) const {
+  mark(kRunningMark, fmt::format("{} {} {} {} {:d}", launch.job.id, launch.job.run, launch.stage,
+                                 launch.turn, launch.is_chained));
+}
+void LauncherMarks::forget_running() const { forget(kRunningMark); }
+
+std::optional<RunningLaunch> LauncherMarks::running_launch() const {
+  if (directory_.empty() || !is_marked(kRunningMark)) return std::nullopt;
+  std::ifstream file(directory_ / kMarksFolder / kRunningMark);
+  RunningLaunch launch;
+  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained;
+  return file ? std::optional(launch) : std::nullopt;
+}
 
 void LauncherMarks::mark_opened(Rank rank, const std::string& life) const {
   mark(opened_mark(rank), life);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
+#include "wire/batch_job.h"
 
 // Files in HOLDFAST_DIR by which ranks tell their launcher how they fared, and it tells rank 0.
 // A failure to write or remove one is ignored.
@@ -12,6 +14,14 @@ namespace holdfast::core {
 
 // Names one membership of a rank, as LAUNCH.INCARNATION.
 std::string life_name(uint64_t launch, Incarnation incarnation);
+
+// A `holdfast launch`, named as in StoreOwner.
+struct RunningLaunch {
+  BatchJob job;
+  std::string stage;
+  std::string turn;
+  bool is_chained = false;  // HOLDFAST_RESTORE names its series.
+};
 
 class LauncherMarks {
  public:
@@ -22,6 +32,11 @@ class LauncherMarks {
   void mark_unused() const;
   void forget_unused() const;
   [[nodiscard]] bool is_unused() const;
+
+  // For ranks from which a wrapper hides `launch`'s variables.
+  void mark_running(const RunningLaunch& launch) const;
+  void forget_running() const;
+  [[nodiscard]] std::optional<RunningLaunch> running_launch() const;
 
   // A restart that has not opened the store by the time that the job finishes has come too late.
   void mark_opened(Rank rank, const std::string& life) const;

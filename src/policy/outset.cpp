@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <ranges>
-
+#include "config/launch_variables.h"
+#include "config/store_owner.h"
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
@@ -17,6 +16,28 @@ using Reason = RestoreSource::Reason;
 
 // What ranks that name a series agree on. The ID of a snapshot is odd.
 constexpr uint64_t kNewestInSeries = 2;
+
+// With no owner, only a store that died in the same directory and run of a batch job is sure to be
+// this one.
+bool has_died_here(const fs::path& snapshot, const RankOptions& options) {
+  return !options.system_job.id.empty() && was_saved_from(snapshot, options.config.dir) &&
+         read_origin(snapshot).value_or(SnapshotOrigin{}).sealed_in == 0;
+}
+
+// If its notes are lost, `launch` cannot tell that a stage had a store in HOLDFAST_DIR which had
+// yet to save.
+void refuse_side_store(const fs::path& snapshot, const RankOptions& options) {
+  const std::optional<RunningLaunch> launch = LauncherMarks(options.config.dir).running_launch();
+  if (!launch || !options.owner || launch->job.run == 1 || launch->is_chained) return;
+  const std::optional<StoreOwner> saver = read_owner(snapshot);
+  if (!saver || saver->is_main || saver->stage != launch->stage ||
+      was_saved_from(snapshot, options.config.dir))
+    return;
+  throw SnapshotError(fmt::format(
+      "the job has been requeued, but {} is of a store that this stage had opened outside "
+      "HOLDFAST_DIR; submit the job again, with that snapshot in HOLDFAST_RESTORE if it is wanted",
+      quoted_path(snapshot)));
+}
 
 }  // namespace
 
@@ -53,6 +74,7 @@ void OutsetChooser::configure(RankConfig& config) const {
 Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   const SeriesOptions& series = options_.series;
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
+  outset.plan.owner = options_.owner;
   if (series.saves_itself()) {
     // So that a job which could never save fails now, and not hours later.
     std::error_code error;
@@ -66,6 +88,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
         named_ && source.reason == Reason::kNamed && source.path == options_.restore;
     const Restore restore = is_named ? *named_ : Restore(source.path);
     if (!restore.problem().empty()) throw SnapshotError(restore.problem());
+    if (named_) refuse_side_store(source.path, options_);
     outset.first_generation = restore.first_generation();
     outset.plan.source = {restore.snapshot_id(), fs::absolute(source.path), source.reason};
   }
@@ -76,33 +99,77 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
 }
 
 RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) const {
-  if (std::string path = dead ? to_resume(*dead) : ""; !path.empty()) {
-    return {.path = std::move(path), .reason = Reason::kStoreDied};
+  const std::string& resume = options_.launch_resume;
+  if (dead && takes_place_of(*dead)) {
+    if (std::string own = newest_own(*dead); !own.empty()) {
+      if (dead->launch == 0 && !options_.owner && !has_died_here(own, options_)) {
+        throw SnapshotError(fmt::format(
+            "all ranks are restarts (HOLDFAST_RESTARTS), but no job is on record in {}, so {} may "
+            "or may not be theirs; start the job anew, with HOLDFAST_RESTORE to resume from it",
+            quoted_path(options_.config.dir), quoted_path(own)));
+      }
+      return {.path = std::move(own), .reason = Reason::kStoreDied};
+    }
+    if (dead->launch != 0) return {.path = source_of(*dead), .reason = Reason::kStoreDied};
   }
-  if (std::string path = after_requeue(); !path.empty()) {
-    return {.path = std::move(path), .reason = Reason::kRequeued};
+  // After a requeue the first store resumes, whatever the program names.
+  if (!resume.empty() && !has_noted_open_store(options_.launch_notes)) {
+    return {.path = resume, .reason = Reason::kRequeued};
   }
-  // Only a store that saves itself carries on from the one before it.
-  const bool names_old_run =
-      !options_.launch_resume.empty() && options_.restore == options_.launch_resume;
-  if (names_old_run && !options_.series.saves_itself()) return {};
+  // A later one that names nothing carries on from the one before it, if stores save themselves.
+  if (!resume.empty() && options_.restore == resume) {
+    if (std::string own = newest_own(); !own.empty()) {
+      return {.path = std::move(own), .reason = Reason::kRequeued};
+    }
+    if (!options_.series.saves_itself()) return {};
+  }
   return {.path = as_told()};
 }
 
-// The run's first store resumes whatever the program names. A later one that names nothing itself
-// carries on from what the run has saved since. Empty if neither is the case.
-std::string OutsetChooser::after_requeue() const {
-  const std::string& resume = options_.launch_resume;
-  if (resume.empty()) return {};
-  if (!has_noted_open_store(options_.launch_notes)) return resume;
-  if (options_.restore != resume) return {};
-  const auto earlier = noted_series(options_.launch_notes);
-  const auto is_of_this_run = [&](const SeriesEntry& entry) {
-    return entry.origin &&
-           std::ranges::count(earlier | std::views::keys, entry.origin->lineage.launch) > 0;
+// Restarted ranks may also have failed before their first `open`, or be at a later one.
+bool OutsetChooser::takes_place_of(const DeadJob& dead) const {
+  const LauncherMarks marks(options_.config.dir);
+  if (dead.launch == 0) {
+    std::error_code ignored;
+    return !marks.is_unused() &&
+           !fs::equivalent(options_.restore, options_.series.directory, ignored);
+  }
+  return std::to_string(dead.launch) != options_.earlier_launch &&
+         !(dead.has_finished && marks.has_lived(dead.launch, options_.config.restarts.value_or(0)));
+}
+
+// The newest whole snapshot with this store's identity, or nothing. That is the dead store's if one
+// is on record, or else its owner's. With neither, any of its batch job's run may be its own.
+std::string OutsetChooser::newest_own(const DeadJob& dead) const {
+  const auto is_own = [&](const SeriesEntry& entry) {
+    if (dead.launch != 0) {
+      return is_saved_by(entry, dead.launch) ||
+             (dead.snapshot_id != 0 && Restore(entry.path).snapshot_id() == dead.snapshot_id);
+    }
+    if (const std::optional<StoreOwner>& own = options_.owner) {
+      // A store that had to create its HOLDFAST_DIR did not count as the main one.
+      return entry.owner && entry.owner->turn == own->turn &&
+             (entry.owner->is_main || !own->is_main ||
+              was_saved_from(entry.path, options_.config.dir));
+    }
+    return entry.origin && entry.origin->lineage.batch_job == options_.system_job;
   };
-  return newest_in_series(options_.series.directory, {is_of_this_run, options_.config.log})
-      .value_or("");
+  if (options_.series.directory.empty()) return {};
+  return newest_in_series(options_.series.directory, {is_own, options_.config.log}).value_or("");
+}
+
+// The snapshot that a dead store was started from. Throws if there is none.
+std::string OutsetChooser::source_of(const DeadJob& dead) const {
+  if (dead.snapshot_id != 0) {
+    for (const std::string& path : {options_.launch_resume, as_told()}) {
+      if (!path.empty() && Restore(path).snapshot_id() == dead.snapshot_id) return path;
+    }
+  }
+  LauncherMarks(options_.config.dir).mark_lost(dead.launch);
+  throw SnapshotError(
+      "all ranks of the job have died with their data, and it has saved no snapshot to resume "
+      "from. A restarted rank (HOLDFAST_RESTARTS) starts no empty store: start the job anew, with "
+      "HOLDFAST_SNAPSHOT_DIR and HOLDFAST_SNAPSHOT_EVERY");
 }
 
 // Empty if the job is to start empty.
@@ -117,53 +184,6 @@ std::string OutsetChooser::as_told() const {
   if (!names_series_) return options_.restore;
   return fs::equivalent(options_.restore, options_.series.directory, ignored) ? ""
                                                                               : options_.restore;
-}
-
-// The ranks may all have failed before their first open, or the record may be lost.
-std::string OutsetChooser::to_resume_without_record() const {
-  if (LauncherMarks(options_.config.dir).is_unused()) return {};
-  const std::string& directory = options_.series.directory;
-  std::error_code ignored;
-  if (directory.empty() || fs::equivalent(options_.restore, directory, ignored)) return {};
-  const BatchJob& job = options_.system_job;
-  const auto may_be_its_own = [&](const SeriesEntry& entry) {
-    return entry.origin && entry.origin->lineage.batch_job == job;
-  };
-  const auto newest = newest_in_series(directory, {may_be_its_own, options_.config.log});
-  if (!newest || !job.id.empty()) return newest.value_or("");
-  throw SnapshotError(fmt::format(
-      "all ranks are restarts (HOLDFAST_RESTARTS), but no job is on record in {}, so {} may or may "
-      "not be theirs; start the job anew, with HOLDFAST_RESTORE to resume from it",
-      quoted_path(options_.config.dir), quoted_path(*newest)));
-}
-
-// Empty if these ranks are not there to take a store's place after all.
-std::string OutsetChooser::to_resume(const DeadJob& dead) const {
-  if (dead.launch == 0) return to_resume_without_record();
-  if (std::to_string(dead.launch) == options_.earlier_launch) return {};
-  const LauncherMarks marks(options_.config.dir);
-  if (dead.has_finished && marks.has_lived(dead.launch, options_.config.restarts.value_or(0))) {
-    return {};
-  }
-  const auto is_its_own = [&](const SeriesEntry& entry) {
-    return (entry.origin && entry.origin->lineage.launch == dead.launch) ||
-           (dead.snapshot_id != 0 && Restore(entry.path).snapshot_id() == dead.snapshot_id);
-  };
-  const std::string& directory = options_.series.directory;
-  if (!directory.empty()) {
-    if (auto newest = newest_in_series(directory, {is_its_own, options_.config.log}))
-      return *newest;
-  }
-  if (dead.snapshot_id != 0) {
-    for (const std::string& path : {options_.launch_resume, as_told()}) {
-      if (!path.empty() && Restore(path).snapshot_id() == dead.snapshot_id) return path;
-    }
-  }
-  marks.mark_lost(dead.launch);
-  throw SnapshotError(
-      "all ranks of the job have died with their data, and it has saved no snapshot to resume "
-      "from. A restarted rank (HOLDFAST_RESTARTS) starts no empty store: start the job anew, with "
-      "HOLDFAST_SNAPSHOT_DIR and HOLDFAST_SNAPSHOT_EVERY");
 }
 
 Restore OutsetChooser::find(const RestoreSource& source) const {

@@ -25,9 +25,9 @@ class OutsetChooser {
  private:
   [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead) const;
   [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
-  [[nodiscard]] std::string to_resume(const DeadJob& dead) const;
-  [[nodiscard]] std::string to_resume_without_record() const;
-  [[nodiscard]] std::string after_requeue() const;
+  [[nodiscard]] bool takes_place_of(const DeadJob& dead) const;
+  [[nodiscard]] std::string newest_own(const DeadJob& dead = {}) const;
+  [[nodiscard]] std::string source_of(const DeadJob& dead) const;
   [[nodiscard]] std::string as_told() const;
 
   const RankOptions& options_;

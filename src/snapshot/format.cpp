@@ -82,14 +82,21 @@ void write_record(const fs::path& path, const Record& record) {
 }
 
 template <class Record>
-std::optional<Record> record_if_readable(const fs::path& path) {
+std::optional<Record> record_if_present(const fs::path& path) {
+  if (std::error_code error; !exists(path, error) && !error) return std::nullopt;
   std::optional<Record> record;
+  read_frames<Record>(path, [&](Record&& found) { record = std::move(found); });
+  if (!record) refuse(path, "it ends before its record");
+  return record;
+}
+
+template <class Record>
+std::optional<Record> record_if_readable(const fs::path& path) {
   try {
-    read_frames<Record>(path, [&](Record&& found) { record = std::move(found); });
+    return record_if_present<Record>(path);
   } catch (const SnapshotError&) {
     return std::nullopt;
   }
-  return record;
 }
 
 }  // namespace
@@ -110,6 +117,7 @@ void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manif
 void SnapshotFileWriter::add(const SnapshotOrigin& origin) { add_frame(origin); }
 
 void SnapshotFileWriter::add(const Tenant& tenant) { add_frame(tenant); }
+void SnapshotFileWriter::add(const StoreOwner& owner) { add_frame(owner); }
 
 void SnapshotFileWriter::add(const std::vector<Member>& leavers) { add_frame(leavers); }
 
@@ -155,12 +163,7 @@ SnapshotManifest read_manifest(const fs::path& directory) {
 uint64_t id_of(const SnapshotManifest& manifest) { return hash_of(encode(manifest)) | 1; }
 
 std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
-  const fs::path path = directory / kOriginName;
-  if (std::error_code error; !exists(path, error) && !error) return std::nullopt;
-  std::optional<SnapshotOrigin> origin;
-  read_frames<SnapshotOrigin>(path, [&](SnapshotOrigin&& found) { origin = std::move(found); });
-  if (!origin) refuse(path, "it ends before its record");
-  return origin;
+  return record_if_present<SnapshotOrigin>(directory / kOriginName);
 }
 
 void write_origin(const fs::path& directory, const SnapshotOrigin& origin) {
@@ -173,6 +176,14 @@ std::optional<Tenant> read_tenant(const fs::path& directory) {
 
 void write_tenant(const fs::path& directory, const Tenant& tenant) {
   write_record(directory / kTenantName, tenant);
+}
+
+std::optional<StoreOwner> read_owner(const fs::path& directory) {
+  return record_if_present<StoreOwner>(directory / kOwnerName);
+}
+
+void write_owner(const fs::path& directory, const StoreOwner& owner) {
+  write_record(directory / kOwnerName, owner);
 }
 
 std::vector<Member> read_leavers(const fs::path& directory) {

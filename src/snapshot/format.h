@@ -19,6 +19,7 @@ inline constexpr std::string_view kManifestName = "manifest";
 inline constexpr std::string_view kPartPrefix = "range-";
 inline constexpr std::string_view kOriginName = "origin";
 inline constexpr std::string_view kTenantName = "tenant";
+inline constexpr std::string_view kOwnerName = "owner";
 inline constexpr std::string_view kLeaversName = "leavers";
 
 // One range's file.
@@ -54,6 +55,7 @@ class SnapshotFileWriter {
   void add(const SnapshotManifest& manifest);
   void add(const SnapshotOrigin& origin);
   void add(const Tenant& tenant);
+  void add(const StoreOwner& owner);
   void add(const std::vector<Member>& leavers);
   void sync_if_due() { file_.sync_if_due(); }
   SnapshotPart finish();  // Syncs and closes the file.
@@ -79,6 +81,9 @@ void write_origin(const std::filesystem::path& directory, const SnapshotOrigin& 
 
 std::optional<Tenant> read_tenant(const std::filesystem::path& directory);  // If it can be read.
 void write_tenant(const std::filesystem::path& directory, const Tenant& tenant);
+
+std::optional<StoreOwner> read_owner(const std::filesystem::path& directory);
+void write_owner(const std::filesystem::path& directory, const StoreOwner& owner);
 
 // The processes that had left the store before the snapshot's instant. None if it cannot be read.
 std::vector<Member> read_leavers(const std::filesystem::path& directory);

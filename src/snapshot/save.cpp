@@ -73,6 +73,7 @@ void write_labels(const fs::path& staging, const ViewImage& view, uint64_t numbe
   write_origin(staging, {view.plan.lineage, number, is_jobs_saver,
                          is_last ? view.last_save.sealed_in.value : 0});
   if (view.plan.tenant) write_tenant(staging, *view.plan.tenant);
+  if (view.plan.owner) write_owner(staging, *view.plan.owner);
   std::vector<Member> leavers;
   for (Rank rank; rank.value < view.ranks.size(); rank = rank.next()) {
     const RankState& state = view.ranks[rank.value];

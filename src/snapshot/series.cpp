@@ -28,10 +28,6 @@ bool has_ancestor(const std::vector<Ancestor>& ancestors, Ancestor snapshot) {
   });
 }
 
-bool is_own(const SeriesEntry& entry, const Lineage& lineage) {
-  return entry.origin && entry.origin->lineage.launch == lineage.launch;
-}
-
 // Removing a partial directory that is still in use fails that save, and harms nothing else.
 bool is_abandoned(const SeriesEntry& partial, const Lineage& lineage, bool is_jobs_saver) {
   if (partial.origin) {
@@ -39,7 +35,7 @@ bool is_abandoned(const SeriesEntry& partial, const Lineage& lineage, bool is_jo
     // A claim stands until a whole snapshot says the same.
     if (partial.origin->number == 0 && theirs.batch_job == lineage.batch_job) return false;
     // A job has one saver at a time. Nobody else can tell whether it is dead or in a slow sync.
-    if (is_own(partial, lineage) && partial.origin->by_jobs_saver) return is_jobs_saver;
+    if (is_saved_by(partial, lineage.launch) && partial.origin->by_jobs_saver) return is_jobs_saver;
     if (has_ancestor(lineage.ancestors, {theirs.launch, 0})) return true;
     if (lineage.batch_job.supersedes(theirs.batch_job)) return true;
   }
@@ -89,14 +85,15 @@ void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_j
       }
       continue;
     }
-    if (!is_own(entry, lineage) && !has_ancestor(lineage.ancestors, identity_of(entry))) continue;
+    if (!is_saved_by(entry, lineage.launch) && !has_ancestor(lineage.ancestors, identity_of(entry)))
+      continue;
     const std::optional<bool> is_whole = wholeness_of(entry);
     if (!is_whole || is_linked_from(entry.path, kept)) continue;
     if (kept.size() >= series.keep) {
       discard_snapshot(entry.path);
     } else if (*is_whole) {
       kept.push_back(entry.path);
-      own_kept += is_own(entry, lineage) ? 1 : 0;
+      own_kept += is_saved_by(entry, lineage.launch) ? 1 : 0;
     }
   }
 }
@@ -138,7 +135,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
     } catch (const std::runtime_error&) {
       // Later saves may have overtaken this one, and removed it. They have all that it would have.
       const auto is_later = [&](const SeriesEntry& entry) {
-        return !entry.is_partial && entry.number > number && is_own(entry, lineage) &&
+        return !entry.is_partial && entry.number > number && is_saved_by(entry, lineage.launch) &&
                wholeness_of(entry) == true;
       };
       const std::vector<SeriesEntry> entries = list_series(series.directory);
@@ -192,9 +189,7 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
 
 bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
   return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
-    if (entry.is_partial || !entry.origin || entry.origin->lineage.launch != plan.lineage.launch) {
-      return false;
-    }
+    if (entry.is_partial || !is_saved_by(entry, plan.lineage.launch)) return false;
     const uint64_t sealed_in = entry.origin->sealed_in;
     return sealed_in > own_view.value ||
            (last.stage != LastSave::Stage::kOwed && sealed_in == last.sealed_in.value);

@@ -59,7 +59,9 @@ std::vector<SeriesEntry> list_series(const fs::path& directory) {
     if (!number) continue;
     SeriesEntry entry{*number, mark != std::string::npos, file->path()};
     try {
-      entry.origin = read_origin(entry.path);
+      std::optional<SnapshotOrigin> origin = read_origin(entry.path);
+      if (origin && !entry.is_partial) entry.owner = read_owner(entry.path);
+      entry.origin = std::move(origin);
     } catch (const SnapshotError&) {
       entry.origin_error = std::current_exception();
     }
@@ -117,7 +119,7 @@ void check_whole(const fs::path& snapshot) {
   }
 }
 
-std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {
+std::optional<SeriesEntry> newest_entry(const fs::path& directory, const SeriesSearch& search) {
   const auto pass_over = [&](const SeriesEntry& entry, std::string_view why) {
     if (search.log) search.log(fmt::format("passing over {}, {}", quoted_path(entry.path), why));
   };
@@ -131,7 +133,7 @@ std::optional<fs::path> newest_in_series(const fs::path& directory, const Series
       // One with no origin may have lost that with its other files, so it is checked first.
       check_whole(entry.path);
       if (!is_wanted()) continue;
-      if (!is_outdated(entry, entries)) return entry.path;
+      if (!is_outdated(entry, entries)) return entry;
       pass_over(entry, "which a run saved after it had been requeued");
     } catch (const BrokenSnapshot& fault) {
       if (first_fault.empty()) first_fault = fault.what();
@@ -141,6 +143,11 @@ std::optional<fs::path> newest_in_series(const fs::path& directory, const Series
   if (first_fault.empty()) return std::nullopt;
   throw SnapshotError(
       fmt::format("no snapshot in {} is whole: {}", quoted_path(directory), first_fault));
+}
+
+std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {
+  const std::optional<SeriesEntry> newest = newest_entry(directory, search);
+  return newest ? std::optional(newest->path) : std::nullopt;
 }
 
 }  // namespace holdfast::core

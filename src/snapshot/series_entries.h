@@ -14,9 +14,14 @@ struct SeriesEntry {
   uint64_t number = 0;
   bool is_partial = false;
   std::filesystem::path path;
-  std::optional<SnapshotOrigin> origin;  // Nothing if it has none, or that cannot be read.
-  std::exception_ptr origin_error;       // Set in the latter case.
+  std::optional<SnapshotOrigin> origin;  // Nothing if it has none, or `origin_error` is set.
+  std::exception_ptr origin_error;       // Why its origin or its owner cannot be read.
+  std::optional<StoreOwner> owner;       // Only if it has an origin, and is not partial.
 };
+
+inline bool is_saved_by(const SeriesEntry& entry, uint64_t launch) {
+  return entry.origin && entry.origin->lineage.launch == launch;
+}
 
 std::string series_name(uint64_t number);
 std::optional<uint64_t> series_number(std::string_view name);
@@ -44,6 +49,9 @@ struct SeriesSearch {
 
 // The newest whole snapshot there. Throws SnapshotError if a newer one cannot be read, or if the
 // only ones that may be wanted are broken.
+std::optional<SeriesEntry> newest_entry(const std::filesystem::path& directory,
+                                        const SeriesSearch& search);
+// Its path.
 std::optional<std::filesystem::path> newest_in_series(const std::filesystem::path& directory,
                                                       const SeriesSearch& search = {});
 

@@ -57,15 +57,25 @@ struct Tenant {
   HOLDFAST_FIELDS(claim, directory, batch_job)
 };
 
+// The `holdfast launch` or `holdfast run` that started a store. It is stored.
+struct StoreOwner {
+  std::string stage;         // The same in each run of the batch job. Empty for `run`.
+  std::string turn;          // Different each time that either command is run.
+  bool is_main = false;      // The store is in the job's own HOLDFAST_DIR.
+  bool is_presumed = false;  // This may be wrong if that launch was killed.
+  HOLDFAST_FIELDS(stage, turn, is_main, is_presumed)
+};
+
 // Rank 0 decides this at the launch, for all ranks and for their restarts.
 struct SavePlan {
   SeriesOptions series;
   Lineage lineage;
   RestoreSource source;
   std::optional<Tenant> tenant;  // If it saves itself.
+  std::optional<StoreOwner> owner;
   // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
   std::vector<MemoryShare> memory_shares;
-  HOLDFAST_FIELDS(series, lineage, source, tenant, memory_shares)
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares)
 };
 
 // How far a job that saves itself has come with its last snapshot.

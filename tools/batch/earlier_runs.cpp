@@ -3,11 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
-#include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
+#include "tools/batch/snapshot_owners.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"
 
@@ -46,40 +45,11 @@ void write_stage(const fs::path& path, const Stage& stage) {
   }
 }
 
-// Latest first. The series of the last run comes last, as that run may have yet to save.
-std::vector<std::string> series_of(const Stage& stage) {
-  std::vector<std::string> all;
-  const auto add = [&](const std::string& series) {
-    if (std::ranges::count(all, series) == 0) all.push_back(series);
-  };
-  for (const RunPlaces& run : stage.runs) {
-    for (const auto& noted : core::noted_series(run.notes)) add(noted.second);
-    if (&run != &stage.runs.front()) add(run.series);
-  }
-  add(stage.runs.front().series);
-  return all;
-}
-
-std::optional<fs::path> newest_of(const Stage& stage, const core::SeriesSearch& search) {
+std::optional<core::SeriesEntry> newest_of(const Stage& stage, const core::SeriesSearch& search) {
   for (const std::string& series : series_of(stage)) {
-    if (auto newest = core::newest_in_series(series, search)) return newest;
+    if (auto newest = core::newest_entry(series, search)) return newest;
   }
   return std::nullopt;
-}
-
-// In the same series, and in the same run if the store knew its batch job, which a wrapper may
-// hide. The snapshot must have an origin.
-bool began_before(const RunPlaces& run, const core::SeriesEntry& snapshot) {
-  std::error_code ignored;
-  const core::BatchJob& job = snapshot.origin->lineage.batch_job;
-  return (job.id.empty() || job.run == run.run) && run.newest_before < snapshot.number &&
-         equivalent(snapshot.path.parent_path(), run.series, ignored);
-}
-
-bool precedes(const core::SeriesEntry& snapshot, const RunPlaces& run) {
-  std::error_code ignored;
-  return snapshot.number <= run.newest_before &&
-         equivalent(snapshot.path.parent_path(), run.series, ignored);
 }
 
 uint64_t newest_whole_number(const fs::path& series) {
@@ -91,6 +61,69 @@ uint64_t newest_whole_number(const fs::path& series) {
 std::optional<uint64_t> read_old_mark(const fs::path& file) {
   if (!exists(file)) return std::nullopt;
   return core::series_number(fs::path(read_file(file)).filename().native()).value_or(0);
+}
+
+// The newest snapshot that the stage has saved since it last ended. One that had ended begins new
+// work, as in a script's loop.
+std::optional<core::SeriesEntry> interrupted_work(const Stage& stage,
+                                                  const SnapshotOwners& owners) {
+  const RunPlaces& first = stage.runs.at(stage.tries - 1);
+  const auto is_of_this_work = [&](const core::SeriesEntry& entry) {
+    return entry.origin && owners.turn_of(entry).stage == &stage && !precedes(entry, first);
+  };
+  try {
+    return stage.tries > 1 ? newest_of(stage, {is_of_this_work}) : std::nullopt;
+  } catch (const core::SnapshotError&) {
+    return std::nullopt;  // The search among all stages' snapshots reports it.
+  }
+}
+
+// The script may have gone on to the stage's next turn if its command has changed, or if its
+// program had closed the store. But a program may also close as it is told to end, as `serve` does.
+void demand_same_work(const SnapshotOwners::Turn& saver, const core::SeriesEntry& work,
+                      const fs::path& newer) {
+  const bool is_same_command = saver.run->command == saver.stage->runs.front().command;
+  if (is_same_command && (work.origin->sealed_in == 0 || saver.run->has_members)) return;
+  throw std::runtime_error(fmt::format(
+      "the job has been requeued, and this launch may be meant to carry on from its own {:?}, or "
+      "to begin new work from {:?}; submit the job again with the right one in HOLDFAST_RESTORE, "
+      "and have the script skip finished stages, or give each turn of a loop its own --stage",
+      work.path.native(), newer.native()));
+}
+
+using NewsLog = std::function<void(std::string_view)>;
+
+std::optional<core::SeriesEntry> newest_of_job(const Stage& stage, const SnapshotOwners& owners,
+                                               const NewsLog& log) {
+  const auto is_jobs = [&](const core::SeriesEntry& entry) { return owners.is_of_job(entry); };
+  std::optional<core::SeriesEntry> newest = newest_of(stage, {is_jobs, log});
+  if (!newest) return {};
+  const std::optional<core::SeriesEntry> work = interrupted_work(stage, owners);
+  if (!work) return newest;
+  const auto has_work = [&](const core::SeriesEntry& entry) {
+    return entry.path == work->path || (is_jobs(entry) && core::descends_from(entry, *work));
+  };
+  if (has_work(*newest)) return newest;
+  demand_same_work(owners.turn_of(*work), *work, newest->path);
+  log(fmt::format("passing over {:?}, which lacks this stage's interrupted work",
+                  newest->path.native()));
+  return newest_of(stage, {has_work}).value_or(*work);
+}
+
+std::optional<core::SeriesEntry> newest_of_stage(const Stage& stage, const SnapshotOwners& owners,
+                                                 const NewsLog& log) {
+  const auto may_be_own = [&](const core::SeriesEntry& entry) {
+    return owners.is_of(stage, entry) != SnapshotOwners::Answer::kNo;
+  };
+  std::optional<core::SeriesEntry> newest = newest_of(stage, {may_be_own, log});
+  if (!newest || owners.is_of(stage, *newest) == SnapshotOwners::Answer::kYes) return newest;
+  throw std::runtime_error(fmt::format(
+      "the job has been requeued, and {:?} may be this stage's snapshot or another store's; submit "
+      "the job again, with that snapshot in HOLDFAST_RESTORE where it is wanted. To avoid this, "
+      "give each launch a --stage NAME and each other store its own HOLDFAST_SNAPSHOT_DIR, and "
+      "have "
+      "wrappers pass on all HOLDFAST_ variables",
+      newest->path.native()));
 }
 
 }  // namespace
@@ -123,92 +156,27 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::
 }
 
 void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& restore) {
+  const SnapshotOwners owners(folder_, stages_, job_.id, old_mark_);
   for (const size_t index : doubtful_stages(stages_, invocation, job_.run)) {
     Stage& stage = stages_[index];
     const auto is_its_own = [&](const core::SeriesEntry& entry) {
-      return saver_of(entry) == &stage;
+      return owners.turn_of(entry).stage == &stage;
     };
-    const std::optional<fs::path> newest = newest_of(stage, {is_its_own});
+    const std::optional<core::SeriesEntry> newest = newest_of(stage, {is_its_own});
     if (!newest) continue;
     std::error_code ignored;
-    if (!equivalent(restore, newest->parent_path(), ignored) &&
-        !equivalent(restore, *newest, ignored)) {
+    if (!equivalent(restore, newest->path.parent_path(), ignored) &&
+        !equivalent(restore, newest->path, ignored)) {
       throw std::runtime_error(fmt::format(
           "the job has been requeued, and this launch may or may not be meant to carry on the one "
           "that saved {:?}; give each launch of the script a --stage NAME that is the same in "
           "every run, and submit it again, with that snapshot in HOLDFAST_RESTORE where it is "
           "wanted",
-          newest->native()));
+          newest->path.native()));
     }
     stage.has_ended = true;  // The script itself passes its data on.
     store(stage);
   }
-}
-
-// A store leaves no note if that finds no room, if the program names a directory itself, or if a
-// wrapper passes on only the manual's variables. Its
-// launch is then the last that began before the save. But if that has noted a store, this is
-// another that it opened on the side.
-const Stage* EarlierRuns::saver_of(const core::SeriesEntry& entry) const {
-  if (!entry.origin) return heir_of(entry);
-  const core::Lineage& lineage = entry.origin->lineage;
-  const Stage* saver = nullptr;
-  const bool may_be_ours = lineage.batch_job.id == job_.id || lineage.batch_job.id.empty();
-  std::pair<uint32_t, uint32_t> latest;
-  for (const Stage& stage : stages_) {
-    for (const RunPlaces& run : stage.runs) {
-      const auto noted = core::noted_series(run.notes);
-      if (std::ranges::count(noted | std::views::keys, lineage.launch) > 0) return &stage;
-      if (may_be_ours && began_before(run, entry) && std::pair(run.run, run.turn) >= latest) {
-        saver = noted.empty() ? &stage : nullptr;
-        latest = {run.run, run.turn};
-      }
-    }
-  }
-  return saver;
-}
-
-// What the job saved under the last release goes to the first stage since that has used its series.
-const Stage* EarlierRuns::heir_of(const core::SeriesEntry& old) const {
-  if (!old_mark_ || old.number <= *old_mark_) return nullptr;
-  const auto holds_it = [&](const std::string& series) {
-    std::error_code ignored;
-    return equivalent(old.path.parent_path(), series, ignored);
-  };
-  const auto heir = std::ranges::find_if(
-      stages_, [&](const Stage& stage) { return std::ranges::any_of(series_of(stage), holds_it); });
-  return heir != stages_.end() ? &*heir : nullptr;
-}
-
-// A stage that had ended begins new work, as in a script's loop.
-std::optional<core::SeriesEntry> EarlierRuns::interrupted_work() const {
-  const RunPlaces& first = own().runs.at(own().tries - 1);
-  std::optional<core::SeriesEntry> last_tried;
-  const auto is_of_this_work = [&](const core::SeriesEntry& entry) {
-    if (!entry.origin || saver_of(entry) != &own() || precedes(entry, first)) return false;
-    last_tried = entry;
-    return true;
-  };
-  try {
-    return own().tries > 1 && newest_of(own(), {is_of_this_work}) ? last_tried : std::nullopt;
-  } catch (const core::SnapshotError&) {
-    return std::nullopt;  // The search among all stages' snapshots reports it.
-  }
-}
-
-// The script may have gone on to the stage's next turn if its command has changed, or if its
-// program had closed the store. But a program may also close as it is told to end, as `serve` does.
-void EarlierRuns::demand_same_work(const core::SeriesEntry& work, const fs::path& newer) const {
-  const auto saver = std::ranges::find_if(
-      own().runs, [&](const RunPlaces& run) { return began_before(run, work); });
-  const bool is_same_command =
-      saver != own().runs.end() && saver->command == own().runs.front().command;
-  if (is_same_command && (work.origin->sealed_in == 0 || saver->has_members)) return;
-  throw std::runtime_error(fmt::format(
-      "the job has been requeued, and this launch may be meant to carry on from its own {:?}, or "
-      "to begin new work from {:?}; submit the job again with the right one in HOLDFAST_RESTORE, "
-      "and have the script skip finished stages, or give each turn of a loop its own --stage",
-      work.path.native(), newer.native()));
 }
 
 fs::path EarlierRuns::file_of(const Stage& stage) const {
@@ -225,35 +193,29 @@ void note_success(const fs::path& stage_file) {
   }
 }
 
+core::RunningLaunch EarlierRuns::launch() const {
+  return {job_, key_of(own().invocation, job_.id), turn_name(own().runs.front())};
+}
+
+void EarlierRuns::note_exit(bool have_ranks_ended) const {
+  const RunPlaces& run = own().runs.front();
+  try {
+    const LaunchExit exit{have_ranks_ended, have_ranks_ended ? newest_whole_number(run.series) : 0};
+    write_file(exit_file(folder_, run), core::encode(exit));
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): as if it had been killed.
+  }
+}
+
 std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
                                                      std::vector<std::string>& news) const {
   for (const std::string& series : series_of(own())) {
     if (fs::exists(series)) core::claim_series(series, job_);
   }
-  const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    if (const Stage* saver = saver_of(entry)) return chained || saver == &own();
-    if (!entry.origin || entry.origin->lineage.batch_job.id != job_.id) return false;
-    if (chained) return true;  // As of an `srun` between two stages.
-    // The list of stages may have found no room either, or may have been removed.
-    const auto rules_out = [&](const RunPlaces& run) {
-      return began_before(run, entry) || (run.run == 1 && precedes(entry, run));
-    };
-    return std::ranges::none_of(
-        stages_, [&](const Stage& stage) { return std::ranges::any_of(stage.runs, rules_out); });
-  };
+  const SnapshotOwners owners(folder_, stages_, job_.id, old_mark_);
   const auto log = [&](std::string_view line) { news.emplace_back(line); };
-  std::optional<fs::path> newest = newest_of(own(), {is_its_own, log});
-  const std::optional<core::SeriesEntry> work = chained ? interrupted_work() : std::nullopt;
-  if (!newest || !work) return newest;
-  const auto has_work = [&](const core::SeriesEntry& entry) {
-    return entry.path == work->path || (is_its_own(entry) && core::descends_from(entry, *work));
-  };
-  std::optional<fs::path> with_work = newest_of(own(), {has_work});
-  if (with_work == newest) return newest;
-  demand_same_work(*work, *newest);
-  log(fmt::format("passing over {:?}, which lacks this stage's interrupted work",
-                  newest->native()));
-  return with_work;
+  const std::optional<core::SeriesEntry> newest =
+      chained ? newest_of_job(own(), owners, log) : newest_of_stage(own(), owners, log);
+  return newest ? std::optional(newest->path) : std::nullopt;
 }
 
 }  // namespace holdfast::tools

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "directory/launcher_marks.h"
 #include "snapshot/series_entries.h"
 #include "tools/batch/roster.h"
 #include "tools/batch/stages.h"
@@ -20,7 +21,7 @@ class EarlierRuns {
     std::filesystem::path series;
     std::filesystem::path restore;  // The script's HOLDFAST_RESTORE.
     std::filesystem::path notes;    // The folder in which its stores are to leave theirs.
-    // The last release recorded no origins, and noted here which snapshot was there before the job.
+    // e3f1ec6 recorded no origins, and noted here which snapshot was there before the job.
     std::filesystem::path old_mark;
   };
 
@@ -30,22 +31,21 @@ class EarlierRuns {
               const Invocation& invocation, const Orders& orders, const Places& places);
 
   [[nodiscard]] const std::string& notes() const { return own().runs.front().notes; }
+  [[nodiscard]] core::RunningLaunch launch() const;
   [[nodiscard]] std::filesystem::path stage_file() const { return file_of(own()); }
 
   // The newest snapshot that an earlier run has saved. That of another stage counts only if the
-  // stages are `chained`, and if it has this stage's interrupted work; it throws if that is in
-  // doubt. It claims each series of the stage, and adds to `news` what it passes over.
+  // stages are `chained`, and if it has this stage's interrupted work. It throws if any of that is
+  // in doubt. It claims each series of the stage, and adds to `news` what it passes over.
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
                                                        std::vector<std::string>& news) const;
+
+  // Tells later runs that this launch was not killed. See LaunchExit.
+  void note_exit(bool have_ranks_ended) const;
 
  private:
   [[nodiscard]] const Stage& own() const { return stages_[index_]; }
   void rule_out_doubt(const Invocation& invocation, const std::filesystem::path& restore);
-  // The stage whose launch saved it, if that is on record.
-  [[nodiscard]] const Stage* saver_of(const core::SeriesEntry& entry) const;
-  [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
-  [[nodiscard]] std::optional<core::SeriesEntry> interrupted_work() const;
-  void demand_same_work(const core::SeriesEntry& work, const std::filesystem::path& newer) const;
   [[nodiscard]] std::filesystem::path file_of(const Stage& stage) const;
   void store(const Stage& stage) const;
 

@@ -126,6 +126,21 @@ Invocation invocation_of(const Orders& orders, const std::string& series) {
       .command = fmt::format("{:?} {}", std::filesystem::current_path().native(), orders.command)};
 }
 
+void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& runs,
+                          JobDirectory& made) {
+  core::claim_series(made.series, launch.job);
+  if (const auto newest = runs.newest_snapshot(launch.is_chained, made.news)) {
+    made.environment[core::kRestoreVariable] = *newest;
+    made.environment[core::kLaunchResumeVariable] = *newest;
+    made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
+  } else {
+    made.news.push_back(
+        fmt::format("the job has been requeued, but this stage has saved no snapshot in {:?}; it "
+                    "starts from the beginning",
+                    made.series));
+  }
+}
+
 }  // namespace
 
 JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders) {
@@ -138,7 +153,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   core::refuse_misspelt_settings(may_have_options, environ);
   const std::string named = variable("HOLDFAST_DIR");
   const fs::path parent = fs::absolute(named.empty() ? variable("SLURM_SUBMIT_DIR") : named);
-  JobDirectory made{.run_name = job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id};
+  JobDirectory made{.run_name = run_name(job)};
   made.path = named.empty() ? parent / ("holdfast-" + made.run_name) : parent;
   make_own_directory(made.path);
   made.claim.emplace(claim_for_launch(made.run_name));
@@ -162,36 +177,38 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
   const std::string restore = variable(core::kRestoreVariable);
-  const EarlierRuns runs(
+  const EarlierRuns& runs = made.runs.emplace(
       made.lasting, job, orders.submitted,
       invocation_of(orders, is_default ? "" : series.directory), orders,
       EarlierRuns::Places{series.directory, restore, made.path, within / "earlier-snapshot"});
   made.series = series.directory;
   made.stage_file = runs.stage_file();
+  core::RunningLaunch launch = runs.launch();
+  launch.is_chained = core::is_same_place(restore, series.directory);
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {core::kLaunchDirVariable, made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
                       {core::kLaunchSeriesVariable, series.directory},
                       {core::kLaunchNotesVariable, runs.notes()},
+                      {core::kLaunchStageVariable, launch.stage},
+                      {core::kLaunchTurnVariable, launch.turn},
                       {core::kLaunchResumeVariable, ""},
                       {core::kUsersRestoreVariable, restore}};
   made.environment.merge(core::changes_for_own_job(core::process_environment));
-  if (job.run == 1) return made;
-
-  core::claim_series(series.directory, job);
-  std::error_code ignored;
-  const bool chained = fs::equivalent(restore, series.directory, ignored);
-  if (const auto newest = runs.newest_snapshot(chained, made.news)) {
-    made.environment[core::kRestoreVariable] = made.environment[core::kLaunchResumeVariable] =
-        *newest;
-    made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
-  } else {
-    made.news.push_back(
-        fmt::format("the job has been requeued, but this stage has saved no snapshot in {:?}; it "
-                    "starts from the beginning",
-                    series.directory));
+  try {
+    if (job.run > 1) resume_after_requeue(launch, runs, made);
+  } catch (const std::exception&) {
+    runs.note_exit(true);
+    throw;
   }
+  core::LauncherMarks(made.path).mark_running(launch);
   return made;
+}
+
+void leave_job_directory(const std::filesystem::path& path, const EarlierRuns& runs,
+                         bool have_ranks_ended) {
+  core::LauncherMarks(path).forget_running();
+  runs.note_exit(have_ranks_ended);
 }
 
 }  // namespace holdfast::tools

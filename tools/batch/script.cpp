@@ -71,21 +71,27 @@ class Script {
     // submitted it, and then that name must not be used.
     orders_.job = id;
     if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
-    const std::optional<JobStatus> status = ask_status(orders_.job);
-    if (status) {
-      correct_restart_count(*status);
-      orders_.submitted = status->submitted;
+    first_status_ = ask_status(orders_.job);
+    if (first_status_) {
+      correct_restart_count(*first_status_);
+      orders_.submitted = first_status_->submitted;
     }
     orders_.is_script = variable("SLURM_TASK_PID") == std::to_string(getpid());
     input_ = peek_at_input();
     read_allocation();
     prepare_directory(id);
-    leave_out_lost_nodes();
-    leave_out(taken_out_by_slurm(status));
-    if (variable("HOLDFAST_TOPOLOGY").empty()) read_partition_topology();
   }
 
+  ~Script() {
+    if (runs_) leave_job_directory(directory_, *runs_, !ranks_may_live_on_);
+  }
+  Script(const Script&) = delete;
+  Script& operator=(const Script&) = delete;
+
   int run() {
+    leave_out_lost_nodes();
+    leave_out(taken_out_by_slurm(first_status_));
+    if (variable("HOLDFAST_TOPOLOGY").empty()) read_partition_topology();
     relay_.follow(directory_ / "launch.out");
     std::optional<Roster> roster;
     while (!roster) roster = start_step();
@@ -156,6 +162,7 @@ class Script {
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
     orders_.stage_file = prepared.stage_file;
+    runs_ = std::move(prepared.runs);
     claim_ = std::move(prepared.claim);
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
@@ -316,7 +323,8 @@ class Script {
       const int signal = interrupts.take();
       if (signal == SIGINT) interrupt();
       if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGINT;
-      if (is_ended_by_slurm(signal == SIGTERM)) return 128 + SIGTERM;
+      ranks_may_live_on_ = is_ended_by_slurm(signal == SIGTERM);
+      if (ranks_may_live_on_) return 128 + SIGTERM;
       if (srun_ && srun_->exit_code()) {
         say("{}", srun_->output());
         return *srun_->exit_code();
@@ -374,6 +382,9 @@ class Script {
   // wait until the step runs.
   Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
+  std::optional<JobStatus> first_status_;
+  std::optional<EarlierRuns> runs_;
+  bool ranks_may_live_on_ = false;  // They have KillWait in which to save.
   ScriptInput input_;
   std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
   std::vector<std::string> left_out_;

@@ -1,6 +1,41 @@
 #include "tools/batch/stages.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "directory/launcher_marks.h"
+#include "wire/codec.h"
+
 namespace holdfast::tools {
+
+std::string key_of(const Invocation& invocation, const std::string& job) {
+  return fmt::format("{}-{:016x}-{}", invocation.name.empty() ? "call" : "name",
+                     core::hash_of(core::encode(invocation)), job);
+}
+
+bool is_key_of_unnamed(std::string_view key) { return key.starts_with("call"); }
+
+std::string turn_name(const RunPlaces& run) { return std::filesystem::path(run.notes).stem(); }
+
+std::string run_name(const core::BatchJob& job) {
+  return job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id;
+}
+
+// The series of the last run comes last, as that run may have yet to save.
+std::vector<std::string> series_of(const Stage& stage) {
+  std::vector<std::string> all;
+  const auto add = [&](const std::string& series) {
+    if (std::ranges::count(all, series) == 0) all.push_back(series);
+  };
+  for (const RunPlaces& run : stage.runs) {
+    for (const auto& noted : core::noted_series(run.notes)) add(noted.second);
+    if (&run != &stage.runs.front()) add(run.series);
+  }
+  add(stage.runs.front().series);
+  return all;
+}
 
 std::optional<size_t> find_stage(std::span<const Stage> stages, const Invocation& invocation,
                                  uint32_t run) {

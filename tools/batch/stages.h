@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "wire/batch_job.h"
 
 // A stage is one `holdfast launch` of a batch script. After a requeue a launch carries on only the
 // stage that was called just as it is. Likeness proves nothing, as a script may skip or add stages.
@@ -42,6 +43,17 @@ struct Stage {
   uint32_t tries = 0;           // How many of `runs` are at the same work: all since it last ended.
   HOLDFAST_FIELDS(file, last_run, invocation, has_ended, runs, submitted, tries)
 };
+
+// What snapshots record of a stage of that batch job, and of one run of it.
+std::string key_of(const Invocation& invocation, const std::string& job);
+bool is_key_of_unnamed(std::string_view key);
+std::string turn_name(const RunPlaces& run);
+
+// JOBID, or JOBID.N after N requeues.
+std::string run_name(const core::BatchJob& job);
+
+// Each series in which the stage may have saved, latest first.
+std::vector<std::string> series_of(const Stage& stage);
 
 // The index of the stage that a launch in `run` carries on. Nothing if it begins a new one.
 std::optional<size_t> find_stage(std::span<const Stage> stages, const Invocation& invocation,

@@ -60,9 +60,11 @@ DeadStoreWatch::Ranks ranks_to_watch(const Roster& roster, const Evidence& evide
     for (const uint32_t rank : slot.ranks) {
       if (evidence.nodes.at(slot.node) == NodeHealth::kGone) {
         ranks.gone.insert(rank);
-      } else if (std::ranges::count(slot.done, rank) > 0 ||
-                 evidence.exit_codes.contains({false, rank, slot.moves})) {
-        ranks.ended.insert(rank);
+      } else if (const Ending ending{false, rank, slot.moves};
+                 evidence.exit_codes.contains(ending)) {
+        ranks.ended[rank] = static_cast<int>(evidence.exit_codes.at(ending));
+      } else if (std::ranges::count(slot.done, rank) > 0) {
+        ranks.ended[rank] = 0;
       } else if (evidence.nodes.at(slot.node) == NodeHealth::kSilent) {
         ranks.silent.insert(rank);
       }

@@ -1,6 +1,7 @@
 #include "tools/launcher/dead_store.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "directory/answering_ranks.h"
 #include "directory/restart_notes.h"
@@ -29,9 +30,18 @@ bool has_failed_to_start(const core::Directory& directory) {
   return meeting && !meeting->failure.empty();
 }
 
+// A few ranks that were given up get another life, so that the others can resume. If most were, the
+// program itself keeps failing. A kill from outside says nothing about it.
+bool are_most_given_up(const DeadStoreWatch::Ranks& ranks) {
+  const auto has_failed = [](const auto& ended) {
+    return ended.second != 0 && ended.second != 128 + SIGKILL && ended.second != 128 + SIGTERM;
+  };
+  return std::ranges::count_if(ranks.ended, has_failed) > ranks.size / 2;
+}
+
 bool can_resume(const core::SavePlan& plan) {
   const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    return entry.origin && entry.origin->lineage.launch == plan.lineage.launch;
+    return core::is_saved_by(entry, plan.lineage.launch);
   };
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
@@ -159,8 +169,12 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   const Census census = take_census(notes, ranks, unsettled);
   const auto is_watched = [&](Rank rank) { return !ranks.silent.contains(rank.value); };
   notes.note_held_up(census.has_waiters && std::ranges::any_of(census.running, is_watched));
-  const bool revives =
-      !census.absent.empty() && revived_in_ != job->launch().value && !has_failed_to_start(files);
+  const bool is_hopeless = are_most_given_up(ranks);
+  if (is_hopeless && census.running.empty()) {
+    core::LauncherMarks(directory).mark_lost(job->launch().value);
+  }
+  const bool revives = !is_hopeless && !census.absent.empty() &&
+                       revived_in_ != job->launch().value && !has_failed_to_start(files);
   if (census.running.empty() && !(revives && census.has_waiters)) return false;
   if (census.has_waiters && !census.have_all_died) return false;
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -19,9 +20,9 @@ class DeadStoreWatch {
  public:
   struct Ranks {
     uint32_t size = 0;
-    std::set<uint32_t> ended;   // They have exited, and were not restarted.
-    std::set<uint32_t> gone;    // They have no node, so cannot be.
-    std::set<uint32_t> silent;  // Their node may never report their end.
+    std::map<uint32_t, int> ended;  // Exited and not restarted, with a code as a shell gives it.
+    std::set<uint32_t> gone;        // They have no node, so cannot be.
+    std::set<uint32_t> silent;      // Their node may never report their end.
   };
 
   // It may take seconds while ranks are being restarted. True if it has given a store up.

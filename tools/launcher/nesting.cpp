@@ -3,6 +3,10 @@
 #include <set>
 
 #include "config/launch_variables.h"
+#include "config/options.h"
+#include "config/store_owner.h"
+#include "directory/launcher_marks.h"
+#include "snapshot/writer.h"
 #include "tools/launcher/job_view.h"
 #include "tools/system/process_tree.h"
 #include "tools/system/say.h"
@@ -81,6 +85,15 @@ Changes changes_for_new_job(const std::filesystem::path& directory) {
   leave_series(told, outer, variable, changes);
   if (!is_same(used, told)) leave_series(used, outer, variable, changes);
   return changes;
+}
+
+void become_owner(const std::filesystem::path& directory, Changes& changes) {
+  const core::Environment variable = [&](const char* name) {
+    return changes.contains(name) ? changes.at(name) : core::process_environment(name);
+  };
+  if (core::find_store_owner(variable, core::system_job_of(variable), directory)) return;
+  core::LauncherMarks(directory).forget_running();
+  changes[core::kLaunchTurnVariable] = "run-" + core::unique_suffix();
 }
 
 }  // namespace holdfast::tools
