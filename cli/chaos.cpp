@@ -79,6 +79,10 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
   app.add_option("--skew", plan.skew, "Zipf exponent of the ledger calls; 0 is uniform");
   app.add_option("--blocks", plan.block_bytes, "Bytes in blocks, such as 8GiB")
       ->transform(CLI::AsSizeValue(true));
+  app.add_option("--fill-to", plan.fill_to_bytes,
+                 "After the faults, store more until the blocks have so many bytes; then audit")
+      ->transform(CLI::AsSizeValue(true))
+      ->default_str("");
   app.add_option("--largest-block", plan.largest_block, "Blocks range from 64 KiB to this")
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--storing-rate", plan.storing_rate, "Bytes of them a second that the job stores")

@@ -17,7 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faul
                                                 beyond_promises, seconds, seed, ledger_per_rank,
                                                 rate, skew, block_bytes, largest_block, block_rate,
                                                 storing_rate, probe_rate, sample, start_at, costs,
-                                                is_acceptance, bursts, burst_blocks, guests)
+                                                is_acceptance, bursts, burst_blocks, guests,
+                                                fill_to_bytes)
 
 namespace {
 
@@ -32,6 +33,12 @@ void require(bool condition, const std::string& rule) {
   if (!condition) throw std::invalid_argument(rule);
 }
 
+uint64_t blocks_in(uint64_t bytes, uint64_t largest_block) {
+  const double spread = static_cast<double>(largest_block) / kSmallestBlock;
+  const double mean = kSmallestBlock * (spread - 1) / std::log(spread);
+  return 1 + static_cast<uint64_t>(static_cast<double>(bytes) / mean);
+}
+
 }  // namespace
 
 void Plan::validate() const {
@@ -43,7 +50,9 @@ void Plan::validate() const {
   require(skew >= 0 && skew <= 10, "the skew is from 0 to 10");
   require(ledger_per_rank >= 1 && ledger_per_rank <= 1'000'000'000 / shape.ranks(),
           "the ledger has from one entry for each rank to 1,000,000,000 in all");
-  require(storing_rate > 0 && block_bytes / storing_rate < 3000,
+  require(fill_to_bytes == 0 || fill_to_bytes > block_bytes,
+          "--fill-to includes --blocks, so it must be larger");
+  require(storing_rate > 0 && (block_bytes + fill_bytes()) / storing_rate < 3000,
           "storing the blocks would take an hour; raise --storing-rate");
   require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,
           "the largest block is over 64 KiB and at most 64 MiB");
@@ -82,19 +91,21 @@ WorkloadOptions Plan::ledger() const {
 }
 
 WorkloadOptions Plan::blocks() const {
-  const double spread = static_cast<double>(largest_block) / kSmallestBlock;
-  const double mean = kSmallestBlock * (spread - 1) / std::log(spread);
   return {.prefix = "block/",
-          .keys = 1 + static_cast<uint64_t>(static_cast<double>(block_bytes) / mean),
+          .keys = blocks_in(block_bytes, largest_block),
           .skew = 0,
           .mix = {.get = 50, .put = 50},
           .min_value_bytes = kSmallestBlock,
           .max_value_bytes = largest_block};
 }
 
-Duration Plan::storing_time() const {
+uint64_t Plan::fill_blocks() const {
+  return fill_bytes() > 0 ? blocks_in(fill_bytes(), largest_block) : 0;
+}
+
+Duration Plan::storing_time(uint64_t bytes) const {
   return Duration(
-      std::llround(1e6 * static_cast<double>(block_bytes) / static_cast<double>(storing_rate)));
+      std::llround(1e6 * static_cast<double>(bytes) / static_cast<double>(storing_rate)));
 }
 
 WorkloadOptions Plan::hot() const {
@@ -124,8 +135,8 @@ bool Plan::records(std::string_view key) const {
 }
 
 uint64_t Plan::audited_keys() const {
-  return ledger().keys + (has_blocks() ? blocks().keys : 0) + hot().keys + hot().counters +
-         shape.ranks() + shape.nodes;
+  return ledger().keys + (has_blocks() ? blocks().keys : 0) + fill_blocks() + hot().keys +
+         hot().counters + shape.ranks() + shape.nodes;
 }
 
 std::string to_json_text(const Plan& plan) { return nlohmann::json(plan).dump(); }

@@ -28,8 +28,10 @@ struct Plan {
   double skew = 0.99;
   uint64_t block_bytes = uint64_t{64} << 20;   // In the whole job, one copy.
   uint64_t largest_block = uint64_t{8} << 20;  // Also the size of those of "saturate".
+  uint64_t fill_to_bytes = 0;  // If set, more blocks are stored between the load and the audit.
   double block_rate = 0.05;
-  // Bytes of blocks a second that the whole job stores before the load. The default suits one host.
+  // Bytes of blocks a second that the whole job stores outside the load. The default suits one
+  // host.
   uint64_t storing_rate = uint64_t{512} << 20;
 
   std::vector<double> bursts;  // The seconds at which every rank rewrites blocks,
@@ -52,7 +54,11 @@ struct Plan {
   [[nodiscard]] WorkloadOptions ledger() const;
   [[nodiscard]] WorkloadOptions blocks() const;
   [[nodiscard]] WorkloadOptions hot() const;
-  [[nodiscard]] Duration storing_time() const;
+  [[nodiscard]] uint64_t fill_bytes() const {
+    return fill_to_bytes > 0 ? fill_to_bytes - block_bytes : 0;
+  }
+  [[nodiscard]] uint64_t fill_blocks() const;  // Their numbers follow those of blocks().
+  [[nodiscard]] Duration storing_time(uint64_t bytes) const;
   [[nodiscard]] bool has_blocks() const { return block_bytes > 0; }
   [[nodiscard]] double hot_rate() const;  // Of one rank.
   [[nodiscard]] bool records(std::string_view key) const;

@@ -56,7 +56,7 @@ void gather(const RunFiles& files, const Script& script, std::span<const core::R
       if (!fs::exists(file)) continue;
       const core::Stats last = add_samples(file, life.value == 0, timeline);
       timeline.count_events(last.events);
-      if (life.value < deaths) timeline.lost_bytes += last.data_bytes;
+      if (life.value < deaths) timeline.lost_bytes += last.data_bytes + last.blocks.fragment_bytes;
     }
   }
 }

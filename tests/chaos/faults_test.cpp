@@ -53,6 +53,14 @@ TEST(Faults, GuestsFinishABurstBesideASlowNode) {
   EXPECT_GE(bursts[0].bytes, uint64_t{10} << 16);
 }
 
+TEST(Faults, TheStoreIsFilledAfterTheLoadAndAllOfItIsAudited) {
+  Plan plan = small_plan({}, 0.5);
+  plan.largest_block = 256 << 10;
+  plan.block_bytes = 1 << 20;
+  plan.fill_to_bytes = 20 << 20;
+  EXPECT_NEAR(survive(plan).timeline.findings.audited_bytes, plan.fill_to_bytes, 5 << 20);
+}
+
 class DroppedPackets : public testing::Test {
   void SetUp() override {
     if (const auto obstacle = Network::why_unavailable()) GTEST_SKIP() << *obstacle;

@@ -11,21 +11,24 @@ using namespace std::chrono_literals;
 
 // These go to different ranges and share no packets, so more would only queue on slow links.
 constexpr size_t kGetsInFlight = 4;
+constexpr uint64_t kBlocksInAuditShare = 16;
 constexpr Duration kAuditPatience = 30s;
 
 }  // namespace
 
-void Worker::audit() {
+void Worker::fill_and_audit() {
   // By then every rank's last call has ended.
   caller_.work_until(start_ + plan_.length() + Limits{}.call);
-  const auto draw = [&](std::string_view counter, uint64_t shares) -> uint64_t {
-    const auto number = audit_failed_ ? 0 : take_number(counter, wall_time() + kAuditPatience);
-    audit_failed_ |= number == 0;
-    return static_cast<uint64_t>(number) <= shares ? number : 0;
-  };
+  for (const uint64_t block : fill()) audit_and_count(blocks_.key(block), 1);
 
-  while (const uint64_t share = draw("audit", plan_.shape.ranks())) {
-    audit_share({static_cast<uint32_t>(share - 1)});
+  // Small shares let the other ranks take over the work of those on a slow machine.
+  const uint64_t ranges = plan_.shape.ranks();
+  const uint64_t shares_per_range = 1 + plan_.blocks().keys / ranges / kBlocksInAuditShare;
+  while (const std::optional<uint64_t> share = draw_share("audit", ranges * shares_per_range)) {
+    audit_beside_ledger(*share, ranges * shares_per_range);
+    if (*share % shares_per_range == 0) {
+      audit_ledger({static_cast<uint32_t>(*share / shares_per_range)});
+    }
   }
 
   // The history checks the answers for the keys that it holds. For the others, the writers left
@@ -33,23 +36,36 @@ void Worker::audit() {
   if (plan_.sample == 1) return;
   const auto notes = tools::files_below(files_.directory, {kAcknowledgedExtension});
   const std::string counter = fmt::format("audit/{}", notes.front().stem().string());
-  while (const uint64_t share = draw(counter, notes.size())) audit_writes(notes[share - 1]);
+  while (const auto share = draw_share(counter, notes.size())) audit_writes(notes[*share]);
 }
 
-// One range's ledger entries, and as large a part of the other keys.
-void Worker::audit_share(core::RangeId range) {
-  const auto count = [&](const Response& response) {
-    ++caller_.findings().audited_keys;
-    caller_.findings().audited_bytes += response.value.size;
-  };
-  const uint64_t others = plan_.audited_keys() - plan_.ledger().keys;
-  for (uint64_t index = range.value; index < others; index += plan_.shape.ranks()) {
-    audit_key(key_beside_ledger(index), 1, count);
-  }
+// Nothing once all have been drawn, or this rank has given up.
+std::optional<uint64_t> Worker::draw_share(std::string_view counter, uint64_t shares) {
+  if (audit_failed_ || shares == 0) return std::nullopt;
+  const auto number = static_cast<uint64_t>(take_number(counter, wall_time() + kAuditPatience));
+  audit_failed_ |= number == 0;
+  return number > 0 && number <= shares ? std::optional(number - 1) : std::nullopt;
+}
+
+void Worker::audit_ledger(core::RangeId range) {
   for (const uint32_t index : read_ledger_index(files_.ledger(), range)) {
-    audit_key(ledger_.key(index), kEntriesInFlight, count);
+    audit_and_count(ledger_.key(index), kEntriesInFlight);
   }
   caller_.work_down_to(0);
+}
+
+void Worker::audit_beside_ledger(uint64_t share, uint64_t shares) {
+  const uint64_t keys = plan_.audited_keys() - plan_.ledger().keys - plan_.fill_blocks();
+  for (uint64_t index = share; index < keys; index += shares) {
+    audit_and_count(key_beside_ledger(index), 1);
+  }
+}
+
+void Worker::audit_and_count(std::string key, size_t window) {
+  audit_key(std::move(key), window, [this](const Response& response) {
+    ++caller_.findings().audited_keys;
+    caller_.findings().audited_bytes += response.value.size;
+  });
 }
 
 std::string Worker::key_beside_ledger(uint64_t index) const {

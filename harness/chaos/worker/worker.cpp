@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using core::Op;
 
-constexpr Duration kStoringPatience = 120s;
 constexpr Duration kStartPatience = 1h;
 
 void require_success(const core::Call& call, const Response& response) {
@@ -71,7 +70,7 @@ void Worker::run(uint64_t opening_bytes) {
   start_ = files_.marked(self_.rank, "start").value();
   if (plan_.costs && self_.incarnation.value == 0) measure_idling_and_race(opening_bytes);
   self_ == core::Member{script_.observer} ? offer_load_and_observe() : offer_load();
-  audit();
+  fill_and_audit();
   write_sample(Sample::kNoTick);
   files_.mark(self_.rank, "audited", wall_time());
   const Result closed = store_.close(kClosePatience);
@@ -84,7 +83,7 @@ void Worker::store_share() {
   const Time begin = wall_time();
   const uint64_t blocks = plan_.has_blocks() ? plan_.blocks().keys : 0;
   for (uint64_t index = self_.rank.value; index < blocks; index += plan_.shape.ranks()) {
-    caller_.work_until(begin + Duration(plan_.storing_time() * index / blocks));
+    caller_.work_until(begin + Duration(plan_.storing_time(plan_.block_bytes) * index / blocks));
     store(blocks_.put(index), 1);
   }
   const core::RangeId own_range{self_.rank.value};

@@ -34,6 +34,7 @@ class Worker {
 
  private:
   static constexpr size_t kEntriesInFlight = 256;
+  static constexpr Duration kStoringPatience = std::chrono::seconds(120);
   static constexpr Duration kCostsInterval = std::chrono::seconds(1);
 
   void store_share();
@@ -57,10 +58,16 @@ class Worker {
   void measure_idling_and_race(uint64_t opening_bytes);
   void read_costs();
 
+  // In fill.cpp. Returns the numbers of the blocks that this rank has stored.
+  std::vector<uint64_t> fill();
+
   // In audit.cpp.
-  void audit();
+  void fill_and_audit();
+  std::optional<uint64_t> draw_share(std::string_view counter, uint64_t shares);
   void audit_writes(const std::filesystem::path& file);
-  void audit_share(core::RangeId range);
+  void audit_ledger(core::RangeId range);
+  void audit_beside_ledger(uint64_t share, uint64_t shares);
+  void audit_and_count(std::string key, size_t window);
   void audit_key(std::string key, size_t window, std::function<void(const Response&)> answered);
   [[nodiscard]] std::string key_beside_ledger(uint64_t index) const;
 
