@@ -219,7 +219,8 @@ void declare_scale(CLI::App& app, Options& options) {
   add("--nodes", scale.nodes, "Nodes", 2, 100'000);
   add("--ranks-per-node", scale.ranks_per_node, "Ranks on each", 1, 256);
   add("--nodes-per-domain", scale.nodes_per_domain, "Nodes in a chassis", 1, 100'000);
-  add("--copies", scale.copies, "Copies of each key; 0 chooses", 0, core::kMaxCopies);
+  add("--copies", scale.copies, "Whole copies of each key; 0 chooses, and codes the blocks", 0,
+      core::kMaxCopies);
   add("--links", scale.links, "Link budget of a rank", 1, 1e6);
   declare_link(scale.link, add);
   add("--drop-share", scale.drop_share, "Share of messages that TCP must resend", 0, 1);
@@ -228,6 +229,11 @@ void declare_scale(CLI::App& app, Options& options) {
   add("--peak-calls", scale.peak_calls, "A rank's calls a second", 0.01, 1e5);
   add("--peak-seconds", scale.peak_seconds, "How long the peak lasts after a fault", 0, 1e6);
   add("--calm-share", scale.calm_share, "The load at other times, as a share of the peak", 0, 1);
+  add("--memory-mebibytes", scale.memory_mebibytes, "Memory budget of a rank", 1, 1e7);
+  add("--block-calls", scale.block_calls, "A rank's gets and puts of blocks a second", 0, 1e3);
+  add("--burst", scale.bursts, "The second at which all ranks overwrite blocks; may be repeated", 0,
+      1e7);
+  add("--burst-blocks", scale.burst_blocks, "Blocks that each rank overwrites then", 1, 1e6);
   add("--seconds", scale.seconds, "Run at least this long, and sample memory", 0, 1e7);
   app.add_option("--fault", options.faults, "As for holdfast chaos, such as power:domain=1@0.1")
       ->needs(flag)
@@ -265,7 +271,9 @@ int simulate(const Options& options) {
   if (options.repair_command->parsed()) {
     return print_report(options, sim::run_repair(options.repair));
   }
-  if (options.at_scale) return measure(options, options.scale, sim::run_at_scale);
+  sim::ScaleOptions scale = options.scale;
+  scale.codes_blocks = scale.copies == 0;
+  if (options.at_scale) return measure(options, scale, sim::run_at_scale);
   return options.trace ? replay(options) : search(options);
 }
 

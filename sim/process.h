@@ -72,6 +72,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] const Peer& peer() const { return *peer_; }  // While it is live.
   [[nodiscard]] Stats stats() const;
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
+  [[nodiscard]] size_t most_sockets() const { return most_sockets_; }  // At once, so far.
 
   // For its sockets.
   [[nodiscard]] Network& network() const;
@@ -79,7 +80,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Time now() const { return now_; }  // By its own clock, when it last woke.
   [[nodiscard]] Instant busy_until() const { return busy_until_; }
   void set_deadline(Socket& socket, Time when);
-  void count_sockets(int change) { sockets_ += change; }
+  void count_sockets(int change) { most_sockets_ = std::max(most_sockets_, sockets_ += change); }
   // Spends the time to read or write a packet. The first of a waking on each `channel` costs more.
   void charge(uint32_t channel, size_t bytes);
   bool has_exited(Member who, const Address& address) override;
@@ -150,6 +151,7 @@ class Process final : Host, Transport, Sleeper {
   std::optional<Epoch> reviewed_;  // and the last that the links were.
   Time now_;
   size_t sockets_ = 0;
+  size_t most_sockets_ = 0;
   std::vector<std::pair<Time, Socket*>> deadlines_;
   Instant short_of_memory_until_{};
   std::vector<Input> inbox_;

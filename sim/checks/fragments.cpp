@@ -116,6 +116,15 @@ std::set<std::string> lost_blocks(Cluster& cluster, RangeId range) {
   return keys;
 }
 
+size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows) {
+  size_t most = 0;
+  for (const auto& [key, head] : latest_heads(cluster, range)) {
+    const size_t kept = rows_kept(cluster, head).size();
+    if (kept >= head.data_rows) most = std::max(most, std::max(rows, head.rows.size()) - kept);
+  }
+  return most;
+}
+
 std::string find_unsafe_block(Cluster& cluster) {
   for (const auto& [key, head] : all_latest_heads(cluster)) {
     const RowSet kept = rows_kept(cluster, head);

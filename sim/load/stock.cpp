@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coding/keeper.h"
+#include "coding/policy.h"
 #include "storage/table.h"
 
 namespace holdfast::sim {
@@ -10,42 +12,75 @@ namespace {
 constexpr double kSmallestBlock = 64 << 10;
 constexpr double kLargestBlock = 8 << 20;
 constexpr size_t kLedgerValueBytes = 32;
-
-struct Lot {
-  uint64_t number;
-  uint32_t bytes;
-};
-
-std::string key_of(const Lot& lot) {
-  return fmt::format("{}/{}", lot.bytes == kLedgerValueBytes ? "task" : "block", lot.number);
-}
+constexpr std::string_view kStockBlockPrefix = "block/";
 
 }  // namespace
 
 Stock::Stock(Cluster& cluster, uint64_t block_bytes, uint64_t ledger_entries, uint64_t seed)
     : cluster_(cluster), version_sums_(cluster.layout().size()) {
   Dice dice(seed);
-  std::vector<std::vector<Lot>> lots(cluster.layout().size());
-  const auto add = [&](double bytes) {
-    const Lot lot{++keys_, static_cast<uint32_t>(bytes)};
-    lots[cluster.layout().range_of(key_of(lot)).value].push_back(lot);
-    bytes_ += lot.bytes;
-  };
   while (bytes_ < block_bytes) {
-    add(kSmallestBlock * std::pow(kLargestBlock / kSmallestBlock, dice.fraction()));
+    const double size = kSmallestBlock * std::pow(kLargestBlock / kSmallestBlock, dice.fraction());
+    bytes_ += block_sizes_.emplace_back(static_cast<uint32_t>(size));
   }
-  for (uint64_t entry = 0; entry < ledger_entries; ++entry) add(kLedgerValueBytes);
+  keys_ = blocks() + ledger_entries;
+  bytes_ += ledger_entries * kLedgerValueBytes;
+  std::vector<std::vector<uint64_t>> numbers(cluster.layout().size());
+  for (uint64_t number = 1; number <= keys_; ++number) {
+    numbers[cluster.layout().range_of(key_of(number)).value].push_back(number);
+  }
 
-  const Value ledger_value = Value::copy_of(std::string(kLedgerValueBytes, 'x'));
-  for (RangeId range; range.value < lots.size(); range = range.next()) {
-    for (const Lot& lot : lots[range.value]) {
-      const std::string key = key_of(lot);
-      const Value value =
-          lot.bytes == kLedgerValueBytes ? ledger_value : Value::hollow(key, lot.bytes);
-      version_sums_[range.value] += make_version(kGeneration, lot.number);
-      store(cluster, key, lot.number, value);
+  for (RangeId range; range.value < numbers.size(); range = range.next()) {
+    const std::optional<CodeChoice> choice = code_in(cluster.view(), range);
+    for (const uint64_t number : numbers[range.value]) {
+      Call put = put_of(number);
+      if (choice && put.value.is_block()) put.value = scatter(range, *choice, number, put.value);
+      version_sums_[range.value] += make_version(kGeneration, number);
+      store(cluster, put.key, number, put.value);
     }
   }
+}
+
+std::string Stock::key_of(uint64_t number) const {
+  return fmt::format("{}{}", number <= blocks() ? kStockBlockPrefix : "task/", number);
+}
+
+// 4 TB have 50 million fragments. To save memory, coded blocks of the same size in KiB have the
+// same bytes, and share their fragments.
+Call Stock::put_of(uint64_t number) const {
+  Call put{.op = Op::kPut, .key = key_of(number)};
+  if (number > blocks()) {
+    put.value = Value::copy_of(std::string(kLedgerValueBytes, 'x'));
+    return put;
+  }
+  const uint32_t size = block_sizes_[number - 1];
+  const bool is_coded = cluster_.view().codes_blocks() && size > kMostLoggedBytes;
+  put.value = Value::hollow(is_coded ? std::to_string(size >> 10) : put.key, size);
+  return put;
+}
+
+Value Stock::scatter(RangeId range, const CodeChoice& choice, uint64_t number, const Value& block) {
+  constexpr uint64_t kFirstSerial = uint64_t{1} << 40;  // Beyond any that a primary draws.
+  const View& view = cluster_.view();
+  std::vector<Value>& rows =
+      fragments_[{choice.code, fragment_size(block.size(), choice.code.data), block.checksum()}];
+  if (rows.empty()) rows = FragmentEncoder(block, choice.code).finish();
+  Head head{.name = {view.range(range).holders.front(), kFirstSerial + number},
+            .size = static_cast<uint32_t>(block.size()),
+            .kept = static_cast<uint32_t>(rows.front().bytes().size()),
+            .checksum = block.checksum(),
+            .data_rows = choice.code.data};
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const Rank rank = choice.keepers[(number + row) % rows.size()];
+    head.rows.push_back({view.member(rank), rows[row].checksum()});
+    head.sure.add(row);
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): nothing else may bypass the protocol.
+    const_cast<Keeper&>(cluster_.process(rank).peer().keeper())
+        .preload({.name = {head.name, static_cast<uint8_t>(row)},
+                  .terms = {.range = range},
+                  .bytes = rows[row]});
+  }
+  return value_of(head);
 }
 
 void Stock::store(Cluster& cluster, const std::string& key, uint64_t number, const Value& value) {
@@ -65,7 +100,12 @@ uint64_t Stock::incomplete_copies() const {
       if (process == nullptr) continue;
       uint64_t sum = 0;
       process->peer().table(range)->walk(0, [&](uint64_t /*position*/, const Row& row) {
-        if (generation_of(row.version()) == kGeneration) sum += row.version();
+        if (generation_of(row.version()) == kGeneration) {
+          sum += row.version();
+        } else if (row.key().starts_with(kStockBlockPrefix)) {
+          sum += make_version(kGeneration,
+                              std::stoull(std::string(row.key().substr(kStockBlockPrefix.size()))));
+        }
         return true;
       });
       if (sum != version_sums_[range.value]) ++incomplete;

@@ -82,9 +82,15 @@ void Survey::on_view(const Process& /*process*/) {
 
 Report Survey::routes() const {
   const double mean = static_cast<double>(hops_) / static_cast<double>(std::max(requests_, 1UL));
+  size_t most_sockets = 0;
+  for (const Process& process : cluster_.processes()) {
+    most_sockets = std::max(most_sockets, process.most_sockets());
+  }
   return {{"mean_hops", std::round(mean * 100) / 100},
           {"most_hops", most_hops_},
-          {"most_links", cluster_.network().most_links()}};
+          {"most_links", cluster_.network().most_links()},
+          {"most_sockets_so_far", most_sockets},
+          {"dials_so_far", cluster_.network().counts().dials}};
 }
 
 }  // namespace holdfast::sim

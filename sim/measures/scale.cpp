@@ -4,10 +4,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "coding/policy.h"
 #include "sim/checks/aftermath.h"
+#include "sim/checks/fragments.h"
 #include "sim/checks/invariants.h"
+#include "sim/load/block_load.h"
 #include "sim/load/load.h"
 #include "sim/load/stock.h"
+#include "sim/measures/footprint.h"
 #include "sim/measures/hot_keys.h"
 #include "sim/measures/meter.h"
 
@@ -16,17 +20,23 @@ namespace {
 
 constexpr Span kScalePollInterval = 250ms;
 constexpr Span kLongestRepair = 3min;
+constexpr Span kLongestRebuild = 30min;
 constexpr int kMemorySamples = 30;
 
 Job job_at_scale(const ScaleOptions& options) {
+  if (options.block_megabytes == 0 && (options.block_calls > 0 || !options.bursts.empty())) {
+    throw std::invalid_argument("--burst and --block-calls need --block-megabytes above 0");
+  }
   Model model = servers_on(options.link);
   model.hiccup_chance = options.drop_share;
   model.hiccup = 400ms;
-  return {.sites = uniform_sites(options.nodes, options.ranks_per_node, options.nodes_per_domain),
-          .copies = options.copies,
-          .settings = {.link_budget = options.links, .memory_budget = uint64_t{8} << 30},
-          .model = model,
-          .first_generation = Stock::kGeneration.next()};
+  return {
+      .sites = uniform_sites(options.nodes, options.ranks_per_node, options.nodes_per_domain),
+      .copies = options.copies,
+      .settings = {.link_budget = options.links, .memory_budget = options.memory_mebibytes << 20},
+      .model = model,
+      .first_generation = Stock::kGeneration.next(),
+      .codes_blocks = options.codes_blocks};
 }
 
 class ScaleRun {
@@ -42,6 +52,8 @@ class ScaleRun {
         clients_(cluster_, history_, Load::workload_for(cluster_.layout()), dice_.next()),
         aftermath_(cluster_, clients_, dice_.next()),
         load_(cluster_, clients_, dice_.next()),
+        blocks_(cluster_, clients_, history_, stock_, load_, ~options.seed),
+        footprint_(cluster_, options.memory_mebibytes << 20),
         survey_(cluster_),
         lists_(cluster_) {
     cluster_.watch(lists_);
@@ -57,18 +69,22 @@ class ScaleRun {
     try {
       measure_calm();
       if (options_.hot_keys) report_["hot_keys"] = measure_hot_keys(cluster_, clients_);
-      if (!options_.faults.empty() || options_.seconds > 0) measure_faults();
+      if (!options_.faults.empty() || !options_.bursts.empty() || options_.seconds > 0) {
+        measure_faults();
+      }
       verify();
     } catch (const Violation& violation) {
       report_["violation"] = violation.what();
     }
+    report_["footprint"] = footprint_.report(stock_.bytes());
     report_["ok"] = !report_.contains("violation");
     return report_;
   }
 
  private:
   void measure_calm() {
-    cluster_.agenda().run_for(500ms);
+    // Keepers list new fragments after a second, which is no part of idling.
+    cluster_.agenda().run_for(options_.codes_blocks ? 1500ms : 500ms);
     const Meter idle(cluster_);
     cluster_.agenda().run_for(1s);
     report_["idle"] = idle.report();
@@ -90,15 +106,22 @@ class ScaleRun {
       cluster_.agenda().after(fault.at, [this, fault] { strike(fault); });
       length = std::max<Span>(length, fault.at + fault.length + 1s);
     }
+    for (const double second : options_.bursts) {
+      cluster_.agenda().after(span_of(second), [this] {
+        begin_peak();
+        blocks_.burst(options_.burst_blocks);
+      });
+      length = std::max<Span>(length, span_of(second) + 1s);
+    }
     for (int sample = 1; options_.seconds > 0 && sample <= kMemorySamples; ++sample) {
       cluster_.agenda().after(length * sample / kMemorySamples, [this] { sample_memory(); });
     }
     begin_peak();
-    while (cluster_.now() < began + length || cluster_.now() < peak_until_ || repairing_) {
-      cluster_.agenda().run_for(kScalePollInterval);
-      end_peak_if_due();
-      if (repairing_) watch_repair();
-    }
+    blocks_.set_rate(options_.block_calls * size_);
+    while (cluster_.now() < began + length || cluster_.now() < peak_until_ || repairing_) step();
+    if (options_.codes_blocks && !options_.faults.empty()) await_rebuilt_blocks();
+    blocks_.set_rate(0);
+    while (!blocks_.is_drained()) step();
 
     Report& report = report_["through_faults"] = report_of(load_.take_experience());
     report["requests_a_call"] =
@@ -109,6 +132,42 @@ class ScaleRun {
     report["repair_bytes"] = total(cluster_, &Stats::repair_bytes_sent);
     report["views"] = cluster_.view().epoch().value;
     report.update(survey_.routes());
+    report_blocks();
+  }
+
+  void step() {
+    cluster_.agenda().run_for(kScalePollInterval);
+    footprint_.sample();
+    end_peak_if_due();
+    if (repairing_) watch_repair();
+  }
+
+  // The odds of loss allow for one missing fragment.
+  void await_rebuilt_blocks() {
+    const auto is_rebuilt = [&](RangeId range) {
+      const std::optional<CodeChoice> choice = code_in(cluster_.view(), range);
+      return !choice || most_missing_fragments(cluster_, range, choice->keepers.size()) <= 1;
+    };
+    for (RangeId range; range.value < size_; range = range.next()) {
+      for (; !is_rebuilt(range); step()) {
+        if (cluster_.now() > struck_at_ + kLongestRebuild) {
+          throw Violation("full copies", "blocks are not rebuilt after 30 minutes");
+        }
+      }
+    }
+    report_["faults"].back()["blocks_rebuilt_by_s"] = seconds_of(cluster_.now() - struck_at_);
+  }
+
+  void report_blocks() {
+    Report& report = report_["blocks"] = report_of(blocks_.experience());
+    for (const BlockLoad::Burst& burst : blocks_.bursts()) {
+      report["bursts"].push_back(
+          {{"bytes", burst.bytes}, {"seconds", seconds_of(burst.ended - burst.began)}});
+    }
+    for (const char* name : {"scatter_by_origin", "scatter_by_primary", "block_stored_whole",
+                             "block_rewritten", "rewrite_failed", "fragment_refused"}) {
+      report[name] = cluster_.count(name);
+    }
   }
 
   void begin_peak() {
@@ -132,7 +191,8 @@ class ScaleRun {
     if (deadly && fault.length == Duration{}) gone_.insert(gone_.end(), nodes.begin(), nodes.end());
     for (const Rank rank : victims) {
       load_.excuse(rank);
-      if (deadly) bytes_lost_ += cluster_.process(rank).stats().data_bytes;
+      const Stats stats = cluster_.process(rank).stats();
+      if (deadly) bytes_lost_ += stats.data_bytes + stats.blocks.fragment_bytes;
     }
     begin_peak();
     const size_t index = report_["faults"].size();
@@ -233,6 +293,24 @@ class ScaleRun {
     check_history(history_);
     if (stock_.incomplete_copies() > 0) throw Violation("durability", "a holder lacks old data");
     if (lost > 0) throw Violation("durability", "every holder of a range died");
+    if (options_.codes_blocks) verify_fragments();
+  }
+
+  void verify_fragments() {
+    for (RangeId range; range.value < size_; range = range.next()) {
+      if (!lost_blocks(cluster_, range).empty()) throw Violation("durability", "a block is lost");
+    }
+    if (const std::string unsafe = find_unsafe_block(cluster_); !unsafe.empty()) {
+      throw Violation("full copies", unsafe);
+    }
+    // A search for leaks takes a minute at full size, so there are at most two. The first may find
+    // the fragments of a failed put, which are kept for a while in case it is repeated.
+    cluster_.agenda().run_for(5s);
+    if (find_leaked_fragment(cluster_).empty()) return;
+    cluster_.agenda().run_for(65s);
+    if (const std::string leak = find_leaked_fragment(cluster_); !leak.empty()) {
+      throw Violation("no leaks", leak);
+    }
   }
 
   ScaleOptions options_;
@@ -245,6 +323,8 @@ class ScaleRun {
   Clients clients_;
   Aftermath aftermath_;
   Load load_;
+  BlockLoad blocks_;
+  Footprint footprint_;
   Survey survey_;
   ListRules lists_;
   Report report_;

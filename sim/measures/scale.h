@@ -16,6 +16,8 @@ struct ScaleOptions {
   uint32_t ranks_per_node = 8;
   uint32_t nodes_per_domain = 64;
   uint32_t copies = 0;
+  bool codes_blocks = false;
+  uint64_t memory_mebibytes = 8192;  // The budget of a rank.
   uint32_t links = 384;
   LinkOptions link;
   double drop_share = 0;  // Of messages. TCP resends each, which holds its connection up to 400 ms.
@@ -29,6 +31,10 @@ struct ScaleOptions {
   // usable if that is later, and then drops to a share.
   double peak_seconds = 3;
   double calm_share = 0.02;
+
+  double block_calls = 0;      // A second, for a rank, through the faults. Half are puts.
+  std::vector<double> bursts;  // The seconds at which every rank overwrites blocks,
+  uint32_t burst_blocks = 16;  // and how many.
 
   std::vector<harness::Fault> faults;
   double seconds = 0;  // The least to run for. A run always goes on until copies are full.

@@ -35,6 +35,8 @@ class Keeper {
   void on_view();
   void on_link_lost(Member peer);
   Time tick();
+  // Stores a fragment and tells nobody, so that a model of a job can start with terabytes.
+  void preload(const Keep& keep);
 
  private:
   // The fragments of one range.

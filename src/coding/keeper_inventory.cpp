@@ -35,6 +35,11 @@ void Keeper::store(const Keep& keep, const Value& bytes) {
   shelf_of(keep.terms.range).doubtful.insert(keep.name.stripe);
 }
 
+void Keeper::preload(const Keep& keep) {
+  bytes_ += memory_of_fragment(keep.bytes.size());
+  store(keep, keep.bytes);
+}
+
 void Keeper::expect_less_freed(Shelf& shelf, uint64_t bytes) {
   bytes = std::min(bytes, shelf.replaced_bytes);
   shelf.replaced_bytes -= bytes;

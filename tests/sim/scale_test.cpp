@@ -36,6 +36,26 @@ TEST(Scale, APauseOf20SecondsMovesNoBlocks) {
   EXPECT_LT(run_with("pause:node=3@0.1+20")["repair_bytes"], 1'000'000);
 }
 
+TEST(Scale, CodedBlocksOutliveAChassisAndThenThreeNodesInBursts) {
+  const Report report = run_at_scale({.nodes = 60,
+                                      .ranks_per_node = 2,
+                                      .nodes_per_domain = 3,
+                                      .codes_blocks = true,
+                                      .block_megabytes = 20,
+                                      .peak_seconds = 0.5,
+                                      .block_calls = 0.5,
+                                      .bursts = {0.1, 2},
+                                      .burst_blocks = 4,
+                                      .faults = {harness::parse_fault("kill:domain=1@0.105"),
+                                                 harness::parse_fault("kill:random=3@2.005")}});
+  ASSERT_EQ(report["ok"], true) << report.dump(2);
+  EXPECT_EQ(report["through_faults"]["errors"], 0);
+  EXPECT_GT(report["blocks"]["calls"], 2 * 4 * 108);
+  EXPECT_GT(report["blocks"]["block_rewritten"], 0);
+  EXPECT_NEAR(report["footprint"]["first"]["times_the_data"].get<double>(), 1.4, 0.2);
+  EXPECT_LT(report["footprint"]["highest"]["times_the_data"], 1.8);
+}
+
 using Congested = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(Seeds, Congested, testing::Range(1, 9));
 
