@@ -150,9 +150,12 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
 }
 
 // A range that serves with fillers alone is down for the keys that they lack. This rank bounds the
-// reads that wait for those, so they need not count against their guest's allowance.
+// reads that wait for those, so they need not count against their guest's allowance. Writes wait
+// only with retry_for, and a plain put needs no old value.
 bool Gateway::may_lack_key(const Call& call) const {
-  if (call.op != Op::kGet) return false;
+  const bool is_waiting_write =
+      is_write(call.op) && call.op <= Op::kAdd && call.op != Op::kPut && is_patient(call.retry_for);
+  if (call.op != Op::kGet && !is_waiting_write) return false;
   const View& view = view_();
   return view.range(view.layout().range_of(call.key)).holders.empty();
 }

@@ -400,10 +400,9 @@ void Origin::on(Reply&& reply) {
   }
   if (op == Op::kWait && outcome.status == Status::kTimeout) return on_not_yet(number, pending);
   restate_if_never_done(op, outcome);
-  // A guest's write has its number from the guest, which repeats it.
   if (outcome.status == Status::kUnavailable && is_patient(pending.call.retry_for) &&
-      !pending.call.author && !outcome.is_lost) {
-    return is_write(op) ? start_over(number) : note_setback(pending);
+      !outcome.is_lost) {
+    return is_write(op) ? on_cancelled(number, pending) : note_setback(pending);
   }
   // The caller may keep its values for ever, and the reserve is for what cannot be refused.
   if (is_user_call(op) && outcome.value.size() > 0 && context_.host.spare_memory().critical) {

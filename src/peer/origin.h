@@ -95,6 +95,7 @@ class Origin : private CallGate::Caller {
     bool goes_ahead = false;    // Its caller has no other call, or this one is being repeated.
     bool awaits_range = false;  // That was down when the call was made.
     bool had_setback = false;   // In its last attempt.
+    bool is_cancelled = false;  // The write cannot happen under its present number.
     bool is_direct = false;     // A large value of that attempt takes no hop.
     bool went_round = false;    // In that attempt, as LinkDetours asked.
     uint32_t detours = 0;       // Each takes another first hop.
@@ -181,6 +182,7 @@ class Origin : private CallGate::Caller {
   bool defers_repeat(Pending& pending);
   void queue_again(uint64_t number, Pending& pending);
   void enqueue_again(uint64_t number, Pending& pending);
+  void on_cancelled(uint64_t number, Pending& pending);
   void start_over(uint64_t number);
   void end_lost_calls();
   [[nodiscard]] bool is_kept_by_primary(const Pending& pending) const;
@@ -189,6 +191,7 @@ class Origin : private CallGate::Caller {
   Duration review_margin();
   void run_due();
   bool withdraw_block(Pending& pending);
+  bool may_happen(uint64_t number, Pending& pending);  // Withdraws a write if it can.
   void expire(uint64_t number, Pending& pending);
 
   const Context& context_;

@@ -67,7 +67,9 @@ bool Origin::defers_repeat(Pending& pending) {
 
 void Origin::queue_again(uint64_t number, Pending& pending) {
   gate_.abandon(pending.permit);
-  if (goes_to_rank(pending.call.op)) {
+  if (pending.is_cancelled) {
+    start_over(number);
+  } else if (goes_to_rank(pending.call.op)) {
     context_.count("call_sent_again");
     send(number, pending);
   } else if (pending.is_lasting_wait() && pending.watch != Watch::kAtGate) {
@@ -86,13 +88,27 @@ void Origin::enqueue_again(uint64_t number, Pending& pending) {
   gate_.enqueue(demand);
 }
 
-// The write keeps its age, and so its place in the line.
+// A range with no holder cancels the writes that need a key which it lacks. Only a view or a put
+// of that key can change that, so they are repeated after a view, and otherwise seldom.
+void Origin::on_cancelled(uint64_t number, Pending& pending) {
+  if (pending.state != State::kOut || !context_.view->range(pending.range).holders.empty()) {
+    return start_over(number);
+  }
+  pending.is_cancelled = true;
+  pending.retry_at = kNever;
+  retry_by(pending, context_.now + kResendBackstop);
+}
+
+// The write keeps its age, and so its place in the line. A guest's write has its number from the
+// guest, which repeats it.
 void Origin::start_over(uint64_t number) {
+  if (sent_.at(number).call.author) return finish(number, {Status::kUnavailable});
   context_.count("write_started_over");
   Pending pending = std::move(sent_.extract(number).mapped());
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   open_writes_.erase({pending.range, number});
   pending.attempts = 0;
+  pending.is_cancelled = false;
   pending.has_left.reset();
   pending.state = State::kQueued;
   const uint64_t next = draw_number();
@@ -116,7 +132,7 @@ void Origin::end_lost_calls() {
       context_.count("write_forgotten_by_reset");
       if (pending.call.op != Op::kSettle) expire(number, pending);
       if (sent_.contains(number) || unsent_.contains(number)) finish(number, {Status::kInvalid});
-    } else if (is_write(pending.call.op) && sent_.contains(number) && !withdraw_block(pending)) {
+    } else if (may_happen(number, pending)) {
       expire(number, pending);
     } else {
       finish(number, {.status = Status::kUnavailable, .is_lost = true});
@@ -250,6 +266,12 @@ void Origin::run_due() {
       await_check(number, pending);
       continue;
     }
+    if (pending.is_cancelled) {
+      // It goes to the end of the line, or enough such writes would shut out all younger calls.
+      pending.waited_before = pending.began - now;
+      start_over(number);
+      continue;
+    }
     if (defers_repeat(pending)) continue;
     if (pending.went_round) link_detours_.forget(pending.target);
     // A block that is only slow stays on its direct link, where its pieces are kept.
@@ -282,10 +304,15 @@ bool Origin::withdraw_block(Pending& pending) {
   return true;
 }
 
+bool Origin::may_happen(uint64_t number, Pending& pending) {
+  return is_write(pending.call.op) && sent_.contains(number) && !pending.is_cancelled &&
+         !withdraw_block(pending);
+}
+
 void Origin::expire(uint64_t number, Pending& pending) {
   const bool replaced = context_.closed();
   if (pending.call.op == Op::kSettle) return finish(number, {Status::kUnknown});
-  if (!is_write(pending.call.op) || !sent_.contains(number) || withdraw_block(pending)) {
+  if (!may_happen(number, pending)) {
     if (!replaced && prolong_wait(number, pending)) return;
     const Status status =
         has_recent_word(pending, context_.now) ? Status::kTimeout : Status::kUnavailable;

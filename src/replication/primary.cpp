@@ -7,9 +7,6 @@ constexpr size_t kMaxUnconfirmed = size_t{1} << 18;
 constexpr size_t kMaxBacklogBytes = size_t{16} << 20;
 constexpr size_t kMaxUnconfirmedIfCritical = 1024;
 constexpr Duration kRoomRetry = milliseconds(10);
-// A write that needs a missing key is cancelled only after this, as its caller may repeat it at
-// once.
-constexpr Duration kAwaitMissingKey = milliseconds(100);
 constexpr uint64_t kLeastBlockRoom = uint64_t{32} << 20;
 
 size_t queued_bytes_of(const Request& request) {
@@ -178,11 +175,7 @@ void Primary::order(Request&& request) {
     if (request.path.hops.empty()) services_.replier.pass_back({request.path, Verdict::kDropped});
   }
   cancel_if_unsafe(request);
-  if (writes_.needs_missing_key(request) && !services_.missing_keys_are_lost(request.range)) {
-    request.expires = std::min(request.expires, services_.context.now + kAwaitMissingKey);
-    services_.context.count("write_of_missing_key");
-    postpone(std::move(request));
-  } else if (!writes_.order(request, /*room_is_fresh=*/false)) {
+  if (!writes_.order(request, /*room_is_fresh=*/false)) {
     await_round(short_of_room_, pipeline_.want_round(), std::move(request));
   }
 }

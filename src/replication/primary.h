@@ -87,7 +87,7 @@ class Primary {
   BlockRoom& block_room_;
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
-  std::vector<Request> postponed_;  // For room that is about to be freed, or for a missing key.
+  std::vector<Request> postponed_;  // For room that is about to be freed.
   Time retry_at_ = kNever;          // For those.
   std::deque<Request> backlog_;     // Small writes that wait for the tail to shrink.
   size_t backlog_bytes_ = 0;

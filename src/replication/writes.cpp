@@ -228,6 +228,7 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   if (request.op == Op::kRestore && !services_.context.view->restoring()) {
     entry.result = {Status::kConflict, current.version};  // The user may have erased the key since.
   } else if (needs_missing_key(request)) {
+    services_.context.count("write_of_missing_key");
     const bool is_lost = services_.missing_keys_are_lost(request.range);
     entry.result = {is_lost ? Status::kUnavailable : Status::kCancelled};
   } else if (erases_many(request)) {

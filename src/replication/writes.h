@@ -24,8 +24,6 @@ class Writes {
   // The same question, with nothing answered.
   [[nodiscard]] bool is_new(const Request& request) const;
   [[nodiscard]] bool would_conflict(const Request& request) const;
-  // Whether the write's result depends on a key that this rank, as a filler, does not have.
-  [[nodiscard]] bool needs_missing_key(const Request& request) const;
   // Whether the system leaves this rank too little to keep the write's value even for a round.
   [[nodiscard]] bool lacks_memory_for(const Request& request) const;
   // Whether small writes must wait for the tail to commit.
@@ -43,6 +41,8 @@ class Writes {
     std::shared_ptr<const void> room;  // As in Request.
   };
 
+  // Whether the write's result depends on a key that this rank, as a filler, does not have.
+  [[nodiscard]] bool needs_missing_key(const Request& request) const;
   [[nodiscard]] bool predates_reset(const Request& request) const;
   [[nodiscard]] KeyState state_of(std::string_view key, Op op) const;
   [[nodiscard]] KeyState state_of(const Request& request) const {

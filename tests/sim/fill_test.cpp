@@ -119,6 +119,34 @@ TEST(Fill, OlderKeysAreOnlyUnavailableWhileTheSurvivorsArePaused) {
   EXPECT_EQ(job.read(3), "without them");
 }
 
+TEST(Fill, WritesOfMissingKeysHoldUpNoOtherCallOfTheirRank) {
+  for (const Duration retry_for : {Duration{}, Duration{1min}}) {
+    constexpr int kWrites = 3000;
+    std::map<Status, int> ends;
+    FillJob job;
+    job.begin_fill(FaultKind::kKill);
+    job.lose_survivors(FaultKind::kPause);
+    for (int write = 0; write < kWrites; ++write) {
+      job.cluster.process(job.client())
+          .call({.op = Op::kErase, .key = job.keys[2], .retry_for = retry_for},
+                [&](const std::optional<Outcome>& outcome) { ++ends[outcome.value().status]; });
+    }
+    for (int put = 0; put < 10; ++put) {
+      job.pass(300ms);
+      const Instant began = job.cluster.now();
+      EXPECT_EQ(job.told(job.call(Op::kPut, 3, "other")), "ok");
+      EXPECT_LT(seconds_of(job.cluster.now() - began), 0.25);
+    }
+    job.faults.heal();
+    job.until([&] { return job.is_whole(); });
+    job.pass(1s);
+    const std::map<Status, int> served{{Status::kOk, 1}, {Status::kNotFound, kWrites - 1}};
+    const std::map<Status, int> failed{{Status::kUnavailable, kWrites}};
+    EXPECT_EQ(ends, retry_for > Duration{} ? served : failed);
+    EXPECT_LT(job.count("write_of_missing_key"), 20 * kWrites);
+  }
+}
+
 TEST(Fill, PausedHoldersBringEverythingBackAfterTheSurvivorsHaveDied) {
   FillJob job;
   job.call(Op::kPut, 3, "still in their tails");
