@@ -111,19 +111,20 @@ static holdfast_result call(int kind, long number) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 3) return 2;
+  if (argc < 3) return 2;
+  const int is_guest = argc > 3;
   const size_t size = strtoul(argv[1], NULL, 10);
   const long count = strtol(argv[2], NULL, 10);
   array.shape[0] = (int64_t)size;
   array.data = memset(malloc(size), 'x', size);
-  check(holdfast_open(NULL, &store));
+  check(is_guest ? holdfast_attach(NULL, &store) : holdfast_open(NULL, &store));
   check(holdfast_checkpoints_open(store, "saved", 5, 1, 2, &saved));
   check(holdfast_ledger_open(store, "tasks", 5, 40000000, 600, &ledger));
   check(holdfast_fields_create(&fields));
   check(holdfast_log_open(store, "log", 3, &output));
   check(holdfast_confine(store, "c/", 2, 0, &inner));
   first_done = kKeys + count;
-  for (int kind = 0; kind < (holdfast_rank(store) == 0 ? kKinds : 1); ++kind) {
+  for (int kind = is_guest; kind < (holdfast_rank(store) <= 0 ? kKinds : 1); ++kind) {
     for (long number = 0; number < kKeys; ++number) check(call(kind, number));
     await_background(kind);
     double start = now();
@@ -131,7 +132,7 @@ int main(int argc, char** argv) {
       check(call(kind, number));
       start += await_background(kind);
     }
-    if (holdfast_rank(store) == 0) printf("%f\n", now() - start);
+    if (holdfast_rank(store) <= 0) printf("%f\n", now() - start);
   }
   holdfast_checkpoints_free(saved);
   holdfast_fields_free(fields);

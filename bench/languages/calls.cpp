@@ -7,12 +7,13 @@
 #include <vector>
 
 int main(int argc, char** argv) {
-  if (argc != 3) return 2;
+  if (argc < 3) return 2;
+  const bool is_guest = argc > 3;
   constexpr size_t kKeys = 6;
   std::vector<int8_t> block(std::stoul(argv[1]), 'x');
   const holdfast::ArrayView array(block);
   const size_t count = std::stoul(argv[2]);
-  holdfast::Store store = holdfast::Store::open().value();
+  holdfast::Store store = (is_guest ? holdfast::Store::attach() : holdfast::Store::open()).value();
   holdfast::Checkpoints saved = store.checkpoints("saved", 1).value();
   holdfast::Ledger ledger = store.ledger("tasks", 40'000'000, holdfast::Seconds(600)).value();
 
@@ -31,10 +32,10 @@ int main(int argc, char** argv) {
       start += std::chrono::steady_clock::now() - started;
     }
     const holdfast::Seconds taken = std::chrono::steady_clock::now() - start;
-    if (store.rank() == 0) std::printf("%f\n", taken.count());
+    if (store.rank() <= 0) std::printf("%f\n", taken.count());
   };
-  measure([&] { store.barrier(std::to_string(number)).value(); });
-  if (store.rank() != 0) return 0;
+  if (!is_guest) measure([&] { store.barrier(std::to_string(number)).value(); });
+  if (store.rank() > 0) return 0;
   measure([&] { store.put(key(), block).check(); });
   measure([&] { store.get_into(key(), block).check(); });
   measure([&] { store.get(key()).check(); });

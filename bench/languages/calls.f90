@@ -14,21 +14,25 @@ program calls
   integer :: kind, number, first_done, step = 0
 
   allocate (block(argument(1)), source=1_int8)
-  call holdfast_check(store%open())
+  if (command_argument_count() > 2) then
+    call holdfast_check(store%attach())
+  else
+    call holdfast_check(store%open())
+  end if
   call holdfast_check(store%checkpoints("saved", 1, saved))
   call holdfast_check(store%ledger("tasks", 40000000, ledger, lease=600))
   call holdfast_check(store%log("log", log))
   call holdfast_check(store%confined("c/", inner))
   record = repeat("x", min(size(block), 16384))
   first_done = keys + argument(2)
-  do kind = 1, merge(kinds, 1, store%rank == 0)
+  do kind = merge(2, 1, store%rank < 0), merge(kinds, 1, store%rank <= 0)
     do number = 0, keys + argument(2) - 1
       if (number == keys) call system_clock(start, rate)
       if (kind <= 13 .or. kind > 22) call make_call()
       if (kind > 13 .and. kind <= 22) call make_call_on_fields()
     end do
     call system_clock(finish)
-    if (store%rank == 0) print *, dble(finish - start)/rate
+    if (store%rank <= 0) print *, dble(finish - start)/rate
   end do
   call saved%free()
   call ledger%free()

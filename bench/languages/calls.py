@@ -12,12 +12,13 @@ import numpy
 import holdfast
 
 KEYS = [f"k{number}" for number in range(6)]
-size, count = map(int, sys.argv[1:])
+size, count = map(int, sys.argv[1:3])
+is_guest = len(sys.argv) > 3
 block = numpy.full(size, ord("x"), "i1")
 fields = {"h": block, "note": b"calm"}
 steps, last = itertools.count(len(KEYS) + count), 4 * (len(KEYS) + count) - 1
 
-with holdfast.open() as store:
+with holdfast.attach() if is_guest else holdfast.open() as store:
     saved = store.checkpoints("saved")
     ledger = store.ledger("tasks", 40_000_000, lease=600)
     log = store.log("log")
@@ -60,7 +61,8 @@ with holdfast.open() as store:
         lambda number: inner.wait_version(KEYS[number % 6]),
     ]
     starts = calls[13:15]
-    for call in calls if store.rank == 0 else calls[:1]:
+    is_timed = is_guest or store.rank == 0
+    for call in calls[int(is_guest) :] if is_timed else calls[:1]:
         for number in range(len(KEYS)):
             call(number)
         saved.wait()
@@ -71,5 +73,5 @@ with holdfast.open() as store:
                 started = time.perf_counter()
                 saved.wait()
                 start += time.perf_counter() - started
-        if store.rank == 0:
+        if is_timed:
             print(time.perf_counter() - start)
