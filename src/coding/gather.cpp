@@ -73,7 +73,9 @@ void Gather::fetch(uint32_t row) {
   const Head::Fragment& fragment = head_.rows[row];
   if (fragment.keeper == parts_.context.self) {
     const Value* own = keeper_.find({head_.name, static_cast<uint8_t>(row)});
-    return own != nullptr && own->intact() ? add(row, *own) : denied_.add(row);
+    if (own == nullptr || !own->intact()) return denied_.add(row);
+    report(row, *own, head_.fragment_bytes());
+    return add(row, *own);
   }
   fetching_.add(row);
   rows_[row].deadline = deadline_;
@@ -102,6 +104,10 @@ void Gather::fetch(uint32_t row) {
                              [current, row] {
                                Gather* gather = current();
                                return gather != nullptr ? gather->place_for(row) : Value{};
+                             },
+                         .on_progress =
+                             [current, row](const Value& bytes, uint32_t received) {
+                               if (Gather* gather = current()) gather->report(row, bytes, received);
                              }});
 }
 
@@ -129,6 +135,11 @@ void Gather::on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival
   } else if (rows_[row].deadline == deadline_) {
     is_out_of_time_ = true;
   }
+}
+
+void Gather::report(uint32_t row, const Value& bytes, uint32_t received) const {
+  if (!watcher_ || row >= head_.data_rows) return;
+  watcher_({head_.size, head_.digest, row * head_.fragment_bytes(), bytes, received});
 }
 
 void Gather::note_failed(uint32_t row) {

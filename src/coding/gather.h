@@ -37,6 +37,10 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] RowSet missing() const { return missing_; }
 
   void want(Purpose purpose, Time deadline);
+  // Reports the data rows as they arrive, to the last reader that has asked for that.
+  void watch(std::function<void(const AnswerPart&)> watcher) const {
+    watcher_ = std::move(watcher);
+  }
   void stop(State state);
   void on_denied(Member from, uint32_t row);
   Time tick(int64_t& work);  // As in Scatter.
@@ -60,6 +64,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   void fetch(uint32_t row);
   void cancel(uint32_t row);
   void on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival how);
+  void report(uint32_t row, const Value& bytes, uint32_t received) const;
   void note_failed(uint32_t row);
   void replace_late_rows();
   void on_too_few_rows();
@@ -74,6 +79,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   const Keeper& keeper_;
   DoubtedKeepers& doubted_;
   Head head_;
+  mutable std::function<void(const AnswerPart&)> watcher_;
   std::vector<Fragment> fragments_;
   std::optional<FragmentDecoder> decoder_;
   Value place_;  // Data rows arrive in their parts of it, so it often becomes the block.

@@ -5,6 +5,7 @@
 #include "base/memory_reserve.h"
 #include "flow/sent_packets.h"
 #include "wire/activity.h"
+#include "wire/answer_part.h"
 #include "wire/message.h"
 #include "wire/start_messages.h"
 #include "wire/stats.h"
@@ -35,6 +36,8 @@ class Host {
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // The wait has heard "not yet" so late that it will end kTimeout, unless its value comes first.
   virtual void foresee_timeout(CallId /*wait*/) {}
+  // More of a block has arrived for the read. It may still end with another value, or with none.
+  virtual void foresee_part(CallId /*read*/, const AnswerPart& /*part*/) {}
   // Logs an event of the whole job. Only one rank logs each event.
   virtual void log(std::string_view line) = 0;
   // Answers Op::kSnapshot without blocking: starts writing the range, or says how that went.

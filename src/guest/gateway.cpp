@@ -98,6 +98,8 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   } else if (auto* envelope = std::get_if<Envelope>(&packet)) {
     guest->link.on(std::move(*envelope));
     note_transfers(guest);
+  } else if (const auto* reads = std::get_if<GuestReads>(&packet)) {
+    guest->link.let_read(reads->node == view_().layout().site_of(self_.rank).node);
   } else if (const auto* done = std::get_if<GuestDone>(&packet)) {
     on_done(*guest, done->number);
   } else if (std::holds_alternative<Echo>(packet)) {
@@ -316,10 +318,12 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   const uint64_t number = asked.request.number;
   const Op op = asked.request.call.op;
   large_bytes_ += reserved;
+  const auto parts = asked.request.wants_parts ? std::make_shared<OfferedParts>() : nullptr;
   const auto done = [=, this, weak = std::weak_ptr(guest)](size_t, Outcome&& outcome) {
     large_bytes_ -= reserved;
     const ClientPtr asker = weak.lock();
     if (!asker || (op == Op::kWait && asker->waits.erase(number) == 0)) return;
+    if (parts && finish_parts(asker, number, *parts, outcome)) return;
     if ((op == Op::kGet || op == Op::kWait) && outcome.value.size() > 0) {
       pass_value(asker, {number, std::move(outcome)}, reserved);
     } else {
@@ -333,24 +337,58 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
       if (const ClientPtr asker = weak.lock()) answer(asker, GuestNotYet{number});
     };
   }
+  if (parts) {
+    group->on_part_foreseen = [=, this, weak = std::weak_ptr(guest)](const AnswerPart& part) {
+      if (const ClientPtr asker = weak.lock()) pass_part(asker, number, *parts, part, reserved);
+    };
+  }
   const CallId id = machine_.calls.add(op, std::move(group));
   if (op == Op::kWait) guest->waits[number] = id;
   machine_.submit(id, std::move(asked.request.call), reactor_.now() - asked.began);
+}
+
+bool Gateway::has_room_for(const Client& guest, uint64_t bytes, uint64_t reserved) const {
+  return bytes <= reserved || (waiting_.empty() && guest.moving_bytes < kGuestAllowance &&
+                               large_bytes_ < machine_.room());
+}
+
+void Gateway::pass_part(const ClientPtr& guest, uint64_t number, OfferedParts& parts,
+                        const AnswerPart& part, uint64_t reserved) {
+  if (!parts.has_begun()) {
+    if (!OfferedParts::is_worth_offering(part) ||
+        !has_room_for(*guest, part.whole_size, reserved)) {
+      return;
+    }
+    if (part.whole_size > reserved) hold(*guest, number, part.whole_size - reserved);
+  }
+  note_transfers(guest);
+  if (const std::optional<BlockHandle> handle = parts.advance(guest->link, part)) {
+    answer(guest, GuestPart{number, part.whole_size, part.offset, *handle});
+  }
+}
+
+// Returns whether the parts make up the outcome's value, and so the call has been answered.
+bool Gateway::finish_parts(const ClientPtr& guest, uint64_t number, OfferedParts& parts,
+                           Outcome& outcome) {
+  if (!parts.has_begun()) return false;
+  release(*guest, number);
+  if (!parts.finish(guest->link, outcome.value)) return false;
+  const Value value = std::exchange(outcome.value, {});
+  hold(*guest, number, value.size());
+  answer(guest,
+         GuestOutcome{.number = number, .outcome = outcome, .digest_of_parts = value.digest()});
+  return true;
 }
 
 // A read can be made again, so a value that there is no room for is not kept.
 void Gateway::pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t reserved) {
   Value value = std::move(reply.outcome.value);
   guest->unread_bytes = std::min<uint64_t>(guest->unread_bytes, guest->connection->queued_bytes());
-  const auto has_spare_room = [&] {
-    return waiting_.empty() && guest->moving_bytes < kGuestAllowance &&
-           large_bytes_ < machine_.room();
-  };
   const bool is_expected = !value.large() || (value.size() <= reserved && !value.is_block());
   if (is_expected && guest->unread_bytes < kGuestAllowance) {
     guest->unread_bytes += value.size();
     reply.outcome.value = std::move(value);
-  } else if (value.large() && (value.size() <= reserved || has_spare_room())) {
+  } else if (value.large() && has_room_for(*guest, value.size(), reserved)) {
     hold(*guest, reply.number, value.size());
     reply.value = guest->link.offer(value);
     note_transfers(guest);

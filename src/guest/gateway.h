@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "guest/answer_parts.h"
 #include "guest/guest_link.h"
 #include "guest/guest_write_ids.h"
 #include "membership/view/view.h"
@@ -87,6 +88,10 @@ class Gateway {
   bool make_room();
   void admit(const ClientPtr& guest, uint64_t number);
   void submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved);
+  [[nodiscard]] bool has_room_for(const Client& guest, uint64_t bytes, uint64_t reserved) const;
+  void pass_part(const ClientPtr& guest, uint64_t number, OfferedParts& parts,
+                 const AnswerPart& part, uint64_t reserved);
+  bool finish_parts(const ClientPtr& guest, uint64_t number, OfferedParts& parts, Outcome& outcome);
   void pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t reserved);
   void answer(const ClientPtr& guest, const Packet& packet);
   void hold(Client& guest, uint64_t number, uint64_t bytes);

@@ -22,7 +22,8 @@ bool have_all_exited(const JobRecord& job) {
 }  // namespace
 
 Guest::Guest(const GuestConfig& config)
-    : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)) {
+    : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)),
+      node_(config.node) {
   if (config.dir.empty())
     throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
   const Time deadline = after(reactor_.tick(), config.timeout);
@@ -201,6 +202,7 @@ void Guest::use(ConnectionPtr gateway) {
   gateway_->on.ended = [this](Ending) { on_gateway_ended(); };
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
   link_ = std::make_unique<GuestLink>(reactor_, *gateway_, GuestLink::End::kGuest);
+  link_->ask_to_read(node_);
   // A small start: the writes that a stopped gateway has been sent end unknown.
   window_.emplace(/*ranks_per_node=*/4, /*crossings=*/4, lateness_, reactor_.now(),
                   link_->make_bases());
@@ -217,6 +219,10 @@ void Guest::on_packet(Packet&& packet) {
     on_answer(std::move(*answer));
   } else if (auto* envelope = std::get_if<Envelope>(&packet)) {
     link_->on(std::move(*envelope));
+  } else if (const auto* piece = std::get_if<PieceAt>(&packet)) {
+    link_->on(*piece);
+  } else if (const auto* part = std::get_if<GuestPart>(&packet)) {
+    pull_part(*part);
   } else if (const auto* held = std::get_if<GuestHeld>(&packet)) {
     on_held(held->number);
   } else if (const auto* not_yet = std::get_if<GuestNotYet>(&packet)) {

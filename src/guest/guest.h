@@ -8,6 +8,7 @@
 #include "directory/job_search.h"
 #include "flow/answer_sizes.h"
 #include "flow/block_window.h"
+#include "guest/answer_parts.h"
 #include "guest/attach.h"
 #include "guest/guest_line.h"
 #include "guest/guest_link.h"
@@ -24,6 +25,8 @@ struct GuestFlight {
   uint64_t small_bytes = 0;  // Of the allowance.
   BlockWindow::Flight large;
   std::optional<BlockId> block;  // The call's value, or its answer's.
+  std::shared_ptr<JoinedParts> parts;
+  uint64_t digest_of_parts = 0;  // As in GuestOutcome.
 };
 
 // A process that stores nothing, and has a rank of the job, its gateway, make its calls.
@@ -52,6 +55,7 @@ class Guest final : public Machine {
     std::optional<Outcome> answer;   // While its value is on the way.
     bool is_settling = false;        // A write with retry_for that a lost gateway may have made.
     bool has_heard_not_yet = false;  // See GuestNotYet.
+    bool has_had_parts = false;      // A second try waits for the whole value.
   };
   // What the job's record showed. A background task fills it, as reading the file may block.
   struct RecordNews {
@@ -95,6 +99,9 @@ class Guest final : public Machine {
   void on_answer(GuestOutcome&& answer);
   void give_up_overdue();
   void pull_answer(CallId id, const BlockHandle& handle);
+  void pull_part(const GuestPart& part);
+  void review_parts(CallId id, BlockReceiver::Arrival arrival);
+  void on_pulled(CallId id, const Value& value, BlockReceiver::Arrival arrival);
   bool tries_again(CallId id, const Outcome& outcome);
   void send_again(CallId id);
   void recall_calls();
@@ -106,6 +113,7 @@ class Guest final : public Machine {
   Reactor reactor_;
   BackgroundTasks background_;
   Directory directory_;
+  std::string node_;
   JobRecord job_;
   bool attached_ = false;
   bool job_ended_ = false;

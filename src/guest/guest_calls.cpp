@@ -28,6 +28,12 @@ bool is_long_wait(const Call& call) {
   return call.op == Op::kWait && call.timeout > kPromisedBound && !is_patient(call.retry_for);
 }
 
+uint64_t value_size_of(const GuestOutcome& answer, const GuestFlight& flight) {
+  if (flight.parts) return flight.parts->size();
+  return std::max<uint64_t>({answer.outcome.value.size(), answer.withheld_bytes,
+                             answer.value.value_or(BlockHandle{}).size});
+}
+
 }  // namespace
 
 void Guest::submit(CallId id, Call&& call, Duration waited) {
@@ -214,6 +220,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
     request.call = std::move(*settlement);
   }
   request.call.retry_for = call.retry_for;
+  request.wants_parts = call.op == Op::kGet && !pending.has_had_parts;
   pending.flight = {.is_out = true};
   if (request.call.value.is_block()) {
     request.value = link_->offer(std::exchange(request.call.value, {}));
@@ -251,22 +258,23 @@ void Guest::on_held(CallId id) {
 
 void Guest::on_answer(GuestOutcome&& answer) {
   const CallId id = answer.number;
+  const bool is_pulled = answer.value || answer.digest_of_parts != 0;
   const auto found = pending_.find(id);
   if (found == pending_.end()) {
-    if (!answer.value) return;
-    link_->decline(*answer.value);
-    gateway_->send(GuestDone{id});
+    if (answer.value) link_->decline(*answer.value);
+    if (is_pulled) gateway_->send(GuestDone{id});
     return;
   }
   Pending& pending = found->second;
   const Op op = pending.call.op;
   const Status status = answer.outcome.status;
+  GuestFlight& flight = pending.flight;
+  flight.digest_of_parts = answer.digest_of_parts;
+  if (answer.digest_of_parts == 0) flight.parts.reset();
   if (op == Op::kGet && (status == Status::kOk || status == Status::kNotFound)) {
-    answer_sizes_.note(pending.call,
-                       std::max<uint64_t>({answer.outcome.value.size(), answer.withheld_bytes,
-                                           answer.value.value_or(BlockHandle{}).size}));
+    answer_sizes_.note(pending.call, value_size_of(answer, flight));
   }
-  pending.flight.is_out = answer.value.has_value();
+  flight.is_out = is_pulled;
   // From a settle, "unavailable" would be taken to mean that the write never happened.
   const bool untold = op == Op::kSettle && status == Status::kUnavailable;
   // The gateway may have been given only the rest of a long wait, and have taken it for a short
@@ -283,6 +291,9 @@ void Guest::on_answer(GuestOutcome&& answer) {
   if (answer.value) {
     pending.answer = std::move(answer.outcome);
     pull_answer(id, *answer.value);
+  } else if (flight.parts) {
+    pending.answer = std::move(answer.outcome);
+    review_parts(id, BlockReceiver::Arrival::kLost);
   } else if (answer.withheld_bytes > 0 || waits_on) {
     land(pending);
     pending.answer_bytes = answer.withheld_bytes;
@@ -335,20 +346,7 @@ void Guest::pull_answer(CallId id, const BlockHandle& handle) {
     return found != pending_.end() && found->second.flight.block == block;
   };
   const auto on_arrival = [=, this](const Value& value, BlockReceiver::Arrival arrival) {
-    if (arrival == BlockReceiver::Arrival::kBegun || !is_wanted()) return;
-    Pending& own = pending_[id];
-    // The caller may keep its values for ever, so they must not use up the reserve.
-    if (value.is_refused() || reserve::is_critical()) {
-      if (!is_patient(own.call.retry_for) && arrival != BlockReceiver::Arrival::kLost) {
-        const bool is_late = arrival == BlockReceiver::Arrival::kTooLate && !job_ended_;
-        return is_late ? finish(id, late_answer(handle.size)) : give_up(id);
-      }
-      gateway_->send(GuestDone{id});
-      return send_again(id);
-    }
-    Outcome outcome = own.answer.value_or(Outcome{});
-    outcome.value = value;
-    finish(id, std::move(outcome));
+    if (arrival != BlockReceiver::Arrival::kBegun && is_wanted()) on_pulled(id, value, arrival);
   };
   // A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
   const Time deadline = after(pending.deadline, is_long_wait(pending.call) ? kGuestDeadline : 0s);
@@ -356,6 +354,55 @@ void Guest::pull_answer(CallId id, const BlockHandle& handle) {
                     {.deadline = deadline, .is_wanted = is_wanted, .on_arrival = on_arrival})) {
     give_up(id);
   }
+}
+
+void Guest::pull_part(const GuestPart& part) {
+  const auto found = pending_.find(part.number);
+  if (found == pending_.end() || part.whole_size > kMaxValueBytes) {
+    return link_->decline(part.bytes);
+  }
+  Pending& pending = found->second;
+  pending.has_had_parts = true;
+  std::shared_ptr<JoinedParts>& parts = pending.flight.parts;
+  if (!parts) parts = std::make_shared<JoinedParts>(part.whole_size);
+  const std::weak_ptr weak = parts;
+  const auto on_arrival = [=, this](const Value& value, BlockReceiver::Arrival arrival) {
+    if (arrival == BlockReceiver::Arrival::kBegun || weak.expired()) return;
+    weak.lock()->add(part.offset, value);
+    review_parts(part.number, arrival);
+  };
+  const auto place = [=] {
+    return weak.expired() ? Value() : weak.lock()->place_for(part.offset, part.bytes.size);
+  };
+  if (!link_->fetch(part.bytes, {.deadline = pending.deadline,
+                                 .is_wanted = [weak] { return !weak.expired(); },
+                                 .on_arrival = on_arrival,
+                                 .place = place})) {
+    parts->add(part.offset, Value::refused(part.whole_size));
+  }
+}
+
+// `arrival` is the cause, if a part has failed.
+void Guest::review_parts(CallId id, BlockReceiver::Arrival arrival) {
+  const GuestFlight& flight = pending_[id].flight;
+  if (flight.digest_of_parts == 0 || !flight.parts->has_ended()) return;
+  on_pulled(id, flight.parts->take(flight.digest_of_parts), arrival);
+}
+
+void Guest::on_pulled(CallId id, const Value& value, BlockReceiver::Arrival arrival) {
+  Pending& own = pending_[id];
+  // The caller may keep its values for ever, so they must not use up the reserve.
+  if (value.is_refused() || reserve::is_critical()) {
+    if (!is_patient(own.call.retry_for) && arrival != BlockReceiver::Arrival::kLost) {
+      const bool is_late = arrival == BlockReceiver::Arrival::kTooLate && !job_ended_;
+      return is_late ? finish(id, late_answer(value.size())) : give_up(id);
+    }
+    gateway_->send(GuestDone{id});
+    return send_again(id);
+  }
+  Outcome outcome = own.answer.value_or(Outcome{});
+  outcome.value = value;
+  finish(id, std::move(outcome));
 }
 
 // Reads and settles are sent again through the next gateway, and so are writes whose values had not

@@ -16,7 +16,7 @@ GuestLink::GuestLink(const Reactor& reactor, Connection& connection, End end)
 bool GuestLink::fetch(const BlockHandle& handle, BlockReceiver::Claim claim) {
   if (handle.source != peer_ || handle.block.first_sender != peer_ || handle.is_referral ||
       handle.size < kLargeValueBytes || handle.size > kMaxValueBytes ||
-      handle.kept != handle.size || handle.ready != handle.size) {
+      handle.kept != handle.size || handle.ready > handle.size) {
     return false;
   }
   receiver_.fetch(handle, std::move(claim));
@@ -36,8 +36,32 @@ void GuestLink::on(Envelope&& envelope) {
   }
 }
 
+void GuestLink::ask_to_read(const std::string& node) {
+  if (!node.empty() && round_trip_ == Duration{}) connection_.send(GuestReads{node});
+}
+
+void GuestLink::on(const PieceAt& located) {
+  if (located.bytes > kMaxValueBytes) return;
+  Piece piece{located.block, located.offset, Value::hollow({}, located.bytes)};
+  piece.bytes = receiver_.room_for(peer_, piece);
+  if (piece.bytes.size() != located.bytes) {
+    piece.bytes =
+        Value::or_refused(located.bytes, [&] { return Value::uninitialized(located.bytes, 0); });
+  }
+  if (read_memory(located.place, piece.bytes.writable())) return receiver_.on(peer_, piece);
+  connection_.send(GuestReads{});
+  send(peer_, Pull{piece.block});  // The answer makes the receiver pull the missing pieces again.
+}
+
 void GuestLink::send(Member /*to*/, Message&& message) {
-  connection_.send(Envelope{{}, std::move(message)});
+  const auto* piece = std::get_if<Piece>(std::get_if<TransferMessage>(&message));
+  if (piece != nullptr && may_read_) {
+    const std::string_view bytes = piece->bytes.bytes();
+    connection_.send(PieceAt{piece->block, piece->offset, static_cast<uint32_t>(bytes.size()),
+                             mark_.place_of(bytes.data())});
+  } else {
+    connection_.send(Envelope{{}, std::move(message)});
+  }
 }
 
 }  // namespace holdfast::core

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/connection.h"
+#include "runtime/process_memory.h"
 #include "transfer/block_receiver.h"
 
 namespace holdfast::core {
@@ -15,6 +16,10 @@ class GuestLink final : private TransferHost {
   ~GuestLink() override { connection_.on.room_for = nullptr; }
 
   BlockHandle offer(const Value& value) { return sender_.offer(peer_, value); }
+  // These three are as in BlockSender.
+  BlockHandle offer_filling(const Value& value) { return sender_.offer_filling(peer_, value); }
+  void on_filled(BlockId id, uint32_t bytes) { sender_.on_filled(id, bytes); }
+  void on_abandoned(BlockId id) { sender_.on_abandoned(id, /*may_resume=*/false); }
   // Whether the other end may have all of an offered value.
   [[nodiscard]] bool has_left(BlockId id) const { return sender_.has_left(id); }
   // Returns false, and does nothing, if the handle is none that the other end could have made.
@@ -26,6 +31,12 @@ class GuestLink final : private TransferHost {
   [[nodiscard]] std::shared_ptr<BaseDelays> make_bases() const override {
     return std::make_shared<BaseDelays>(round_trip_);
   }
+
+  // A guest on its gateway's node copies pieces from the gateway's memory, as sending them would
+  // take the gateway nearly as long as receiving them does. If that fails, they are sent after all.
+  void ask_to_read(const std::string& node);
+  void let_read(bool may_read) { may_read_ = may_read; }
+  void on(const PieceAt& located);
 
   void on(Envelope&& envelope);
   Time tick() { return std::min(receiver_.tick(), sender_.tick()); }
@@ -43,6 +54,8 @@ class GuestLink final : private TransferHost {
   Lateness lateness_;
   BlockSender sender_{*this};
   BlockReceiver receiver_{*this, sender_, /*sharers=*/1, lateness_, /*seed=*/1};
+  bool may_read_ = false;
+  MemoryMark mark_;  // It ends before the sender lets go of its values.
 };
 
 }  // namespace holdfast::core

@@ -60,6 +60,7 @@ void BlockArrivals::gather_answer(Reply&& reply) {
   origin_.on_offered(number);
   gatherings_[number] = {std::move(reply), gathers_.begin(*head, Gather::Purpose::kReader,
                                                           deadline_of_answer(number))};
+  gatherings_[number].gather->watch([=, this](const auto& part) { origin_.on_part(number, part); });
 }
 
 // After a failure the call is sent again at once, for the primary to gather. A keeper that denies
@@ -115,12 +116,16 @@ void BlockArrivals::pull_answer(Reply&& reply) {
       (block.is_referral && !context_.view->is_up(block.source))) {
     return on_arrival({}, Arrival::kLost);
   }
+  const auto on_progress = [=, this](const Value& value, uint32_t received) {
+    origin_.on_part(number, {block.size, value.digest(), 0, value, received});
+  };
   origin_.on_offered(number);
   receiver_.fetch(block,
                   {.deadline = deadline,
                    .may_resume = true,
                    .is_wanted = [=, this] { return context_.now < origin_.deadline_of(number); },
-                   .on_arrival = on_arrival});
+                   .on_arrival = on_arrival,
+                   .on_progress = on_progress});
 }
 
 // Once the reader has the offer, the sender of blocks tells it of any loss.

@@ -338,6 +338,11 @@ void Origin::on_offered(uint64_t number) {
   pending.retry_at = kNever;
 }
 
+void Origin::on_part(uint64_t number, const AnswerPart& part) const {
+  const auto found = sent_.find(number);
+  if (found != sent_.end()) context_.host.foresee_part(found->second.id, part);
+}
+
 void Origin::on_held(Pending& pending) {
   if (pending.state != State::kOut || pending.had_setback) return;
   gate_.set_aside(pending.permit);

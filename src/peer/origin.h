@@ -43,6 +43,7 @@ class Origin : private CallGate::Caller {
   void on_offered(uint64_t number);
   // Time::min() if there is no such call.
   [[nodiscard]] Time deadline_of(uint64_t number) const;
+  void on_part(uint64_t number, const AnswerPart& part) const;
   [[nodiscard]] bool is_lasting_wait(uint64_t number) const;  // It has heard "not yet".
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);

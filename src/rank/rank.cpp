@@ -205,6 +205,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] const Board* board_of(Member mate) const override { return boards_->of(mate); }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void foresee_timeout(CallId wait) override { calls.foresee_timeout(wait); }
+  void foresee_part(CallId read, const AnswerPart& part) override {
+    calls.foresee_part(read, part);
+  }
   void log(std::string_view line) override {
     if (config_.log)
       background_.post([sink = config_.log, text = std::string(line)] { sink(text); });

@@ -10,6 +10,7 @@
 #include "base/shrink.h"
 #include "flow/deadlines.h"
 #include "runtime/late_outcomes.h"
+#include "wire/answer_part.h"
 #include "wire/call.h"
 
 namespace holdfast::core {
@@ -38,7 +39,8 @@ class PendingCalls {
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
     bool is_machines = false;  // Its `done` is part of the machine, and no caller's.
-    std::function<void()> on_timeout_foreseen;  // As in Host, but called only once.
+    std::function<void()> on_timeout_foreseen;                // As in Host, but called only once.
+    std::function<void(const AnswerPart&)> on_part_foreseen;  // As in Host.
   };
 
   // Small calls and large ones have an account each, so that none waits for a block's turn.
@@ -85,6 +87,12 @@ class PendingCalls {
     const auto found = calls_.find(id);
     if (found == calls_.end() || !found->second.group) return;
     if (const auto tell = std::exchange(found->second.group->on_timeout_foreseen, nullptr)) tell();
+  }
+
+  void foresee_part(CallId id, const AnswerPart& part) {
+    const auto found = calls_.find(id);
+    if (found == calls_.end() || !found->second.group) return;
+    if (const auto& tell = found->second.group->on_part_foreseen) tell(part);
   }
 
   // The answer to a settle of a write that was given up here. Otherwise the machine is to answer,

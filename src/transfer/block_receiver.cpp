@@ -202,6 +202,9 @@ void BlockReceiver::on(Member from, const Piece& piece) {
     return end(block, Arrival::kLost);
   }
   sender_.on_filled(piece.block, received);
+  for (const Claim& claim : block.claims) {
+    if (claim.on_progress) claim.on_progress(block.pieces.value(), received);
+  }
   if (is_whole) end(block, Arrival::kWhole);
 }
 

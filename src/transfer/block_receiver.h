@@ -54,6 +54,8 @@ class BlockReceiver {
     std::function<void(const Value&, Arrival)> on_arrival;
     std::function<void()> on_slow;  // If it is set, it is called once the block has taken a while.
     std::function<Value()> place;   // If it is set, it may give a slice for the bytes to go into.
+    // If it is set, it is called after each piece, with the filling value and its bytes so far.
+    std::function<void(const Value&, uint32_t)> on_progress;
   };
 
   // `sharers` processes use this one's port, itself included.

@@ -33,7 +33,16 @@ BlockHandle BlockSender::handle_of(Blocks::const_iterator block) const {
 }
 
 BlockHandle BlockSender::offer(Member to, const Value& value) {
-  const auto block = block_for(value);
+  return offer_block(to, block_for(value));
+}
+
+// It is not listed in ids_, as a row begins at the same address as its whole block.
+BlockHandle BlockSender::offer_filling(Member to, const Value& value) {
+  const BlockId id{host_.self(), ++last_number_};
+  return offer_block(to, blocks_.emplace(id, Block{State::kArriving, value}).first);
+}
+
+BlockHandle BlockSender::offer_block(Member to, Blocks::iterator block) {
   Receiver& receiver = block->second.receivers[to];
   if (receiver.offers++ == 0) receiver.series = ++last_series_;
   receiver.heard = host_.now();

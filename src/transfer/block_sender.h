@@ -17,6 +17,9 @@ class BlockSender {
 
   // Keeps the value until `to` has released it or fallen silent.
   BlockHandle offer(Member to, const Value& value);
+  // The same for a value that is still being filled, under a name of its own. It ends with
+  // on_filled for all its bytes, or with on_abandoned.
+  BlockHandle offer_filling(Member to, const Value& value);
   // The same for a stored value. While other readers pull it, the handle names one of them.
   BlockHandle share(const ReaderTree::Reader& reader, const Value& value);
   // Sends the message, with an offer in place of a value that is larger than `credit`. Returns
@@ -83,6 +86,7 @@ class BlockSender {
   using Blocks = absl::btree_map<BlockId, Block>;
 
   Blocks::iterator block_for(const Value& value);
+  BlockHandle offer_block(Member to, Blocks::iterator block);
   [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
   void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
   static void note_sent(Block& block, uint32_t bytes);

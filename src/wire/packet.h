@@ -32,7 +32,8 @@ struct GuestCall {
   uint64_t answer_bytes = 0;         // As far as the guest can tell.
   std::optional<BlockHandle> value;  // In place of a block.
   bool wants_not_yet = false;        // See GuestNotYet.
-  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet)
+  bool wants_parts = false;          // See GuestPart.
+  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet, wants_parts)
 };
 
 struct GuestOutcome {
@@ -40,7 +41,41 @@ struct GuestOutcome {
   Outcome outcome;
   std::optional<BlockHandle> value;  // In place of a large one.
   uint64_t withheld_bytes = 0;       // The gateway had no room for a value of this size. Ask again.
-  HOLDFAST_FIELDS(number, outcome, value, withheld_bytes)
+  uint64_t digest_of_parts = 0;      // Unless it is 0, the call's GuestParts make up the value.
+  HOLDFAST_FIELDS(number, outcome, value, withheld_bytes, digest_of_parts)
+};
+
+// Offers a part of what is likely to be a get's answer, before the gateway has all of it.
+struct GuestPart {
+  uint64_t number = 0;
+  uint32_t whole_size = 0;
+  uint32_t offset = 0;
+  BlockHandle bytes;
+  HOLDFAST_FIELDS(number, whole_size, offset, bytes)
+};
+
+// The guest runs on this node, and can read the memory of a gateway there. With no name, it cannot.
+struct GuestReads {
+  std::string node;
+  HOLDFAST_FIELDS(node)
+};
+
+// See runtime/process_memory.h.
+struct MemoryPlace {
+  uint32_t process = 0;
+  uint64_t address = 0;
+  uint64_t mark_address = 0;
+  uint64_t mark = 0;
+  HOLDFAST_FIELDS(process, address, mark_address, mark)
+};
+
+// In place of a Piece, for such a guest.
+struct PieceAt {
+  BlockId block;
+  uint32_t offset = 0;
+  uint32_t bytes = 0;
+  MemoryPlace place;
+  HOLDFAST_FIELDS(block, offset, bytes, place)
 };
 
 // The call waits for a range that does not serve, so it says nothing of the load.
@@ -88,9 +123,9 @@ struct EndNotice {
   HOLDFAST_FIELDS(closed_in)
 };
 
-using Packet =
-    std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration, Progress,
-                 EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld,
-                 GuestDone, ReadReceipt, EndNotice, GuestMove, GuestNotYet>;
+using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
+                            Progress, EncodedRoster, Registrations, RegistrationAnswers,
+                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove,
+                            GuestNotYet, GuestPart, GuestReads, PieceAt>;
 
 }  // namespace holdfast::core
