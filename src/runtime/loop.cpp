@@ -245,11 +245,12 @@ void Loop::turn(bool block) {
   const Time now = reactor_.now();
   const bool is_bulk_turn = reactor_.has_work();
   block = block && !reactor_.has_work();
-  if (block && caller != nullptr) reactor_.arm(caller->deadline);
+  // Arming replaces an alarm whose time has come, even if no thread has seen it yet.
+  const Time wake_at = std::min(due_, caller != nullptr ? caller->deadline : kNever);
+  if (block && caller != nullptr) reactor_.arm(wake_at);
   // With the background thread in epoll, a packet would wake it instead of the spinning caller.
   const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
-  if (block && !spin)
-    reactor_.postpone(std::min(due_, caller != nullptr ? caller->deadline : kNever));
+  if (block && !spin) reactor_.postpone(wake_at);
   if (block && caller != nullptr && !burst_.is_hurried(now)) cancel_watchdog();
   Reactor::Events events;
   mutex_.unlock();

@@ -52,6 +52,38 @@ TEST(Loop, CallersLeaveEvenIfTheMachineForgetsTheirCalls) {
   EXPECT_EQ(machine.failure, std::bad_alloc().what());
 }
 
+// Ends a call after many steps, each of which is due at once. Nothing else wakes the loop.
+class SteppingMachine : public FaultyMachine {
+ public:
+  void set_time(Time now) override { now_ = now; }
+  void submit(CallId id, Call&& /*call*/, Duration /*waited*/) override {
+    call_ = id;
+    steps_left_ = 20;
+  }
+  Time flush() override {
+    if (steps_left_ > 0 && --steps_left_ == 0) calls.complete(call_, {});
+    return steps_left_ > 0 ? now_ : kNever;
+  }
+
+ private:
+  Time now_;
+  CallId call_{};
+  int steps_left_ = 0;
+};
+
+TEST(Loop, ACallerThatRunsTheLoopDoesNotSleepThroughWorkThatIsDue) {
+  Reactor reactor;
+  SteppingMachine machine;
+  Loop loop(reactor, machine);
+  for (int calls = 0; calls < 5; ++calls) {
+    Call one;
+    Outcome outcome;
+    loop.run({&one, 1}, {&outcome, 1});
+    EXPECT_EQ(outcome.status, Status::kOk);
+  }
+  loop.shutdown();
+}
+
 // Ends a settle with its ticket as the version.
 class SettlingMachine : public FaultyMachine {
  public:
