@@ -259,7 +259,9 @@ void FragmentRules::check_removal(const Process& process, bool must_stay_safe) {
   for (const auto& entry : all_latest_heads(cluster_)) {
     const Head& head = entry.second;
     const auto own = process.peer().keeper().fragments().find(head.name);
-    if (own == process.peer().keeper().fragments().end()) continue;
+    if (own == process.peer().keeper().fragments().end() || own->second.row == kRenouncedRow) {
+      continue;
+    }
     RowSet kept = rows_kept(cluster_, head);
     kept.add(own->second.row);
     const auto without = [&](const std::set<Member>& absent) {

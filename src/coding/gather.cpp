@@ -22,8 +22,8 @@ void Gather::want(Purpose purpose, Time deadline) {
   if (std::exchange(state_, State::kUnderWay) != State::kUnderWay) {
     purpose_ = purpose;
     deadline_ = deadline;
-    denied_ = missing_ = {};
-    has_asked_again_ = has_failed_row_ = is_out_of_time_ = false;
+    denied_ = {};
+    has_failed_row_ = is_out_of_time_ = false;
     review_at_ = parts_.context.now + kGatherReviewPeriod;
   }
   purpose_ = std::max(purpose_, purpose);
@@ -175,29 +175,14 @@ void Gather::replace_late_rows() {
   }
 }
 
-void Gather::on_too_few_rows() {
-  if (purpose_ == Purpose::kReader || std::exchange(has_asked_again_, true)) {
-    parts_.context.count("gather_failed");
-    if (has_asked_again_) missing_ = denied_;
-    return stop(State::kFailed);
-  }
-  denied_ = {};
-  has_failed_row_ = false;
-  for (Row& row : rows_) row.retry_at = Time::min();
-}
-
 void Gather::fetch_enough() {
   while (state_ == State::kUnderWay && arrived_.size() + fetching_.size() < head_.data_rows) {
     const RowSet possible =
         head_.rows_where([&](uint32_t row) { return arrived_.has(row) || may_exist(row); });
-    if (possible.size() < head_.data_rows) {
-      on_too_few_rows();
-      continue;
-    }
     const std::optional<uint32_t> row = best_other_row();
     const bool gives_up =
         purpose_ != Purpose::kPrimary && has_failed_row_ && (!row || !is_trusted(*row));
-    if (gives_up) {
+    if (gives_up || possible.size() < head_.data_rows) {
       parts_.context.count("gather_failed");
       return stop(State::kFailed);
     }

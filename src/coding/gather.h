@@ -32,9 +32,6 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] const Head& head() const { return head_; }
   [[nodiscard]] const Value& block() const { return block_; }  // Once it is whole.
   [[nodiscard]] RowSet denied() const { return denied_; }  // Their keepers lacked them when asked.
-  // The same, but only if they were denied again once too few others were left. A keeper that was
-  // left out of a put may get its fragment after a first denial.
-  [[nodiscard]] RowSet missing() const { return missing_; }
 
   void want(Purpose purpose, Time deadline);
   // Reports the data rows as they arrive, to the last reader that has asked for that.
@@ -67,7 +64,6 @@ class Gather : public std::enable_shared_from_this<Gather> {
   void report(uint32_t row, const Value& bytes, uint32_t received) const;
   void note_failed(uint32_t row);
   void replace_late_rows();
-  void on_too_few_rows();
   void fetch_enough();
   void add(uint32_t row, const Value& bytes);
   [[nodiscard]] bool has_enough() const { return arrived_.size() >= head_.data_rows; }
@@ -89,8 +85,6 @@ class Gather : public std::enable_shared_from_this<Gather> {
   RowSet placed_;  // They have been given their part.
   RowSet fetching_;
   RowSet denied_;
-  RowSet missing_;
-  bool has_asked_again_ = false;
   State state_ = State::kTooLate;
   Purpose purpose_ = Purpose::kReader;
   bool has_failed_row_ = false;

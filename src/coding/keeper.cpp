@@ -32,6 +32,7 @@ void Keeper::on(Member from, Keep&& keep) {
   }
   const FragmentName name = keep.name;
   if (find(name) != nullptr) return parts_.send(from, Kept{name});
+  if (fragments_.contains(name.stripe)) return;  // It has been renounced.
   const auto [entry, is_new] = arrivals_.try_emplace(name.stripe);
   Arrival& arrival = entry->second;
   arrival.coder = from;

@@ -18,7 +18,7 @@ class Keeper {
     Value bytes;
     RangeId range;
     Epoch made_in;
-    uint8_t row = 0;
+    uint8_t row = 0;  // Or kRenouncedRow, with no bytes.
   };
   using Fragments = absl::btree_map<StripeName, Stored>;
 
@@ -73,6 +73,7 @@ class Keeper {
 
   Shelf& shelf_of(RangeId range);
   void expect_less_freed(Shelf& shelf, uint64_t bytes);
+  void list_or_renounce(RangeId range, StripeName name);
   void list_all_soon(Shelf& shelf);
   void list(RangeId range, Shelf& shelf);
   void send(RangeId range, Inventory&& inventory);

@@ -46,7 +46,26 @@ void Keeper::expect_less_freed(Shelf& shelf, uint64_t bytes) {
   replaced_bytes_ -= bytes;
 }
 
+// A put may leave a keeper out, and its coder may deliver that row at any later time. A block that
+// was called lost must not come back by that. The note is swept as a fragment is.
+void Keeper::list_or_renounce(RangeId range, StripeName name) {
+  const Context& context = parts_.context;
+  if (range.value >= context.layout().size() || arrivals_.contains(name)) return;
+  const Stored note{{}, range, context.view->epoch(), kRenouncedRow};
+  const auto [entry, is_new] = fragments_.try_emplace(name, note);
+  if (is_new) context.count("fragment_renounced");
+  if (Stored& stored = entry->second; !stored.bytes.intact()) {
+    bytes_ -= memory_of_fragment(std::exchange(stored.bytes, {}).size());
+    stored.row = kRenouncedRow;
+  }
+  Shelf& shelf = shelf_of(entry->second.range);
+  shelf.stored.erase(name);
+  shelf.doubtful.insert(name);
+  list_at_ = shelf.list_at = context.now;
+}
+
 void Keeper::on(const Drop& drop) {
+  for (const StripeName name : drop.missed) list_or_renounce(drop.range, name);
   for (const StripeName name : drop.names) {
     const auto arrival = arrivals_.find(name);
     if (arrival != arrivals_.end()) end(arrival, std::nullopt);

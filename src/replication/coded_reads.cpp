@@ -87,7 +87,7 @@ bool CodedReads::try_to_finish(Pending& pending) {
       any_is(kTooLate) || (any_is(kUnderWay) && services_.context.now >= pending.expires);
   if (is_late || any_is(kFailed)) {
     for (const auto& [gather, hold] : pending.gathers) {
-      stripes_.on_denied(gather->head(), gather->missing());
+      stripes_.on_denied(gather->head(), gather->denied());
     }
     if (is_late && pending.ends_call) {
       services_.replier.answer(std::move(pending.path),

@@ -74,7 +74,7 @@ bool Rewrites::advance(Job& job) {
     if (is_needed && job.gather->state() == Gather::State::kUnderWay) return false;
     const std::shared_ptr<const Gather> gather = std::move(job.gather);
     job.hold.reset();
-    stripes_.on_denied(gather->head(), gather->missing());
+    stripes_.on_denied(gather->head(), gather->denied());
     if (is_needed && gather->state() == Gather::State::kWhole && !gather->block().is_refused()) {
       services_.context.stats.repair_bytes_received += gather->block().size();
       write(job, gather->block());

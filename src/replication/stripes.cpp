@@ -47,7 +47,7 @@ std::optional<Stripes::Stored> Stripes::find(StripeName name) const {
 RowSet Stripes::confirmed(const Head& head) const {
   const auto found = reports_.find(head.name);
   if (found == reports_.end()) return head.sure;
-  return {(head.sure.bits & ~found->second.denied.bits) | found->second.listed.bits};
+  return {(head.sure.bits | found->second.listed.bits) & ~found->second.renounced.bits};
 }
 
 bool Stripes::is_safe(const Head& head) const {
@@ -62,25 +62,25 @@ RowSet Stripes::rows_within_reach(const Head& head) const {
   return head.rows_where(is_there);
 }
 
-bool Stripes::is_lost(const Head& head) const {
-  RowSet missing;
-  if (const auto found = reports_.find(head.name);
-      found != reports_.end() && found->second.round <= pipeline_.confirmed()) {
-    missing = {found->second.denied.bits & ~found->second.listed.bits};
-  }
+bool Stripes::is_lost_without(const Head& head, RowSet missing) const {
   const RowSet left = head.rows_where([&](uint32_t row) {
     return !missing.has(row) && !services_.context.view->is_gone(head.rows[row].keeper);
   });
   return left.size() < head.data_rows;
 }
 
+bool Stripes::is_lost(const Head& head) const {
+  const auto found = reports_.find(head.name);
+  const bool has_reports = found != reports_.end() && found->second.round <= pipeline_.confirmed();
+  return is_lost_without(head, has_reports ? found->second.renounced : RowSet{});
+}
+
 void Stripes::on_denied(const Head& head, RowSet rows) {
-  if (rows.size() == 0 || !is_in_table(head.name)) return;
-  Reports& reports = reports_[head.name];
-  if ((rows.bits & ~reports.denied.bits) == 0) return;
-  ++denials_;
-  reports.denied.bits |= rows.bits;
-  reports.round = pipeline_.want_round();
+  if (rows.size() == 0 || !is_in_table(head.name) || !is_lost_without(head, rows)) return;
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    if (!rows.has(row)) continue;
+    services_.coding.send(head.rows[row].keeper, Drop{.range = term_.range, .missed = {head.name}});
+  }
 }
 
 void Stripes::on_commit(const Entry& entry) {
@@ -110,12 +110,20 @@ bool Stripes::has_only_tail() {
 
 void Stripes::note_listed(Member from, FragmentName name) {
   const std::optional<Stored> stored = find(name.stripe);
-  if (!stored || name.row >= stored->head.rows.size() ||
-      stored->head.rows[name.row].keeper != from || confirmed(stored->head).has(name.row)) {
-    return;
+  if (!stored) return;
+  const Head& head = stored->head;
+  const auto row = static_cast<uint32_t>(
+      std::ranges::find(head.rows, from, &Head::Fragment::keeper) - head.rows.begin());
+  if (row == head.rows.size()) return;
+  if (name.row == row && !confirmed(head).has(row)) {
+    services_.context.count("late_fragment_confirmed");
+    reports_[name.stripe].listed.add(row);
+  } else if (name.row == kRenouncedRow && !reports_[name.stripe].renounced.has(row)) {
+    ++denials_;
+    Reports& reports = reports_[name.stripe];
+    reports.renounced.add(row);
+    reports.round = pipeline_.want_round();
   }
-  services_.context.count("late_fragment_confirmed");
-  reports_[name.stripe].listed.add(name.row);
 }
 
 void Stripes::on(Member from, const Inventory& inventory) {

@@ -41,8 +41,10 @@ class Stripes {
   }
   // Whether too few fragments of a committed head remain, on any process that might return.
   [[nodiscard]] bool is_lost(const Head& head) const;
-  void on_denied(const Head& head, RowSet rows);               // As a gather found.
-  [[nodiscard]] uint64_t denials() const { return denials_; }  // How often that has been news.
+  // A gather did not find those rows. If that would be a loss, their keepers are asked to confirm
+  // it.
+  void on_denied(const Head& head, RowSet rows);
+  [[nodiscard]] uint64_t denials() const { return denials_; }  // How many they have confirmed.
 
   void on_commit(const Entry& entry);  // Before it is applied.
   void on(Member from, const Inventory& inventory);
@@ -58,7 +60,7 @@ class Stripes {
   // What keepers have said in this generation, where it differs from the head.
   struct Reports {
     RowSet listed;
-    RowSet denied;
+    RowSet renounced;
     uint64_t round = 0;  // Until this is confirmed, a later primary may have dropped those rows.
   };
 
@@ -67,6 +69,7 @@ class Stripes {
     return replica_.table.heads().keys().contains(name);
   }
   [[nodiscard]] bool has_only_tail();
+  [[nodiscard]] bool is_lost_without(const Head& head, RowSet missing) const;
   void note_listed(Member from, FragmentName name);
   void drop_unneeded(bool lacks_room);
 

@@ -194,6 +194,10 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
     ++progress_;
     if (outcome.status == Status::kClosed) return std::nullopt;
     if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
+    if (outcome.is_lost) {
+      throw SnapshotError(
+          "a value is lost; write its key again, or run `holdfast recover --reset-lost`");
+    }
     if (outcome.status != Status::kOk) {
       if (retrier.exhausted()) throw unavailable_range(range);
       if (!rest_until(Clock::now() + retrier.rest())) return std::nullopt;

@@ -77,6 +77,9 @@ struct Scattered {
   HOLDFAST_FIELDS(term, id, head, result)
 };
 
+// In an Inventory: the keeper lacks its row of that stripe, and will never store it.
+inline constexpr uint8_t kRenouncedRow = UINT8_MAX;
+
 // Keeper to primary: some of its fragments of the range, none from a later generation.
 struct Inventory {
   Term term;
@@ -92,7 +95,9 @@ struct Drop {
   std::vector<StripeName> names;
   uint64_t inventory = 0;          // The one that this answers, if any.
   std::vector<StripeName> stored;  // Those of its stripes whose heads are committed.
-  HOLDFAST_FIELDS(range, names, inventory, stored)
+  // Blocks that are lost unless the keeper has its row. It lists that, or renounces it for good.
+  std::vector<StripeName> missed;
+  HOLDFAST_FIELDS(range, names, inventory, stored, missed)
 };
 
 // Primary to keeper: send what the excerpt takes of the block's bytes from `begin` until `end`.

@@ -1,4 +1,5 @@
 // Coded blocks after their keepers have failed.
+#include "sim/faults/departures.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {
@@ -15,6 +16,11 @@ class Rebuilding : public testing::Test {
   void until_rewritten() {
     const uint64_t before = job.count("block_rewritten");
     job.until([&] { return job.count("block_rewritten") > before; });
+  }
+  Outcome ask(Op op, uint64_t argument) {  // For a snapshot.
+    return job.finish(
+        job.start(job.primary(),
+                  {.op = op, .key = "/saved", .argument = argument, .target = job.range().value}));
   }
 
   CodedScript job{patient_job()};
@@ -90,11 +96,6 @@ TEST_F(Rebuilding, AHolderThatMissedARewriteIsSentTheNewHead) {
 }
 
 TEST_F(Rebuilding, ACutHasARewrittenKeyOnce) {
-  const auto ask = [&](Op op, uint64_t argument) {
-    return job.finish(
-        job.start(job.primary(),
-                  {.op = op, .key = "/saved", .argument = argument, .target = job.range().value}));
-  };
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
   job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
   until_rewritten();
@@ -137,6 +138,45 @@ TEST_F(Rebuilding, ABlockIsLostOnlyWithProofAndAPutReplacesIt) {
   ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
   job.pass(1s);
   EXPECT_TRUE(job.keeps_only_the_key());
+}
+
+TEST_F(Rebuilding, ALostBlockDoesNotComeBackWithALateFragment) {
+  Ranks keepers = job.plain_keepers(7);
+  const Rank late = keepers.back();
+  keepers.pop_back();
+  job.faults.obstruct({job.client()}, {late}, 3s, 10ms);
+  ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+  ASSERT_EQ(job.head().sure.size(), 15);
+  job.faults.apply(FaultKind::kKill, keepers, kForGood);
+  const auto is_lost = [&] {
+    std::optional<Outcome> got;
+    job.cluster.process(job.primary()).call({Op::kGet, Script::kKey}, [&](const auto& ended) {
+      got = ended;
+    });
+    job.until([&] { return got.has_value(); });
+    return got.value_or(Outcome{}).is_lost;
+  };
+  job.pass(1s);
+  ASSERT_TRUE(is_lost());
+  job.pass(10s);
+  EXPECT_TRUE(is_lost());
+}
+
+TEST_F(Rebuilding, ACutWhoseOldBlockHasGoneIsGivenUpAndNothingIsLost) {
+  for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
+  ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+  const Ranks keepers = job.plain_keepers(7);
+  Departures departures(job.cluster);
+  departures.leave(keepers, kForGood);
+  job.until([&] {
+    return std::ranges::all_of(keepers,
+                               [&](Rank rank) { return job.cluster.process(rank).dead(); });
+  });
+  EXPECT_EQ(ask(Op::kExport, 0).status, Status::kConflict);
+  for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 2).status, Status::kOk);
+  const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+  ASSERT_EQ(page.items.size(), 1);
+  EXPECT_TRUE(page.items[0].value.bytes() == CodedScript::block(2));
 }
 
 }  // namespace
