@@ -31,16 +31,39 @@ bool is_in_place(const View& view, RangeId range) {
          std::ranges::all_of(holders, [&](Member who) { return view.is_up(who); });
 }
 
-// Copies that were refused for want of room, and rewrites that may have been.
-uint64_t count_refusals_of_room(Cluster& cluster) {
-  const auto is_full = [](const Process& process) {
-    const Stats stats = process.stats();
-    return process.live() &&
-           stats.memory_bytes + 2 * kMostLoggedBytes >= for_user_data(stats.memory_budget);
+// Whether the leaver has a fragment of a block that cannot be rewritten, as a rank that would have
+// to take a part or a copy of it is full.
+bool is_held_by_full_rank(Cluster& cluster, const Process& leaver) {
+  const View& view = cluster.view();
+  const auto is_full = [&](Rank rank) {
+    const Process* process = cluster.find(view.member(rank));
+    if (process == nullptr) return false;
+    const Stats stats = process->stats();
+    return stats.memory_bytes + 2 * kMostLoggedBytes >= for_user_data(stats.memory_budget);
   };
-  const bool any_is_full = std::ranges::any_of(cluster.processes(), is_full);
-  return cluster.count("learner_full") + (any_is_full ? cluster.count("rewrite_failed") : 0);
+  const auto crew = view.layout().crew_of({leaver.rank().value});
+  return std::ranges::any_of(crew, [&](Rank mate) {
+    const RangeId range{mate.value};
+    return needs_leaver(cluster, range, leaver.member()) &&
+           (std::ranges::any_of(crew, is_full) ||
+            std::ranges::any_of(view.range(range).list(), is_full, &Member::rank));
+  });
 }
+
+// Counts the copies that were refused for want of room, and the rewrites that may have been.
+struct RefusalsOfRoom {
+  explicit RefusalsOfRoom(const Cluster& cluster)
+      : copies(cluster.count("learner_full")), rewrites(cluster.count("rewrite_failed")) {}
+
+  [[nodiscard]] bool still_hold(Cluster& cluster, const Process& leaver) const {
+    const RefusalsOfRoom now(cluster);
+    return now.copies > copies ||
+           (now.rewrites > rewrites && is_held_by_full_rank(cluster, leaver));
+  }
+
+  uint64_t copies;
+  uint64_t rewrites;
+};
 
 }  // namespace
 
@@ -270,10 +293,9 @@ void Aftermath::demand_usable() {
 
 void Aftermath::demand_everyone_back() {
   const Instant began = cluster_.now();
-  uint64_t refusals_at_half_time = 0;
+  RefusalsOfRoom at_half_time(cluster_);
   demand("everyone back", kPatience, [&]() -> std::string {
-    if (cluster_.now() < began + kPatience / 2)
-      refusals_at_half_time = count_refusals_of_room(cluster_);
+    if (cluster_.now() < began + kPatience / 2) at_half_time = RefusalsOfRoom(cluster_);
     restart_the_dead();
     act_on_lack_of_hardware();
     const View& view = cluster_.view();
@@ -282,7 +304,7 @@ void Aftermath::demand_everyone_back() {
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
       }
-      if (process->leaving() && count_refusals_of_room(cluster_) > refusals_at_half_time) {
+      if (process->leaving() && at_half_time.still_hold(cluster_, *process)) {
         throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);

@@ -135,6 +135,18 @@ std::string find_unsafe_block(Cluster& cluster) {
   return {};
 }
 
+bool needs_leaver(Cluster& cluster, RangeId range, Member leaver) {
+  return std::ranges::any_of(latest_heads(cluster, range), [&](const auto& each) {
+    const Head& head = each.second;
+    const RowSet kept = rows_kept(cluster, head);
+    const RowSet staying = head.rows_where([&](uint32_t row) {
+      return kept.has(row) && !cluster.view().is_leaving(head.rows[row].keeper.rank);
+    });
+    return std::ranges::count(head.rows, leaver, &Head::Fragment::keeper) > 0 &&
+           !outlives_any_fault(cluster.view().layout(), head, staying);
+  });
+}
+
 std::string find_leaked_fragment(Cluster& cluster) {
   std::set<StripeName> named;
   for (const auto& [key, head] : all_latest_heads(cluster)) named.insert(head.name);

@@ -24,6 +24,8 @@ bool keeps_all_blocks(Cluster& cluster, absl::FunctionRef<bool(Member)> survivor
 std::set<std::string> lost_blocks(Cluster& cluster, RangeId range);
 // The most fragments that a readable block of the range lacks, if it should have at least `rows`.
 size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows);
+// Whether it keeps a block of the range that is not safe on the keepers that stay.
+bool needs_leaver(Cluster& cluster, RangeId range, Member leaver);
 
 // These two describe one such thing, or return nothing.
 std::string find_unsafe_block(Cluster& cluster);  // Readable, but not after every promised fault.

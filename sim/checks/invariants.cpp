@@ -43,6 +43,32 @@ Contents contents_of(const Table* table) {
   return contents;
 }
 
+using TailEntries = std::set<std::tuple<Member, RangeId, WriteId>>;
+
+TailEntries entries_in_tails(Cluster& cluster) {
+  TailEntries entries;
+  for (const Process& process : cluster.processes()) {
+    if (!process.live() || !cluster.view().is_up(process.member())) continue;
+    for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+      const Replica* replica = process.peer().replica(id);
+      if (replica == nullptr) continue;
+      for (const Entry& entry : replica->tail()) entries.emplace(process.member(), id, entry.id);
+    }
+  }
+  return entries;
+}
+
+// A rewrite may be under way in a job that is otherwise at rest, but it must commit.
+void check_tails_commit(Cluster& cluster) {
+  TailEntries left = entries_in_tails(cluster);
+  for (const Instant limit = cluster.now() + 5s; !left.empty();) {
+    if (cluster.now() >= limit) throw Violation("bounded memory", "a rewrite stays in a tail");
+    cluster.agenda().run_for(50ms);
+    const TailEntries now = entries_in_tails(cluster);
+    std::erase_if(left, [&](const auto& each) { return !now.contains(each); });
+  }
+}
+
 }  // namespace
 
 void ViewAgreement::on_view(const Process& process) {
@@ -210,8 +236,11 @@ void Durability::on_send(const Process& /*from*/, Member /*to*/, const Envelope&
   for (const Entry& entry : append->entries) {
     for_each_key(entry, [&](const std::string& key) {
       Written& written = keys_[key];
-      written.was_rewritten |= is_rewrite(entry.id);
-      if (!is_rewrite(entry.id)) written.places[entry.result.version] = place;
+      if (is_rewrite(entry.id)) {
+        written.last_rewrite = std::max(written.last_rewrite, place);
+      } else {
+        written.places[entry.result.version] = place;
+      }
       if (!stores(entry.effect)) written.erased = std::max(written.erased, entry.result.version);
     });
     ++place;
@@ -258,9 +287,9 @@ void Durability::check(const std::string& key, const Written& written) {
     if (first <= place) require(who, first);
   }
   // A copy that was given up may have left a reserve without a key that was written again.
-  if (std::next(found) != written.places.end() || written.was_rewritten) return;
+  if (std::next(found) != written.places.end()) return;
   for (const auto& [who, first, last] : state.reserves) {
-    if (first <= place && place <= last) require(who, first);
+    if (first <= place && std::max(place, written.last_rewrite) <= last) require(who, first);
   }
 }
 
@@ -338,6 +367,7 @@ void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
       }
     }
   }
+  check_tails_commit(cluster);
 }
 
 }  // namespace holdfast::sim

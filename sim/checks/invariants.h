@@ -74,9 +74,9 @@ class Durability final : public Observer {
   struct Written {
     Version acknowledged = 0;
     std::map<Version, Sequence> places;  // In the log, of the writes that were sent to a follower.
-    Version erased = 0;        // The latest erase that was answered, or sent to a follower.
-    uint32_t open_erases = 0;  // Under way, or of unknown outcome.
-    bool was_rewritten = false;
+    Version erased = 0;         // The latest erase that was answered, or sent to a follower.
+    uint32_t open_erases = 0;   // Under way, or of unknown outcome.
+    Sequence last_rewrite = 0;  // Its place in the log.
   };
   void note_lone_holders();
   void check(const std::string& key, const Written& written);
