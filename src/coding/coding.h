@@ -26,6 +26,10 @@ class Coding {
   [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
   // Whether the caller should move fragments of this size to or from their keepers by itself.
   [[nodiscard]] bool suits(Member caller, size_t fragment_bytes) const;
+  // Then the rest of the block is less for its caller to send than the fragments would be.
+  [[nodiscard]] bool has_part_of(const BlockHandle& block) const {
+    return parts_.receiver.has_part_of(block);
+  }
   void set_room(std::function<uint64_t(bool)> room) { parts_.room = std::move(room); }
   // Also to this rank itself. The peer picks those messages up.
   void send(Member to, CodingMessage&& message) { parts_.send(to, std::move(message)); }

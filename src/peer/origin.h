@@ -9,6 +9,7 @@
 #include "membership/membership.h"
 #include "peer/call_gate.h"
 #include "peer/link_detours.h"
+#include "peer/own_silence.h"
 #include "peer/refusals.h"
 #include "peer/repeat_budget.h"
 #include "peer/rest_checks.h"
@@ -54,6 +55,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] bool has_open_writes() const { return !open_writes_.empty(); }
   [[nodiscard]] Intake intake() const { return gate_.intake(); }
 
+  [[nodiscard]] OwnSilence& own_silence() { return own_silence_; }
   [[nodiscard]] WaitLinks& wait_links() { return wait_links_; }
   [[nodiscard]] NodeWindows& node_windows() { return gate_.node_windows(); }
 
@@ -203,6 +205,7 @@ class Origin : private CallGate::Caller {
   Refusals refusals_;
   RepeatBudget repeats_;
   LinkDetours link_detours_;
+  OwnSilence own_silence_;
   WaitChecks checks_;
   WaitLinks wait_links_{context_};
   WalkPolicy walk_policy_{context_, router_};

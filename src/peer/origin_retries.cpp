@@ -155,6 +155,7 @@ void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
   link_detours_.on_view(news);
+  own_silence_.on_view(context_, news);
   if (!context_.closed()) end_lost_calls();
   review_walks(news);
   std::vector<uint64_t> woken;
@@ -202,6 +203,7 @@ void Origin::on_link_lost(Member peer) {
 // A reset of all connections is no reason for a detour: it spares neither lane, and no call has
 // been waiting for it.
 void Origin::on_link_broken(Rank peer) {
+  if (own_silence_.explains_setbacks(context_.now)) return;
   const auto was_held_up = [&](const auto& each) {
     const Pending& pending = each.second;
     return pending.first_hop == peer && pending.target == peer && !pending.is_held() &&
@@ -277,6 +279,7 @@ void Origin::run_due() {
     // A block that is only slow stays on its direct link, where its pieces are kept.
     const bool is_in_doubt = pending.had_setback || !pending.is_block();
     if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;
+    if (pending.is_block() && own_silence_.explains_setbacks(now)) pending.detours = 0;
     queue_again(number, pending);
   }
 }

@@ -77,6 +77,7 @@ class Peer::Parts final : private RouterHost {
   void receive(Member from, Envelope&& envelope) {
     if (!is_rank(from.rank)) return;
     membership.on_heard(from, envelope.epoch, packets_of(envelope.message));
+    origin_.own_silence().on_heard(context.now);
     if (auto* request = std::get_if<Request>(&envelope.message)) {
       request->note_arrival(context.now);
     }

@@ -92,7 +92,8 @@ bool Ranges::leave_at_origin(const Request& request, const BlockHandle& offer,
                              const std::function<void()>& pull) {
   const ReturnPath& path = request.path;
   if (path.coder == Coder::kPrimary || !path.hops.empty() || offer.source != path.origin ||
-      request.target != services_.context.self.rank || !is_write(request.op)) {
+      request.target != services_.context.self.rank || !is_write(request.op) ||
+      services_.coding.has_part_of(offer)) {
     return false;
   }
   services_.replier.note_epoch(request.epoch);

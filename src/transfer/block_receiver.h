@@ -66,6 +66,8 @@ class BlockReceiver {
   void set_room_to_keep(std::function<uint64_t()> room) { kept_.set_room(std::move(room)); }
 
   void fetch(const BlockHandle& handle, Claim claim);
+  // Whether some of that value is here or on its way, also from an earlier try.
+  [[nodiscard]] bool has_part_of(const BlockHandle& handle);
   // Ends the block if none of its claims is wanted any more.
   void review(BlockId id);
   // For how long the block's source has owed a piece. Nothing if it owes none.

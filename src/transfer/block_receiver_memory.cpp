@@ -76,6 +76,18 @@ void BlockReceiver::look_for_earlier_try(Block& block) {
   }
 }
 
+bool BlockReceiver::has_part_of(const BlockHandle& handle) {
+  const auto is_arriving = [&](const auto& each) {
+    const Block& block = blocks_.at(each.second);
+    return block.has_begun && kept_.may_repeat(handle, block.handle, each.first);
+  };
+  const KeptBlocks::Try* kept = kept_.find(handle);
+  if (kept != nullptr && kept->pieces.received() > 0) return true;
+  return blocks_.contains(handle.block) ||
+         std::any_of(deadlines_.begin(), deadlines_.upper_bound({host_.now() + kHoldUp, {}}),
+                     is_arriving);
+}
+
 bool BlockReceiver::awaits_earlier_try(const Block& block) const {
   if (!block.earlier_try) return false;
   const BlockId id = *block.earlier_try;
