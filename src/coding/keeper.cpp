@@ -9,6 +9,14 @@ namespace {
 // A primary that does not answer a request for room by then is not waited for.
 constexpr Duration kAwaitRoom = kHoldUp / 2;
 constexpr Duration kRoomReviewPeriod = milliseconds(5);
+// Only rewrites that do not grow may use this last part of a budget. Without it, keepers that have
+// filled up during a failure could not make their blocks safe once the others are back.
+constexpr uint64_t kBudgetPerRewriteByte = 32;
+
+// A rewrite gets no credit for what it replaces, so it never takes a keeper past its budget.
+uint32_t credit_for(const Keep& keep) {
+  return keep.terms.is_rewrite ? 0 : std::min(keep.size, keep.terms.replaced_bytes);
+}
 
 }  // namespace
 
@@ -52,9 +60,11 @@ void Keeper::on(Member from, Keep&& keep) {
 bool Keeper::fits(const Keep& keep) const {
   if (parts_.context.host.spare_memory().critical) return false;
   const KeepTerms& terms = keep.terms;
-  return keep.size <= terms.replaced_bytes ||
-         memory_of_fragment(keep.size - terms.replaced_bytes) <=
-             parts_.room(terms.may_use_repair_room);
+  const uint64_t bytes = memory_of_fragment(keep.size - credit_for(keep));
+  if (bytes <= parts_.room(/*with_repair_room=*/false)) return true;
+  const bool grows = keep.size > terms.replaced_bytes;
+  const uint64_t spared = grows ? parts_.context.settings.memory_budget / kBudgetPerRewriteByte : 0;
+  return terms.may_use_repair_room && bytes + spared <= parts_.room(/*with_repair_room=*/true);
 }
 
 void Keeper::take(Arrivals::iterator arrival) {
@@ -62,7 +72,7 @@ void Keeper::take(Arrivals::iterator arrival) {
   const StripeName name = arrival->first;
   if (!std::exchange(has_room, true)) {
     bytes_ += memory_of_fragment(keep.size);
-    const uint64_t freed = memory_of_fragment(std::min(keep.size, keep.terms.replaced_bytes));
+    const uint64_t freed = memory_of_fragment(credit_for(keep));
     shelf_of(keep.terms.range).replaced_bytes += freed;
     replaced_bytes_ += freed;
   }
@@ -107,8 +117,7 @@ void Keeper::end(Arrivals::iterator arrival, std::optional<KeepResult> result) {
   if (result) parts_.send(arrival->second.coder, Kept{keep.name, *result});
   if (arrival->second.has_room && result != KeepResult::kKept) {
     bytes_ -= memory_of_fragment(keep.size);
-    expect_less_freed(shelf_of(keep.terms.range),
-                      memory_of_fragment(std::min(keep.size, keep.terms.replaced_bytes)));
+    expect_less_freed(shelf_of(keep.terms.range), memory_of_fragment(credit_for(keep)));
   }
   arrivals_.erase(arrival);
 }

@@ -92,7 +92,6 @@ CodedWrites::Stripe CodedWrites::new_stripe(Head block, const CodeChoice& choice
   return {std::move(block), context.view->epoch(), std::move(hold)};
 }
 
-// A rewrite gets no credit for what it replaces, so it never takes a keeper past its budget.
 KeepTerms CodedWrites::terms_for(const Pending& pending) const {
   const Head& head = pending.stripe.head;
   KeepTerms terms{.range = term_.range,
@@ -103,12 +102,10 @@ KeepTerms CodedWrites::terms_for(const Pending& pending) const {
   const std::optional<Head> old = row->head();
   const auto replaced = static_cast<uint32_t>(
       fragment_size(row->whole_size(), old ? old->data_rows : head.data_rows));
-  if (terms.is_rewrite) {
-    terms.may_use_repair_room = !pending.is_optional || head.fragment_bytes() <= replaced;
-  } else {
-    terms.replaced_bytes = replaced;
-    terms.may_use_repair_room = head.size <= row->whole_size();
-  }
+  terms.replaced_bytes = replaced;
+  terms.may_use_repair_room = terms.is_rewrite
+                                  ? !pending.is_optional || head.fragment_bytes() <= replaced
+                                  : head.size <= row->whole_size();
   return terms;
 }
 

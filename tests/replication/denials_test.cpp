@@ -10,6 +10,10 @@ class MissedRow : public OneRank {
  protected:
   static constexpr FragmentName kName{{kOther, 1}, 2};
 
+  MissedRow() {
+    coding.set_room([](bool) { return uint64_t{1} << 20; });
+  }
+
   void deliver() {
     const Value bytes = Value::copy_of("a fragment");
     coding.on(kOther, Keep{.name = kName, .size = 10, .kept = 10, .bytes = bytes});

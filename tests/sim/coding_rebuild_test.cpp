@@ -1,4 +1,5 @@
 // Coded blocks after their keepers have failed.
+#include "sim/checks/fragments.h"
 #include "sim/faults/departures.h"
 #include "tests/sim/coded_job.h"
 
@@ -144,10 +145,10 @@ TEST_F(Rebuilding, ALostBlockDoesNotComeBackWithALateFragment) {
   Ranks keepers = job.plain_keepers(7);
   const Rank late = keepers.back();
   keepers.pop_back();
-  job.faults.obstruct({job.client()}, {late}, 3s, 10ms);
+  job.faults.obstruct({job.client()}, {late}, 6s, 10ms);
   ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
   ASSERT_EQ(job.head().sure.size(), 15);
-  job.faults.apply(FaultKind::kKill, keepers, kForGood);
+  job.faults.apply(FaultKind::kKill, keepers, 100ms);
   const auto is_lost = [&] {
     std::optional<Outcome> got;
     job.cluster.process(job.primary()).call({Op::kGet, Script::kKey}, [&](const auto& ended) {
@@ -156,7 +157,7 @@ TEST_F(Rebuilding, ALostBlockDoesNotComeBackWithALateFragment) {
     job.until([&] { return got.has_value(); });
     return got.value_or(Outcome{}).is_lost;
   };
-  job.pass(1s);
+  job.pass(2s);
   ASSERT_TRUE(is_lost());
   job.pass(10s);
   EXPECT_TRUE(is_lost());
@@ -177,6 +178,39 @@ TEST_F(Rebuilding, ACutWhoseOldBlockHasGoneIsGivenUpAndNothingIsLost) {
   const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
   ASSERT_EQ(page.items.size(), 1);
   EXPECT_TRUE(page.items[0].value.bytes() == CodedScript::block(2));
+}
+
+TEST(RebuildingAFullStore, EndsOnceTheLostDomainIsBack) {
+  Job small = CodedScript::job();
+  small.settings.memory_budget = 2 << 20;
+  CodedScript job(small);
+  const auto put = [&](uint32_t key) {
+    const Value value = Value::copy_of(CodedScript::block(key, 140'000));
+    return job.finish(job.start(job.client(), {Op::kPut, std::to_string(key), value})).status;
+  };
+  for (uint32_t key = 0; put(key) == Status::kOk;) ++key;
+  const Ranks domain = job.domain_of(job.primary());
+  job.faults.apply(FaultKind::kKill, domain, kForGood);
+  job.pass(20s);
+  ASSERT_NE(find_unsafe_block(job.cluster), "");
+  for (const Rank rank : domain) job.cluster.restart(rank);
+  job.pass(60s);
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+}
+
+TEST(ALoneWriter, ThatKeepsBeingCutOffGoesOnWithWhatItsPrimaryHas) {
+  CodedScript job;
+  const Ranks writer{job.client()};
+  job.faults.slow_links(writer, job.cluster.model().node_bytes_per_second / 2.5e6, kForGood);
+  const auto put = job.start(job.client(), {.op = Op::kPut,
+                                            .key = Script::kKey,
+                                            .value = Value::copy_of(CodedScript::block(1, 8 << 20)),
+                                            .retry_for = 60s});
+  while (!job.cluster.agenda().run_until([&] { return put->has_value(); }, 2s)) {
+    job.faults.apply(FaultKind::kPartition, writer, 5s);
+    job.pass(5s);
+  }
+  EXPECT_EQ(job.finish(put).status, Status::kOk);
 }
 
 }  // namespace
