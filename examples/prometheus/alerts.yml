@@ -1,21 +1,24 @@
 # Alerts on the output of `holdfast status --prometheus`. docs/runbook.md says what to do.
+# The verdict also covers coded blocks, which can be in trouble while their ranges are not.
 groups:
   - name: holdfast
     rules:
       - alert: HoldfastDataLost
-        expr: holdfast_ranges_lost > 0
+        expr: holdfast_ranges_lost > 0 or ignoring(verdict) holdfast_verdict{verdict="lost"} == 1
         labels: {severity: critical}
-        annotations: {summary: "Every copy of {{ $value }} ranges is gone"}
+        annotations: {summary: "Some keys are lost"}
       - alert: HoldfastUnavailable
-        expr: holdfast_ranges_unavailable > 0 and holdfast_job_restoring == 0
+        expr: >-
+          (holdfast_ranges_unavailable > 0 or ignoring(verdict) holdfast_verdict{verdict="unavailable"} == 1)
+          and ignoring(verdict) holdfast_job_restoring == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} ranges cannot answer"}
+        annotations: {summary: "Some keys cannot be read or written"}
       - alert: HoldfastNotRepaired
-        expr: holdfast_ranges_missing_copies > 0
+        expr: holdfast_ranges_missing_copies > 0 or ignoring(verdict) holdfast_verdict{verdict="degraded"} == 1
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} copies are still missing"}
+        annotations: {summary: "Copies or fragments are still missing"}
       - alert: HoldfastSnapshotsMissed
         expr: holdfast_snapshots_overdue == 1 or holdfast_snapshots_failing == 1
         for: 1m

@@ -24,6 +24,7 @@ core::Stats add_samples(const fs::path& file, bool is_first_process, Timeline& t
     if (sample.index == Sample::kNoTick) continue;
     sample.tick.requests_sent = sample.stats.requests_sent - before.requests_sent;
     sample.tick.repair_bytes = sample.stats.repair_bytes_received - before.repair_bytes_received;
+    sample.tick.unsafe_blocks = sample.stats.blocks.unsafe + sample.stats.blocks.lost;
     if (sample.index >= timeline.ticks.size()) timeline.ticks.resize(sample.index + 1);
     timeline.ticks[sample.index].merge(sample.tick);
     before = std::move(sample.stats);

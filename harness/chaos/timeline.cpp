@@ -20,6 +20,7 @@ void Tick::merge(const Tick& other) {
   written_bytes += other.written_bytes;
   requests_sent += other.requests_sent;
   repair_bytes += other.repair_bytes;
+  unsafe_blocks += other.unsafe_blocks;
   errors += other.errors;
   small_errors += other.small_errors;
   slowest = std::max(slowest, other.slowest);

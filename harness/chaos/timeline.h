@@ -17,6 +17,7 @@ struct Tick {
   uint64_t written_bytes = 0;
   uint64_t requests_sent = 0;
   uint64_t repair_bytes = 0;
+  uint64_t unsafe_blocks = 0;  // Coded ones that lacked fragments at its end.
   // On healthy ranks only.
   uint64_t errors = 0;
   uint64_t small_errors = 0;
@@ -30,8 +31,8 @@ struct Tick {
     return std::chrono::ceil<Duration>(latencies.quantile(share));
   }
   void merge(const Tick& other);
-  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, errors, small_errors, slowest,
-                  slowest_unstarved, stall, small_stall, latencies)
+  HOLDFAST_FIELDS(calls, written_bytes, requests_sent, repair_bytes, unsafe_blocks, errors,
+                  small_errors, slowest, slowest_unstarved, stall, small_stall, latencies)
 };
 
 // What the ranks made of one of the plan's bursts.

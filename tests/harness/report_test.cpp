@@ -91,6 +91,14 @@ TEST(Report, TellsRepairAfterTheFailoverFromRepairDuringIt) {
   EXPECT_EQ(report.settled_repair.repair_bytes, 8);
 }
 
+TEST(Report, CopiesAreFullOnlyOnceCodedBlocksAreSafe) {
+  Timeline timeline = clean_run();
+  timeline.ticks[31].unsafe_blocks = 1;
+  EXPECT_EQ(Report({}, timeline).full_copies, 3s);
+  timeline.ticks.back().unsafe_blocks = 1;
+  EXPECT_FALSE(Report({}, timeline).full_copies);
+}
+
 TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
   const auto after = [](const std::function<void(Timeline&)>& spoil) {
     Timeline timeline = clean_run();

@@ -113,6 +113,9 @@ class Watching(JobTest):
         )
         calm.update({name: 0 for name in calm if name.startswith("holdfast_node_slow")})
         self.assert_alerts(calm, [])
+        of_blocks = {"lost": "DataLost", "unavailable": "Unavailable", "degraded": "NotRepaired"}
+        for verdict, alert in of_blocks.items():
+            self.assert_alerts({**calm, f'holdfast_verdict{{verdict="{verdict}"}}': 1}, [alert])
 
         self.fill(store)
         self.start_program(READER)

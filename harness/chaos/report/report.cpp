@@ -184,6 +184,13 @@ void Report::measure_views() {
     phase.healthy_suspensions += healthy;
     phase.views += view.epoch.value - std::exchange(epoch, view.epoch).value;
   }
+  // Views say nothing of fragments.
+  const std::vector<Tick>& ticks = timeline.ticks;
+  const auto has_unsafe_blocks = [](const Tick& tick) { return tick.unsafe_blocks > 0; };
+  const auto last = std::find_if(ticks.rbegin(), ticks.rend(), has_unsafe_blocks);
+  if (!full_copies || last == ticks.rend()) return;
+  full_copies = std::max<Duration>(*full_copies, (ticks.rend() - last) * plan.tick() - last_fault);
+  if (last == ticks.rbegin()) full_copies.reset();
 }
 
 // The history may hold only a sample of the keys; the workers measured and audited all of them.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/chaos/report/report.h"
+#include "kademlia/codes.h"
 
 namespace holdfast::harness {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 double megabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e6; }
+
+bool has_coded_blocks(const Report& report) {
+  return core::codes_blocks(report.script.view->layout(), report.plan.copies);
+}
 Duration p99(const Tick& tick) { return tick.latency(0.99); }
 
 std::string times(double figure, double base) {
@@ -36,6 +41,7 @@ std::string repair_line(const Report& report) {
   if (report.missed_bytes > 0) {
     line += fmt::format("; {}{:.1f} MB written to ranks that were away",
                         report.plan.sample == 1 ? "" : "about ", megabytes(report.missed_bytes));
+    if (has_coded_blocks(report)) line += ", counting whole copies";
   }
   return line;
 }
@@ -43,12 +49,15 @@ std::string repair_line(const Report& report) {
 std::string copies_line(const Report& report) {
   if (report.timeline.views.empty()) return "not observed";
   const ViewNote& last = report.timeline.views.back();
-  return fmt::format("fewest {} of {}; {}; each range ends in {} domains or more",
-                     report.fewest_copies, report.script.copies,
-                     report.full_copies
-                         ? fmt::format("full {} after the last fault", to_text(*report.full_copies))
-                         : fmt::format("{} ranges still short", last.short_ranges),
-                     last.fewest_domains);
+  const std::vector<Tick>& ticks = report.timeline.ticks;
+  return fmt::format(
+      "fewest {} of {}; {}; each range ends in {} domains or more", report.fewest_copies,
+      report.script.copies,
+      report.full_copies
+          ? fmt::format("full {} after the last fault", to_text(*report.full_copies))
+          : fmt::format("{} ranges and {} coded blocks still short", last.short_ranges,
+                        ticks.empty() ? 0 : ticks.back().unsafe_blocks),
+      last.fewest_domains);
 }
 
 std::string phase_table(const Report& report) {
@@ -133,9 +142,10 @@ std::string to_text(const Report& report) {
   const auto row = [&](std::string_view name, const std::string& figures) {
     text += fmt::format("{:<13} {}\n", name, figures);
   };
-  row("Job", fmt::format("{} ranks on {} nodes, {} to a domain; {:.1f} MB in {} copies",
+  row("Job", fmt::format("{} ranks on {} nodes, {} to a domain; {:.1f} MB in {} copies{}",
                          plan.shape.ranks(), plan.shape.nodes, plan.shape.nodes_per_domain,
-                         megabytes(timeline.held_bytes), report.script.copies));
+                         megabytes(timeline.held_bytes), report.script.copies,
+                         has_coded_blocks(report) ? ", with coded blocks" : ""));
   row("Start", fmt::format("opened in {}, data stored by {}", to_text(timeline.opening),
                            to_text(timeline.loading)));
   row("Load", fmt::format("{:.0f} calls/s for {} s, and {:.0f} while calm; {} not made",
