@@ -33,9 +33,7 @@ def measure(case: Case, way: str, options: argparse.Namespace, setup: Setup) -> 
     """Prints one line. Returns whether every block was stored and read back."""
     ranks = case.nodes * case.ranks
     data = ranks * case.count * case.size
-    settings = {"coding": "off" if way == "copies" else "on"}
-    if way != "copies":
-        settings["links"] = str(2 * ranks - (way == "primary"))
+    settings = {} if way == "copies" else {"links": str(2 * ranks - (way == "primary"))}
     line, missed = f"{case.link:>8} {case.size / MIB:4g} MiB {way:7}", 0
     with staged(case, setup) as job:
         job.launch(**settings)
@@ -65,8 +63,10 @@ def measure(case: Case, way: str, options: argparse.Namespace, setup: Setup) -> 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
-    parser.add_argument("--nodes", type=int, default=16, help="in four domains")
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--domains", type=int, default=4)
     parser.add_argument("--ranks", type=int, default=1, help="on each node")
+    parser.add_argument("--copies", type=int, default=4, help="to compare with")
     parser.add_argument("--mib", type=int, default=64, help="that each rank puts")
     parser.add_argument("--block-mib", type=float, nargs="+", default=[1, 8])
     parser.add_argument("--links", nargs="+", default=["loopback", "200m"])
@@ -92,7 +92,9 @@ def main() -> int:
             "coding",
             link=link,
             nodes=options.nodes,
+            domains=options.domains,
             ranks=options.ranks,
+            copies=options.copies if way == "copies" else 0,
             memory=4096 * MIB,
             size=int(mib * MIB),
             count=max(int(options.mib / mib), 1),

@@ -14,6 +14,7 @@
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
 #include "kademlia/budget.h"
+#include "kademlia/codes.h"
 #include "kademlia/copies.h"
 #include "kademlia/digits.h"
 #include "kademlia/odds.h"
@@ -40,7 +41,6 @@ struct Question {
   std::string small_data;
   std::string largest_value = "64MiB";
   uint32_t links = core::Settings{}.link_budget;
-  bool coded = false;
   bool json = false;
 };
 
@@ -125,7 +125,8 @@ void advise_on_domains(const Layout& layout, const Odds& odds, std::vector<std::
         "A lost domain leaves some keys on only {} until they have been copied again. Use "
         "{}more domains.",
         core::counted(odds.copies_after_domain_loss, "node"),
-        enough <= most ? fmt::format("--copies {}, or ", enough) : ""));
+        enough <= most ? fmt::format("--copies {}, which keeps large values whole too, or ", enough)
+                       : ""));
   }
 }
 
@@ -185,7 +186,7 @@ std::vector<std::string> advise(const Layout& layout, const Odds& odds, uint32_t
   return advice;
 }
 
-core::Contents contents_of(const Question& question) {
+core::Contents contents_of(const Question& question, bool is_coded) {
   const std::optional<double> data_bytes = core::bytes_in(question.data);
   if (!data_bytes || *data_bytes > 1e18) {
     throw std::invalid_argument("--data must be a size from 0 to 1000PB, such as 4TB or 512GiB");
@@ -200,7 +201,7 @@ core::Contents contents_of(const Question& question) {
   if (!small || *small > *data_bytes) {
     throw std::invalid_argument("--small-data must be a size from 0 to that of --data");
   }
-  const bool has_coded_blocks = question.coded && *largest_value > core::kMostLoggedBytes;
+  const bool has_coded_blocks = is_coded && *largest_value > core::kMostLoggedBytes;
   return {*data_bytes, has_coded_blocks ? *data_bytes - *small : 0, *largest_value};
 }
 
@@ -214,8 +215,9 @@ void add_codes(const core::CodedOdds& odds, const core::Contents& contents,
 }
 
 nlohmann::ordered_json answer(const Question& question) {
-  const core::Contents contents = contents_of(question);
   const Layout layout(sites_of(question), question.copies);
+  const bool is_coded = core::codes_blocks(layout, question.copies);
+  const core::Contents contents = contents_of(question, is_coded);
   const core::MemoryNeeds memory = core::memory_needs(layout, contents);
   const Odds odds = core::odds_of(layout);
   const auto digits = core::Digits::choose(layout, question.links);
@@ -241,9 +243,9 @@ nlohmann::ordered_json answer(const Question& question) {
       {"five_percent_of_nodes", odds.dead_nodes},
       {"chance_of_loss", odds.loss},
       {"chance_of_too_few", odds.too_few},
-      {"survives", core::describe_survival(layout, question.coded)},
+      {"survives", core::describe_survival(layout, is_coded)},
       {"advice", advise(layout, odds, question.links)}};
-  if (question.coded) add_codes(core::coded_odds_of(layout, odds), contents, plan);
+  if (is_coded) add_codes(core::coded_odds_of(layout, odds), contents, plan);
   return plan;
 }
 
@@ -307,9 +309,8 @@ void declare(CLI::App& app, Question& question) {
   app.add_option("--hosts", question.hosts, "The job's hosts in the file, such as nid[001-128]")
       ->needs(topology)
       ->excludes(nodes);
-  auto* copies = app.add_option("--copies", question.copies,
-                                "Copies of each key; by default from the job's size")
-                     ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
+  app.add_option("--copies", question.copies, "Whole copies of every value, as HOLDFAST_COPIES")
+      ->check(CLI::Range(core::kMinCopies, uint32_t{core::kMaxCopies}));
   app.add_option("--data", question.data, "One copy of all keys and values, such as 4TB")
       ->type_name("SIZE");
   app.add_option("--largest-value", question.largest_value, "Large values spread less evenly")
@@ -318,12 +319,9 @@ void declare(CLI::App& app, Question& question) {
   app.add_option("--links", question.links, "Link budget of a rank")
       ->check(count)
       ->capture_default_str();
-  // Hidden, as jobs do not code blocks by default. See journal/crews.md.
-  app.add_flag("--coded", question.coded, "Erasure-code blocks")->excludes(copies)->group("");
   app.add_option("--small-data", question.small_data,
                  "The part of --data in values of up to 128 KiB; by default 2%")
-      ->type_name("SIZE")
-      ->group("");
+      ->type_name("SIZE");
   app.add_flag("--json", question.json, "Print JSON");
 }
 

@@ -61,7 +61,7 @@ Removing any of its 20 rules gave a counterexample of 4 to 16 steps. No rule res
 | A keeper lists no name to a primary older than its maker | `Keeper::list` |
 | A rewrite applies only if the version is still the newest | It is a `put_if` |
 | A learner's manifest names the stripe, as the version does not change | `ManifestRow` |
-| A keeper's denial makes a block `Lost` only after a later round | `Stripes::is_lost` |
+| A running keeper's row is lost only once it has renounced it, and after a later round | `Stripes::is_lost`, `Keeper::list_or_renounce` |
 
 ## Where it differs from the first design
 
@@ -110,6 +110,26 @@ With 256 ranks on the same four cores, both ways of coding failed most first tri
 | Data rows arrive in their place in the block, which is then not hashed again | First gets of 8 MiB went from 3.3 to 3.7-5.2 GB/s. Those of 1 MiB did not change |
 | No lending of pages under 128 KiB | None, so it was not kept |
 | Drops share their messages for 100 ms instead of 10 | Overwrites of 1 MiB went from 3.0 to 2.6-3.0 s/GB, which is within the noise |
+
+## Which jobs code
+
+Coding is the default, and has no switch: `HOLDFAST_COPIES` asks for whole copies. For the shapes, `bench/coding.py` timed a cycle in which all ranks put, overwrite and read each block once.
+Cells are the coded speed over that of four copies, from medians of three alternating runs on three cores of a crowded machine. Loopback runs differ by up to 1.5 times among themselves.
+
+| Nodes, domains | Code | Memory | Loopback, 1 MiB | 8 MiB | 200 Mbit/s, 1 MiB | After the worst promised fault | Chosen |
+|---|---|---|---|---|---|---|---|
+| 5, 5 | 2+3 | 2.51 | 1.16 | 1.08 | 1.53 | Whole copies | Copies |
+| 6, 6 | 3+3 | 2.01 | 0.83 | 1.43 | 1.76 | Whole copies | Copies |
+| 7, 7 | 4+3 | 1.76 | 1.39 | 1.78 | 2.13 | 2+3 | Coded |
+| 8, 4 | 4+4 | 2.01 | 1.22 | 1.39 | 1.84 | 3+3 | Coded |
+| 12, 3 | 6+6 | 2.01 | 0.93 | 1.31 | 1.82 | 3+5 | Coded |
+| 16, 2 | 7+9 | 2.30 | 0.84 | 1.09 | 1.58 | Whole copies | Copies |
+| 16, 4 | 10+6 | 1.61 | 0.88 | 1.44 | 2.01 | 6+6 | Coded |
+
+We had expected narrow codes to lose. None does where links are the limit, and on loopback all are about level for 1 MiB. So speed alone gives no line. Our first rule, that coding must halve the bytes, was arbitrary.
+
+The three shapes that gain least on links are also those in which one promised fault leaves no code. They need the same `HOLDFAST_MEMORY` as with whole copies, that fault has every block
+rewritten, and a store that was filled with coded blocks could then not be made safe again. So **a job codes if a code is left after any promised fault** (`codes_blocks`). The others give up 1.5 to 1.8 times the speed on slow links for that.
 
 ## A slow node
 

@@ -28,7 +28,10 @@ Each primary counts its heads (`BlockCensus`), 256 in a turn, so that a large ra
 - A leaver asks only the ranges of which it has fragments, so that an unrelated range that is down does not hold it. It therefore stores no new fragment, which a primary with an old view might count.
 - Lost blocks need nobody. A block is lost only if its keepers are proved gone, so a job that codes blocks reports every exit that a node's kernel can confirm.
 
-A head that only a snapshot's cut still holds is not counted. If more keepers leave than it has parity, that attempt at the snapshot fails.
+A head that only a snapshot's cut still holds is not counted. If more keepers leave or die than it has parity, the snapshot takes a new cut, as it does after a failover. Holding the leavers would not cover deaths.
+
+When all ranks have finished and the council is dead, the autosaver names every leaver that seems dead to a recovery, without asking about its fragments. That loses nothing: a rank that answers is
+taken off the list, and with one that does not answer there can be no recovery, and so no save, unless it is named.
 
 ## What the simulator checks
 

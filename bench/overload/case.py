@@ -28,6 +28,7 @@ class Case:
     queue: int = 20
     round_trip: float = 0.0
     nodes: int = 8
+    domains: int = 4
     ranks: int = 1
     copies: int = 0
     memory: int = 0

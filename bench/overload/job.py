@@ -20,7 +20,6 @@ from .links import Links
 from .stage import RunFailed, Setup, Stage
 
 PATIENCE = 90  # For any answer, in seconds.
-DOMAINS = 4
 
 
 class Caller:
@@ -112,7 +111,7 @@ class Job:
             "launch",
             nodes=case.nodes,
             ranks=case.ranks,
-            nodes_per_domain=max(case.nodes // DOMAINS, 1),
+            nodes_per_domain=max(case.nodes // case.domains, 1),
             copies=case.copies,
             command=self._command("rank", case.language if case.callers == "ranks" else "c"),
             environment=self._environment | variables,

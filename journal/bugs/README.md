@@ -280,6 +280,7 @@ Numbers are not consecutive. All testers were models.
 | [1201](1201-recover-succeeds-before-ranges-serve.md) | 1 | `recover` exited with 0 though ranges did not serve |
 | [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
+| [1460](1460-lost-block-comes-back.md) | 1 | A coded block that had been called `Lost` could be read again later |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
 | [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
 | [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
@@ -435,6 +436,7 @@ Numbers are not consecutive. All testers were models.
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
 | [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
+| [1462](1462-full-keepers-stay-unsafe.md) | 2 | A full store that lost a domain stayed unsafe after the domain was back |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
 | [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
@@ -584,6 +586,8 @@ Numbers are not consecutive. All testers were models.
 | [1251](1251-keepers-fill-a-slow-coders-link.md) | 3 | A slow node that wrote coded blocks nearly doubled the time of everybody's checkpoint |
 | [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
+| [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
+| [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
 | [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |

@@ -14,6 +14,7 @@
 #include "config/spelling.h"
 #include "directory/event_log.h"
 #include "directory/launcher_marks.h"
+#include "kademlia/codes.h"
 #include "kademlia/odds.h"
 #include "peer/peer.h"
 #include "policy/outset.h"
@@ -156,7 +157,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     return started;
   });
   if (config.rank == 0 && !rank->rejoined()) {
-    config.log(describe_survival(*rank->layout(), config.codes_blocks && config.copies == 0));
+    config.log(describe_survival(*rank->layout(), codes_blocks(*rank->layout(), config.copies)));
     if (const std::string line = outset.describe(plan.source); !line.empty()) config.log(line);
     if (options.leaves_series_to_job) {
       config.log("this store does not save itself, as HOLDFAST_SNAPSHOT_DIR is for the job's own");

@@ -314,7 +314,6 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
     Roster roster{{}, network->addresses, budgets, kernels, outset, absent};
-    roster.codes_blocks = config_.codes_blocks && config_.copies == 0;
     roster.outset.plan.memory_shares = shares;
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);
@@ -325,7 +324,8 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
         tree_.emplace(start_, meeting_.secret, EncodedRoster{trial, encode_value(roster)})
             .prepare();
     if (progress.stage == Progress::Stage::kReady) {
-      const std::string shortfall = describe_capacity(tree_->view()->layout(), budgets);
+      const View& view = *tree_->view();
+      const std::string shortfall = describe_capacity(view.layout(), budgets, view.codes_blocks());
       if (!shortfall.empty() && config_.log_later) config_.log_later(shortfall);
       if (network != &all.front() && config_.log) {
         config_.log(fmt::format("the job uses {}, not {}", network->leader.text(),

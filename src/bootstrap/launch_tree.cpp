@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "bootstrap/reach_check.h"
+#include "kademlia/codes.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
 
@@ -36,10 +37,10 @@ std::string LaunchTree::build_view() {
   Outset& outset = roster->outset;
   outset.plan.lineage.launch = launch_of(secret()).value;
   try {
-    view_ = View::launch(std::make_shared<const Layout>(std::move(roster->sites), config.copies),
-                         roster->addresses, outset.first_generation,
+    const auto layout = std::make_shared<const Layout>(std::move(roster->sites), config.copies);
+    view_ = View::launch(layout, roster->addresses, outset.first_generation,
                          /*restoring=*/outset.first_generation > Generation{1}, roster->budgets,
-                         roster->kernels, outset.plan, roster->codes_blocks);
+                         roster->kernels, outset.plan, codes_blocks(*layout, config.copies));
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

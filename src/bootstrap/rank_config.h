@@ -40,12 +40,8 @@ struct RankConfig {
   bool node_is_default = false;  // The user did not name the node.
   std::string address;  // An address, host name or interface. Empty: what reaches the others.
   PortRange ports;
-  uint32_t copies = 0;  // 0: chosen from the job's size.
-  // HOLDFAST_CODING=on, as rank 0 has it, erasure-codes blocks unless `copies` is set. They then
-  // take about 1.6 times their size instead of 4 or 5. It is off and undocumented until leaving,
-  // recovery and `status` count fragments. Turn it on only to test it. See journal/coding.md.
-  bool codes_blocks = false;
-  Settings settings;  // A link budget beyond the descriptor limit is lowered to fit.
+  uint32_t copies = 0;  // 0: chosen from the job's size, and blocks are coded if that pays.
+  Settings settings;    // A link budget beyond the descriptor limit is lowered to fit.
   // Set by the rank: `log` on another thread, so that a log that blocks cannot stop the launch.
   std::function<void(std::string_view)> log_later;
   std::vector<MemoryLimit> memory_limits;

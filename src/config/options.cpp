@@ -242,7 +242,6 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   }
   read_budgets(options, sources, config);
   config.memory_limits = memory_limits(environment);
-  config.codes_blocks = sources.text("coding", nullptr).as_choice({"off", "on"}) == 1;
   // ReadMode says what leases gain, and why they are off.
   config.settings.reads = static_cast<ReadMode>(
       sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));

@@ -130,6 +130,19 @@ double share_filled_if_even(const Layout& layout) {
              std::ranges::max_element(held, {}, &std::vector<RangeId>::size)->size());
 }
 
+double room_in(uint64_t budget) { return static_cast<double>(for_user_data(budget)) / kWithTables; }
+
+// As Fill::bytes, if all values are coded blocks.
+double fill_with_coded_blocks(const Layout& layout, std::span<const uint64_t> budgets) {
+  const RankLoads loads(layout, 1);
+  double bytes = HUGE_VAL;
+  for (size_t rank = 0; rank < layout.size(); ++rank) {
+    const double load = loads.at_launch()[rank];
+    if (load > 0) bytes = std::min(bytes, room_in(budgets[rank]) * layout.size() / load);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 MemoryNeeds memory_needs(const Layout& layout, const Contents& contents) {
@@ -168,7 +181,7 @@ Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets) {
   const std::vector<std::vector<RangeId>> held = ranges_by_holder(layout);
   Fill fill{.bytes = HUGE_VAL};
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    const double room = static_cast<double>(for_user_data(budgets[rank.value])) / kWithTables;
+    const double room = room_in(budgets[rank.value]);
     fill.even_bytes += room / layout.copies();
     if (held[rank.value].empty()) continue;
     const double bytes = room * layout.size() / static_cast<double>(held[rank.value].size());
@@ -179,7 +192,8 @@ Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets) {
   return fill;
 }
 
-std::string describe_capacity(const Layout& layout, std::span<const uint64_t> budgets) {
+std::string describe_capacity(const Layout& layout, std::span<const uint64_t> budgets,
+                              bool codes_blocks) {
   constexpr double kMiB = 1 << 20;
   const Fill fill = fill_of(layout, budgets);
   const auto safe = static_cast<double>(safe_capacity(layout, budgets));
@@ -190,13 +204,19 @@ std::string describe_capacity(const Layout& layout, std::span<const uint64_t> bu
         safe / kMiB);
   }
   if (!fill.is_uneven) return {};
-  return fmt::format(
+  std::string line = fmt::format(
       "this job stores about {:.1f} MiB, which is {:.0f}% of what its budgets allow, as rank {} on "
-      "node {:?} fills first; give all nodes equal numbers of ranks, all ranks equal memory, and "
-      "all "
-      "domains equal numbers of nodes",
+      "node {:?} fills first",
       fill.bytes / kMiB, 100 * fill.bytes / fill.even_bytes, fill.first.value,
       layout.name_of(layout.node_of(fill.first)));
+  if (codes_blocks) {
+    const double bytes = fill_with_coded_blocks(layout, budgets);
+    line += fmt::format(" ({:.1f} MiB if all values are over 128 KiB)",
+                        (safe > 0 ? std::min(bytes, safe) : bytes) / kMiB);
+  }
+  return line +
+         "; give all nodes equal numbers of ranks, all ranks equal memory, and all domains equal "
+         "numbers of nodes";
 }
 
 }  // namespace holdfast::core

@@ -26,7 +26,8 @@ struct MemoryNeeds {
 };
 MemoryNeeds memory_needs(const Layout& layout, const Contents& contents);
 
-// What a job can store, counting one copy. Ranges are dealt out by rank, whatever the budgets.
+// What a job can store in whole copies, counting one. Ranges are dealt out by rank, whatever the
+// budgets.
 struct Fill {
   double bytes = 0;       // Until the first rank is full,
   Rank first;             // which is this one.
@@ -38,6 +39,7 @@ struct Fill {
 Fill fill_of(const Layout& layout, std::span<const uint64_t> budgets);
 
 // For the log. Empty unless uneven nodes shrink the store.
-std::string describe_capacity(const Layout& layout, std::span<const uint64_t> budgets);
+std::string describe_capacity(const Layout& layout, std::span<const uint64_t> budgets,
+                              bool codes_blocks = false);
 
 }  // namespace holdfast::core

@@ -63,4 +63,27 @@ std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
                     std::move(keepers)};
 }
 
+// Where a promised fault leaves no code, ranks need room for whole copies all the same, and that
+// fault has every block rewritten. journal/coding.md has the figures.
+bool codes_blocks(const Layout& layout, uint32_t asked_copies) {
+  const auto outlasts_faults = [&](RangeId range) {
+    const auto choice = choose_code(layout, range, [](Rank) { return true; });
+    if (!choice) return false;
+    const Keepers& keepers = choice->keepers;
+    const auto outlasts_domain_of = [&](Rank lost) {
+      const auto is_left = [&](Rank rank) {
+        return layout.domain_of(rank) != layout.domain_of(lost);
+      };
+      return layout.domain_count() == 1 || choose_code(layout, range, is_left);
+    };
+    const auto outlasts_two_nodes = [&](Rank rank) {
+      const NodeId node = layout.node_of(rank);
+      return node != layout.node_of(keepers.front()) && node != layout.node_of(keepers.back());
+    };
+    return choose_code(layout, range, outlasts_two_nodes) &&
+           std::ranges::all_of(keepers, outlasts_domain_of);
+  };
+  return asked_copies == 0 && std::ranges::any_of(layout.distinct_crews(), outlasts_faults);
+}
+
 }  // namespace holdfast::core

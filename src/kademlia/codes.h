@@ -26,6 +26,10 @@ struct CodeChoice {
 std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
                                       absl::FunctionRef<bool(Rank)> eligible);
 
+// Whether a job codes its blocks. One that has asked for a number of copies does not, and nor does
+// one of a shape for which coding does not pay.
+bool codes_blocks(const Layout& layout, uint32_t asked_copies);
+
 // The most of `keepers` that any two nodes have, or any one domain if the job has several.
 uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers);
 

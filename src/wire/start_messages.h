@@ -121,8 +121,7 @@ struct Roster {
   std::vector<Kernel> kernels;
   Outset outset;
   std::vector<Rank> absent;  // Sorted. They have died since they registered, and get no roster.
-  bool codes_blocks = false;
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent, codes_blocks)
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

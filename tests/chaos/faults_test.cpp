@@ -147,14 +147,25 @@ TEST(Repair, CopiesStaySpreadAsNodesDieOneAfterAnother) {
   EXPECT_GE(report.timeline.views.back().fewest_domains, 4) << to_text(report);
 }
 
-TEST(Repair, EndsUnderSteadyWritesAndCopiesEachByteAboutOnce) {
+Report repair_under_steady_writes(uint32_t copies) {
   Plan plan = small_plan({"kill:group=2@1"}, 7);
+  plan.copies = copies;
   plan.block_bytes = 4 * kLargestBlock;
   plan.rate = 150;
   plan.skew = 0;
-  const Report report = survive(plan);
+  Report report = survive(plan);
   expect_failover_and_repair(report);
+  return report;
+}
+
+TEST(Repair, EndsUnderSteadyWritesAndCopiesEachByteAboutOnce) {
+  const Report report = repair_under_steady_writes(/*copies=*/4);
   EXPECT_LT(report.whole.repair_bytes, 2 * report.timeline.lost_bytes) << to_text(report);
+}
+
+TEST(Repair, OfCodedBlocksEndsUnderSteadyWritesAndGathersEachAboutOnce) {
+  const Report report = repair_under_steady_writes(/*copies=*/0);
+  EXPECT_LT(report.whole.repair_bytes, 2 * report.timeline.held_bytes) << to_text(report);
 }
 
 TEST(WrongAnswers, RanksRestartEmptyBeforeAnyoneNotices) {

@@ -17,6 +17,14 @@ TEST(Capacity, OfEqualNodesIsNotCalledUneven) {
   }
 }
 
+TEST(Capacity, OfUnevenNodesIsGivenForCodedBlocksToo) {
+  const Layout layout(uniform_sites(16, 1, 4), 0);
+  std::vector<uint64_t> budgets(layout.size(), uint64_t{440} << 20);
+  budgets[0] /= 4;  // 80 MiB of it are for values, of which it has a quarter, or a tenth of each.
+  EXPECT_THAT(describe_capacity(layout, budgets, /*codes_blocks=*/true),
+              testing::ContainsRegex("about 320.0 MiB.*800.0 MiB if all values are over"));
+}
+
 TEST(MemoryNeeds, FollowTheCodeThatIsLeftAfterALoss) {
   const auto needs = [](uint32_t nodes, uint32_t per_domain) {
     const auto bytes = static_cast<double>(nodes);

@@ -112,5 +112,21 @@ TEST(Codes, GiveWayToCopiesOnceOnlyOneOfTwoDomainsIsUp) {
   EXPECT_FALSE(choose_code(layout, {0}, [](Rank rank) { return rank.value < 8; }));
 }
 
+TEST(Codes, AreUsedWhereOneIsLeftAfterAnyPromisedFaultUnlessCopiesAreAskedFor) {
+  const auto codes = [](uint32_t nodes, uint32_t per_domain, uint32_t copies = 0) {
+    return codes_blocks(Layout(uniform_sites(nodes, 2, per_domain), copies), copies);
+  };
+  using Shapes = std::vector<std::pair<uint32_t, uint32_t>>;
+  for (const auto& [nodes, per_domain] :
+       Shapes{{7, 0}, {8, 2}, {8, 8}, {9, 3}, {16, 4}, {2000, 64}}) {
+    EXPECT_TRUE(codes(nodes, per_domain)) << nodes << " by " << per_domain;
+    EXPECT_FALSE(codes(nodes, per_domain, 4)) << nodes << " by " << per_domain;
+  }
+  for (const auto& [nodes, per_domain] :
+       Shapes{{1, 0}, {4, 1}, {6, 0}, {6, 2}, {16, 8}, {70, 64}}) {
+    EXPECT_FALSE(codes(nodes, per_domain)) << nodes << " by " << per_domain;
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -13,8 +13,8 @@ std::string plan(const std::string& arguments, const std::string& input = "") {
 }
 
 TEST(Plan, SizesTidewater) {
-  const auto answer = nlohmann::json::parse(
-      plan("--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --json"));
+  const auto answer = nlohmann::json::parse(plan(
+      "--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --small-data 4TB --json"));
   EXPECT_EQ(answer["copies"], 5);
   EXPECT_EQ(answer["bytes_per_rank"], 1'250'000'000);
   EXPECT_EQ(answer["hops"], 2);
@@ -37,7 +37,7 @@ TEST(Plan, SaysHowMuchUnevenNodesShrinkTheStore) {
 
 TEST(Plan, SizesTidewaterWithCodedBlocks) {
   const std::string job =
-      "--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --coded --json ";
+      "--nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --data 4TB --json ";
   const auto answer = nlohmann::json::parse(plan(job + "--largest-value 8MB --small-data 35GB"));
   EXPECT_EQ(answer["codes"], "16+9");
   EXPECT_NEAR(answer["bytes_per_rank"], (3965e9 * 25 / 16 + 35e9 * 5) / 16'000, 1);
@@ -47,9 +47,10 @@ TEST(Plan, SizesTidewaterWithCodedBlocks) {
 }
 
 TEST(Plan, CodesOnlyBlocks) {
-  const std::string job = "--nodes 16 --nodes-per-domain 4 --data 16GiB --coded ";
+  const std::string job = "--nodes 16 --nodes-per-domain 4 --data 16GiB ";
   EXPECT_THAT(plan(job + "--small-data 0"), HasSubstr("1639 MiB on the fullest"));
   EXPECT_THAT(plan(job + "--largest-value 128KiB"), HasSubstr("4096 MiB on the fullest"));
+  EXPECT_THAT(plan(job + "--copies 4"), HasSubstr("4096 MiB on the fullest"));
   EXPECT_THAT(plan(job + "--small-data 17GiB"), HasSubstr("--small-data must be"));
 }
 

@@ -1,10 +1,8 @@
 """Ranges, slices and stat: from a rank, a guest and a snapshot, and through failures."""
 
-import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from unittest import mock
 
 import numpy
 
@@ -126,9 +124,3 @@ class Parts(JobTest):
 
 class PartsOfCodedBlocks(Parts):
     size = 8
-
-    def setUp(self):
-        super().setUp()
-        coding = mock.patch.dict(os.environ, HOLDFAST_CODING="on")
-        coding.start()
-        self.addCleanup(coding.stop)

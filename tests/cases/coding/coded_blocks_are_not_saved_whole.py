@@ -32,7 +32,7 @@ def save(store, path):
 
 
 def scenario(job):
-    ranks = job.launch(12, coding="off" if CONTROL else "on", retry_for=60)
+    ranks = job.launch(12, copies=4 if CONTROL else "", retry_for=60)
     for number, rank in enumerate(ranks):
         assert rank(write, list(KEYS)[number::12]) is None
     most = (5 if CONTROL else 2) * sum(KEYS.values())
@@ -44,12 +44,12 @@ def scenario(job):
     snapshot = job.root + "/saved"
     if (saved := ranks[2](save, snapshot)) != len(KEYS):
         return f"the snapshot gave {saved}"
-    for nodes, coding in (3, "off"), (8, "on"):
+    for nodes in 3, 8:
         job.kill_all()
-        job.dir = f"{job.root}/{coding}"
-        ranks = job.launch(nodes, coding=coding, retry_for=60, restore=snapshot)
+        job.dir = f"{job.root}/{nodes}"
+        ranks = job.launch(nodes, retry_for=60, restore=snapshot)
         if wrong := ranks[0](wrong_keys):
-            return f"restored with coding {coding}: {wrong}"
+            return f"restored on {nodes} nodes: {wrong}"
 
 
 if __name__ == "__main__":

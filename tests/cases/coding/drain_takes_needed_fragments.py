@@ -26,7 +26,7 @@ def wrong_keys(store):
 
 
 def scenario(job):
-    ranks = job.launch(16, coding="on", retry_for=60)
+    ranks = job.launch(16, retry_for=60)
     assert ranks[0](write, KEYS) is None
     until(lambda: job.status()["blocks"]["coded"] == len(KEYS), "the blocks to be coded", 120)
     ranks[0].start(write, KEYS[::2] * 4)

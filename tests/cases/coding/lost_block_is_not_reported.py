@@ -7,8 +7,15 @@ from lab import CONTROL, run
 from place import Place, until
 
 
+def save(store, path):
+    try:
+        return store.snapshot(path).result()
+    except Exception as error:
+        return str(error)
+
+
 def scenario(job):
-    ranks = job.launch(16, coding="on", retry_for=60)
+    ranks = job.launch(16, retry_for=60)
     ranks[0]("put", "small", b"kept")
 
     def put_on_all():
@@ -36,6 +43,8 @@ def scenario(job):
     if (got := reader("get", "block")) != "Lost":
         return f"a get gives {got}"
     until(lambda: job.status()["verdict"] == "lost", "status to report the loss")
+    if "a value is lost" not in str(got := reader(save, job.root + "/saved")):
+        return f"a snapshot gives {got}"
     until(lambda: Place.tool(job, "recover", "--reset-lost")[0] == 0, "the reset")
     if (got := reader("get", "block")) is not None:
         return f"after the reset, a get gives {got}"

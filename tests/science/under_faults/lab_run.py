@@ -1,7 +1,7 @@
 """Checks slices, `holdfast erase`, checkpoints' fields, Zarr, the log and confined handles while
 nodes are killed, paused and restarted, and across a snapshot and a restore at another size.
 
-    PYTHONPATH=build/python python tests/science/under_faults/lab_run.py [--seed 1] [--coding]
+    PYTHONPATH=build/python python tests/science/under_faults/lab_run.py [--seed 1]
 
 It needs the environment of tests/science. If a promise is broken, it keeps the record and fails.
 """
@@ -32,10 +32,10 @@ NODES = 10
 
 
 class Lab:
-    def __init__(self, coding):
+    def __init__(self):
         self.root = tempfile.mkdtemp(prefix="hf-lab-")
         self.settings = {"dir": self.root + "/job", "address": "127.0.0.1", "log": "off"}
-        self.settings |= {"memory": "1GiB"} | ({"coding": "on"} if coding else {})
+        self.settings |= {"memory": "1GiB"}
         self.processes, self.numbers, self.is_over = [], itertools.count(), threading.Event()
         self.snapshots = {}
 
@@ -182,10 +182,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--coding", action="store_true")
     given = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    lab = Lab(given.coding)
+    lab = Lab()
     try:
         lab.play(random.Random(given.seed), given.seconds)
     finally:
