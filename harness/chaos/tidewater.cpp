@@ -19,7 +19,7 @@ void set_tidewater_load(Plan& plan) {
   plan.storing_rate = std::max(plan.storing_rate, plan.block_bytes / 10);
   plan.skew = 0.8;
   plan.guests = 1;
-  // Enough to time a stall to 0.1 s, and in a large job no more than 2% of its calls.
+  // Enough to time a stall to 0.1 s, and in a large job under 3% of its calls.
   plan.probe_rate = std::max(10.0 / plan.shape.ranks_per_node, 1.0);
   plan.sample = std::max(plan.shape.ranks() / 16, 1U);
 }

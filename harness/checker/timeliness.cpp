@@ -46,8 +46,13 @@ std::span<const Incident* const> IncidentIndex::incidents_of(core::Rank rank) co
 }
 
 bool IncidentIndex::is_healthy(core::Rank rank, Time begin, Time end) const {
-  return std::ranges::none_of(incidents_of(rank), [&](const Incident* incident) {
-    return incident->begin <= end && begin - grace_ <= incident->end;
+  return std::ranges::none_of(
+      incidents_of(rank), [&](const Incident* incident) { return touches(*incident, begin, end); });
+}
+
+bool IncidentIndex::may_have_stopped(core::Rank rank, Time begin, Time end) const {
+  return std::ranges::any_of(incidents_of(rank), [&](const Incident* incident) {
+    return incident->stopped && touches(*incident, begin, end);
   });
 }
 

@@ -12,9 +12,13 @@ class IncidentIndex {
   IncidentIndex(std::span<const Incident> incidents, Duration grace);
 
   [[nodiscard]] bool is_healthy(core::Rank rank, Time begin, Time end) const;
+  [[nodiscard]] bool may_have_stopped(core::Rank rank, Time begin, Time end) const;
   [[nodiscard]] Duration time_running(core::Rank rank, Time begin, Time end) const;
 
  private:
+  [[nodiscard]] bool touches(const Incident& incident, Time begin, Time end) const {
+    return incident.begin <= end && begin - grace_ <= incident.end;
+  }
   [[nodiscard]] std::span<const Incident* const> incidents_of(core::Rank rank) const;
 
   absl::flat_hash_map<core::Rank, std::vector<const Incident*>> incidents_;  // By start.

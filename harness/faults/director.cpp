@@ -42,8 +42,7 @@ Incident PlannedFault::incident(Time start) const {
   return {.label = to_string(fault),
           // A rank that computes is healthy, so "saturate" has no victims.
           .victims = fault.kind == FaultKind::kSaturate ? std::vector<core::Rank>() : ranks,
-          .stopped =
-              loses_memory() || fault.kind == FaultKind::kPause || fault.kind == FaultKind::kSlow,
+          .stopped = loses_memory() || fault.kind == FaultKind::kPause,
           .begin = start + fault.at,
           .end = is_for_good() ? core::kNever : start + fault.at + fault.length};
 }

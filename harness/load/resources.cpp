@@ -33,7 +33,8 @@ core::Duration unstarved_time() {
     }
     read_at = now;
     int64_t ran_ns = 0;
-    std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+    thread_local std::ifstream counts("/proc/thread-self/schedstat");
+    counts.seekg(0) >> ran_ns >> waited_ns;
   }
 }
 

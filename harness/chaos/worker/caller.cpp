@@ -52,7 +52,7 @@ void Caller::expect(std::vector<Incident> incidents) {
 void Caller::start(Operation operation) {
   if (pending_.size() >= kMostInFlight) {
     const std::scoped_lock lock(sample_mutex_);
-    ++findings().shed_calls;
+    ++(operation.moves_block ? sample_.tick.errors : findings().shed_calls);
     return;
   }
   pending_.emplace(++last_tag_, Pending{std::move(operation), core::kNever});
@@ -164,6 +164,16 @@ void Caller::measure(const Pending& pending, const Response& response) {
   Tick& tick = sample_.tick;
   if (!is_error(response.status)) ++tick.calls;
   if (response.status == core::Status::kOk) tick.written_bytes += call.value.size();
+  // Calls must end in time on a rank that is slow or cut off, too.
+  if (call.op != Op::kWait &&
+      !incident_index_.may_have_stopped(self_.rank, pending.request.begin, response.end)) {
+    const Duration took = response.end - pending.request.begin;
+    tick.slowest = std::max(tick.slowest, took);
+    if (took > tick.slowest_unstarved) {
+      tick.slowest_unstarved =
+          std::max(tick.slowest_unstarved, unstarved_time() - pending.unstarved_begin);
+    }
+  }
   if (!incident_index_.is_healthy(self_.rank, pending.first_begin, response.end)) return;
   const bool is_small = !pending.operation.moves_block;
   if (is_error(response.status) || response.status == core::Status::kFull) {
@@ -171,11 +181,6 @@ void Caller::measure(const Pending& pending, const Response& response) {
     if (is_small) ++tick.small_errors;
   }
   if (call.op == Op::kWait) return;
-  tick.slowest = std::max(tick.slowest, response.end - pending.request.begin);
-  if (response.end - pending.request.begin > tick.slowest_unstarved) {
-    tick.slowest_unstarved =
-        std::max(tick.slowest_unstarved, unstarved_time() - pending.unstarved_begin);
-  }
   tick.stall = std::max(tick.stall, response.end - pending.first_begin);
   if (is_small) {
     tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);
@@ -188,8 +193,8 @@ void Caller::note(const Findings& findings) {
   sample_.findings.merge(findings);
 }
 
-void Caller::note_missed_call(Time due) {
-  if (incident_index_.is_healthy(self_.rank, due, wall_time())) note({.shed_calls = 1});
+bool Caller::has_been_healthy(Time since) const {
+  return incident_index_.is_healthy(self_.rank, since, wall_time());
 }
 
 void Caller::take_measurements(Sample& sample) {

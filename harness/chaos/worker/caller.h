@@ -45,7 +45,7 @@ class Caller {
   // Moves what was measured since the last time into `sample`. Any thread may call this.
   void take_measurements(Sample& sample);
   void note(const Findings& findings);
-  void note_missed_call(Time due);
+  [[nodiscard]] bool has_been_healthy(Time since) const;
   Findings& findings() { return sample_.findings; }  // Only while no other thread takes them.
   HistoryWriter& history() { return history_; }
 

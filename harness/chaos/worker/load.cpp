@@ -4,6 +4,7 @@
 #include <future>
 
 #include "harness/chaos/worker/observer.h"
+#include "harness/chaos/worker/schedule.h"
 #include "harness/chaos/worker/worker.h"
 
 namespace holdfast::harness {
@@ -11,54 +12,21 @@ namespace {
 
 using namespace std::chrono_literals;
 using core::Op;
+using enum Schedule::Kind;
 
 constexpr Duration kBurstInterval = 5s;
-// A rank that was paused does not make up for the calls that it missed.
-constexpr Duration kMostLateness = 1s;
 
-// The things that one thread does over and over.
-class Schedule {
- public:
-  using Act = std::function<void(Time due)>;
-
-  Schedule(Time start, Random& random) : start_(start), random_(random) {}
-
-  void every(Duration gap, Duration offset, Act act) {
-    streams_.push_back({[gap] { return gap; }, std::move(act), start_ + offset});
-  }
-
-  void at_random(double rate, Act act) {
-    if (rate < kLowestRate) return;
-    const auto gap = [this, rate] { return Duration(std::llround(1e6 * random_.gap(rate))); };
-    streams_.push_back({gap, std::move(act), start_ + gap()});
-  }
-
-  void follow(Caller& caller, Time end) {
-    while (true) {
-      Stream& next = *std::ranges::min_element(streams_, {}, &Stream::due);
-      if (next.due >= end) break;
-      if (next.due > wall_time()) caller.work_until(next.due);
-      next.due + kMostLateness > wall_time() ? next.act(next.due)
-                                             : caller.note_missed_call(next.due);
-      next.due += next.gap();
+void follow(Schedule& schedule, Caller& caller, Time end) {
+  const auto was_healthy = [&](Time since) { return caller.has_been_healthy(since); };
+  while (schedule.next_due() < end) {
+    if (schedule.next_due() > wall_time()) caller.work_until(schedule.next_due());
+    if (schedule.take_next(wall_time(), was_healthy) == Schedule::Fate::kUnserved) {
+      caller.note({.shed_calls = 1});
     }
-    caller.work_until(end);
-    caller.work_down_to(0);
   }
-
-  static constexpr double kLowestRate = 1e-9;
-
- private:
-  struct Stream {
-    std::function<Duration()> gap;
-    Act act;
-    Time due;
-  };
-
-  Time start_;
-  Random& random_;
-  std::vector<Stream> streams_;
-};
+  caller.work_until(end);
+  caller.work_down_to(0);
+}
 
 }  // namespace
 
@@ -69,12 +37,15 @@ void Worker::offer_load() {
   if (self_.incarnation.value > 0) incidents.push_back({{}, {self_.rank}, true, {}, wall_time()});
   caller_.expect(incidents);
   block_caller_.expect(incidents);
+  burst_caller_.expect(incidents);
 
   caller_.work_until(start_);
   write_sample(Sample::kNoTick);  // What storing the data cost is no part of any tick.
   std::future<void> blocks = std::async(std::launch::async, [this] { offer_blocks(); });
+  std::future<void> bursts = std::async(std::launch::async, [this] { offer_bursts(); });
   offer_small_calls();
   blocks.get();
+  bursts.get();
   write_sample(static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick()));
 }
 
@@ -88,40 +59,46 @@ void Worker::offer_load_and_observe() {
 }
 
 void Worker::offer_small_calls() {
-  Schedule schedule(start_, random_);
-  schedule.at_random(plan_.rate, [&](Time due) { offer(ledger_, due); });
-  schedule.at_random(plan_.hot_rate(), [&](Time due) { offer(hot_, due); });
+  Schedule schedule(start_);
+  schedule.at_random(kSmallCall, random_, plan_.rate, [&](Time due) { offer(ledger_, due); });
+  schedule.at_random(kSmallCall, random_, plan_.hot_rate(), [&](Time due) { offer(hot_, due); });
   if (plan_.probe_rate >= Schedule::kLowestRate) {
     const Duration gap(std::llround(1e6 / plan_.probe_rate));
-    schedule.every(gap, Duration(random_.below(gap.count())),
+    schedule.every(kSmallCall, gap, Duration(random_.below(gap.count())),
                    [this, gap](Time due) { probe((due - start_) / gap, due); });
   }
-  schedule.every(plan_.tick(), plan_.tick(),
+  schedule.every(kOther, plan_.tick(), plan_.tick(),
                  [&](Time due) { write_sample((due - start_) / plan_.tick() - 1); });
   if (plan_.costs) {
-    schedule.every(kCostsInterval, Duration(random_.below(kCostsInterval.count())),
+    schedule.every(kOther, kCostsInterval, Duration(random_.below(kCostsInterval.count())),
                    [&](Time) { read_costs(); });
   }
-  schedule.follow(caller_, start_ + plan_.length());
+  follow(schedule, caller_, start_ + plan_.length());
 }
 
 void Worker::offer_blocks() {
   Random random(Random::mix(~plan_.seed) + Random::mix(client_));
-  Schedule schedule(start_, random);
-  schedule.at_random(plan_.has_blocks() ? plan_.block_rate : 0, [&](Time due) {
+  Schedule schedule(start_);
+  schedule.at_random(kOther, random, plan_.has_blocks() ? plan_.block_rate : 0, [&](Time due) {
     block_caller_.start({.call = blocks_.next(), .due = due, .moves_block = true});
   });
-  schedule.every(kBurstInterval, {}, [&](Time due) {
+  schedule.every(kOther, kBurstInterval, {}, [&](Time due) {
     if (!bursts_at(due)) return;
     core::Call call{.op = Op::kPut, .key = burst_key(plan_.shape.node_of(self_.rank))};
     call.value = make_value(call.key, random.next(), plan_.largest_block);
     block_caller_.start({.call = std::move(call), .due = due, .moves_block = true});
   });
+  follow(schedule, block_caller_, start_ + plan_.length());
+}
+
+void Worker::offer_bursts() {
+  if (plan_.bursts.empty()) return;
+  Schedule schedule(start_);
   for (size_t burst = 0; burst < plan_.bursts.size(); ++burst) {
-    schedule.every(plan_.length(), plan_.burst_time(burst),
+    schedule.every(kOther, plan_.length(), plan_.burst_time(burst),
                    [this, burst](Time) { rewrite_block(burst, 0); });
   }
-  schedule.follow(block_caller_, start_ + plan_.length());
+  follow(schedule, burst_caller_, start_ + plan_.length());
 }
 
 // One after another, as a model that saves its state would. Each burst takes the next of the blocks
@@ -135,11 +112,11 @@ void Worker::rewrite_block(size_t burst, uint32_t turn) {
     Findings findings{.bursts = std::vector<BurstNote>(burst)};
     findings.bursts.push_back({is_stored ? call.value.size() : 0,
                                response.end - start_ - plan_.burst_time(burst), gives_up ? 1U : 0});
-    block_caller_.note(findings);
+    burst_caller_.note(findings);
     if (!is_last && !gives_up) rewrite_block(burst, turn + 1);
   };
   const uint64_t own = self_.rank.value + (burst * plan_.burst_blocks + turn) * plan_.shape.ranks();
-  block_caller_.start({.call = blocks_.put(own % plan_.blocks().keys),
+  burst_caller_.start({.call = burst_blocks_.put(own % plan_.blocks().keys),
                        .due = wall_time(),
                        .retry_until = end,
                        .moves_block = true,
@@ -193,6 +170,7 @@ void Worker::write_sample(uint32_t index) {
   Sample sample{.index = index, .costs = std::exchange(costs_, {}), .stats = own_stats(store_)};
   caller_.take_measurements(sample);
   block_caller_.take_measurements(sample);
+  burst_caller_.take_measurements(sample);
   samples_.append(sample);
 }
 

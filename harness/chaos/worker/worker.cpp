@@ -54,9 +54,11 @@ Worker::Worker(RunFiles files, Store& store, core::Incarnation incarnation)
       guest_(attach_if(self_.rank.value % plan_.shape.ranks_per_node < plan_.guests)),
       caller_(guest_ ? *guest_ : store, plan_, self_, files_.stem(self_)),
       block_caller_(guest_ ? *guest_ : store, plan_, self_, files_.stem(self_) + "-blocks"),
+      burst_caller_(guest_ ? *guest_ : store, plan_, self_, files_.stem(self_) + "-bursts"),
       samples_(files_.stem(self_) + std::string(kSamplesExtension)),
       ledger_(plan_.ledger(), plan_.seed, client_),
       blocks_(plan_.blocks(), plan_.seed + 1, client_),
+      burst_blocks_(plan_.blocks(), plan_.seed + 3, client_),
       hot_(plan_.hot(), plan_.seed + 2, client_),
       random_(Random::mix(plan_.seed) + Random::mix(client_)) {}
 

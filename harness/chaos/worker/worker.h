@@ -47,6 +47,7 @@ class Worker {
   void offer_load_and_observe();
   void offer_small_calls();
   void offer_blocks();
+  void offer_bursts();
   void offer(Workload& workload, Time due);
   void rewrite_block(size_t burst, uint32_t turn);
   void probe(uint64_t turn, Time due);
@@ -81,11 +82,13 @@ class Worker {
   Caller caller_;
   // Blocks have their own thread: making and checking one would delay the small calls' answers.
   Caller block_caller_;
+  Caller burst_caller_;  // Likewise, it would delay the answers for other blocks.
   EntryFile samples_;
   Costs costs_;  // Since the last sample.
   UsageMeter meter_;
   Workload ledger_;
   Workload blocks_;
+  Workload burst_blocks_;
   Workload hot_;
   Random random_;
   Time start_;
