@@ -68,6 +68,11 @@ Activity Process::activity(const Address& /*address*/) {
   return activity;
 }
 
+bool Process::is_kept_waiting(Member mate) const {
+  const Process* other = cluster_.find(mate);
+  return other != nullptr && other->is_starved_ && other->paused();
+}
+
 const Board* Process::board_of(Member mate) const {
   if (!peer_->view().is_current(mate)) return nullptr;
   const Process& other = cluster_.processes()[index_at(peer_->view().state(mate.rank).address)];

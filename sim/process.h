@@ -46,6 +46,8 @@ class Process final : Host, Transport, Sleeper {
   void power_on();  // The node is back, so connections to this dead process are refused.
   void pause(bool clock_stops);
   void resume();  // Pauses may overlap; each needs its own resume.
+  // Its pauses are waits for a processor, and its node's kernel says so.
+  void starve() { is_starved_ = true; }
   void set_clock_rate(double rate);
   void jump_clock(Span forward);
   [[nodiscard]] SystemMemory& memory() { return memory_; }
@@ -100,6 +102,7 @@ class Process final : Host, Transport, Sleeper {
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override;
   [[nodiscard]] const Board* board_of(Member mate) const override;
+  [[nodiscard]] bool is_kept_waiting(Member mate) const override;
   void complete(CallId call, Outcome&& outcome) override;
   void log(std::string_view line) override;
   [[nodiscard]] Duration least_round_trip() const override;
@@ -145,6 +148,7 @@ class Process final : Host, Transport, Sleeper {
   Dice dice_;
   std::vector<std::byte> board_memory_;  // Its mates can still read it once it has ended.
   std::optional<Board> board_;
+  bool is_starved_ = false;
   std::unique_ptr<Peer> peer_;
   std::unique_ptr<LinkPolicy> links_;
   Epoch epoch_;                    // The last that the cluster was told of,

@@ -33,6 +33,8 @@ class Host {
   // This rank's, which outlives the protocol, and that of a rank of its node. Either may be null.
   virtual Board* own_board() { return nullptr; }
   [[nodiscard]] virtual const Board* board_of(Member /*mate*/) const { return nullptr; }
+  // Whether the kernel says that a rank of this node waits for a processor or for memory.
+  [[nodiscard]] virtual bool is_kept_waiting(Member /*mate*/) const { return false; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;
   // The wait has heard "not yet" so late that it will end kTimeout, unless its value comes first.
   virtual void foresee_timeout(CallId /*wait*/) {}

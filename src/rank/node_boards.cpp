@@ -54,6 +54,11 @@ const Board* NodeBoards::of(Member mate) const {
   return found != boards_.end() ? &found->second.board : nullptr;
 }
 
+pid_t NodeBoards::process_of(Member mate) const {
+  const auto found = boards_.find(mate);
+  return found != boards_.end() && found->second.board.is_alive() ? found->second.process : 0;
+}
+
 void NodeBoards::review(const View& view) {
   if (!own_) return;
   absl::erase_if(boards_, [&](const auto& each) { return !view.is_current(each.first); });
@@ -97,7 +102,7 @@ bool NodeBoards::finish(const Fetch& fetch) {
   reactor_.forget(fetch.socket);
   auto memory = *file ? SharedMemory::map_to_read(*file) : nullptr;
   if (memory && memory->bytes().size() >= Board::kLeastBytes) {
-    boards_.emplace(fetch.mate, Mapped{std::move(memory)});
+    boards_.emplace(fetch.mate, Mapped{std::move(memory), process_at(fetch.socket)});
   }
   return true;
 }

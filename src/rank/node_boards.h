@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <sys/types.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -33,10 +35,12 @@ class NodeBoards : Watcher {
 
   [[nodiscard]] Board* own() { return own_ ? &own_->board : nullptr; }
   [[nodiscard]] const Board* of(Member mate) const;
+  [[nodiscard]] pid_t process_of(Member mate) const;  // 0 if its board is missing or dead.
 
  private:
   struct Mapped {
     std::unique_ptr<SharedMemory> memory;
+    pid_t process = 0;
     Board board{memory->bytes()};
   };
   struct Fetch {

@@ -25,6 +25,7 @@
 #include "runtime/background_tasks.h"
 #include "runtime/links.h"
 #include "runtime/loop_endpoint.h"
+#include "runtime/process_state.h"
 #include "runtime/socket.h"
 #include "wire/codec.h"
 
@@ -203,6 +204,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   Activity activity(const Address& address) override { return activity_.read(address); }
   Board* own_board() override { return boards_->own(); }
   [[nodiscard]] const Board* board_of(Member mate) const override { return boards_->of(mate); }
+  [[nodiscard]] bool is_kept_waiting(Member mate) const override {
+    return has_runnable_thread(boards_->process_of(mate));
+  }
   void complete(CallId id, Outcome&& outcome) override { calls.complete(id, std::move(outcome)); }
   void foresee_timeout(CallId wait) override { calls.foresee_timeout(wait); }
   void foresee_part(CallId read, const AnswerPart& part) override {

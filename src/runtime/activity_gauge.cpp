@@ -1,6 +1,5 @@
 #include "runtime/activity_gauge.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -13,6 +12,7 @@
 #include "runtime/address.h"
 #include "runtime/clock.h"
 #include "runtime/descriptor.h"
+#include "runtime/process_state.h"
 
 namespace holdfast::core {
 namespace {
@@ -20,16 +20,6 @@ namespace {
 // Many nodes may be probing this rank at once.
 constexpr Duration kActivityStaysFresh = std::chrono::milliseconds(2);
 constexpr size_t kMostThreadsTimed = 256;
-
-std::istringstream proc_file(const char* path) {
-  const Descriptor file([&] { return open(path, O_RDONLY | O_CLOEXEC); });
-  std::string text;
-  std::array<char, 4096> page;
-  for (ssize_t bytes = 0; (bytes = ::read(file.get(), page.data(), page.size())) > 0;) {
-    text.append(page.data(), static_cast<size_t>(bytes));
-  }
-  return std::istringstream(text);
-}
 
 }  // namespace
 

@@ -33,6 +33,13 @@ struct DescriptorMessage {
                 .msg_controllen = CMSG_LEN(sizeof(int))};
 };
 
+std::optional<ucred> credentials_at(const Descriptor& socket) {
+  ucred other{};
+  socklen_t size = sizeof other;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &other, &size) != 0) return std::nullopt;
+  return other;
+}
+
 }  // namespace
 
 Descriptor listen_locally(const std::string& name) {
@@ -53,11 +60,11 @@ Descriptor accept_locally(const Descriptor& listener) {
 }
 
 bool is_of_own_user(const Descriptor& socket) {
-  ucred other{};
-  socklen_t size = sizeof other;
-  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &other, &size) == 0 &&
-         other.uid == geteuid();
+  const std::optional<ucred> other = credentials_at(socket);
+  return other && other->uid == geteuid();
 }
+
+pid_t process_at(const Descriptor& socket) { return credentials_at(socket).value_or(ucred{}).pid; }
 
 void send_descriptor(const Descriptor& socket, const Descriptor& passed) {
   DescriptorMessage message;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 #include <string>
 
@@ -14,6 +16,7 @@ Descriptor listen_locally(const std::string& name);
 Descriptor connect_locally(const std::string& name);
 Descriptor accept_locally(const Descriptor& listener);
 bool is_of_own_user(const Descriptor& socket);
+pid_t process_at(const Descriptor& socket);  // The other end's, or 0 if this one cannot see it.
 
 void send_descriptor(const Descriptor& socket, const Descriptor& passed);
 // Nothing if it may yet come.

@@ -60,7 +60,7 @@ void Board::withdraw(RangeId range) {
 // The era is read after the notice, as a new era may use the same generations again.
 bool Board::confirms(Term term, Era era) const {
   return std::ranges::any_of(header_.notices, [&](Word& word) { return word == word_of(term); }) &&
-         header_.era == word_of(era) && (header_.life & kLifeBits) != 0;
+         header_.era == word_of(era) && is_alive();
 }
 
 std::span<Board::Word, Board::kWays> Board::bucket_of(uint64_t hash) const {

@@ -28,6 +28,7 @@ class Board {
   // see to it that they are cleared when the process ends.
   static constexpr uint32_t kLifeBits = (1U << 30) - 1;
   [[nodiscard]] std::atomic<uint32_t>& life() { return header_.life; }
+  [[nodiscard]] bool is_alive() const { return (header_.life.load() & kLifeBits) != 0; }
 
   // For the owner. It calls these two before it acts on a view, in this order.
   void post(Era era);
@@ -36,6 +37,18 @@ class Board {
   // Both replace what the cache has for the key. The oldest answers make room for new ones.
   void publish(Term term, std::string_view key, const Outcome& answer);
   void forget(std::string_view key);
+
+  // The owner's place in its node's line for moving blocks, and when that lapses. It is only a
+  // hint, so a reader may see the halves of two.
+  struct Turn {
+    uint64_t place = 0;
+    uint64_t until = 0;
+  };
+  void post_turn(Turn turn) {
+    header_.turn_place = turn.place;
+    header_.turn_until = turn.until;
+  }
+  [[nodiscard]] Turn turn() const { return {header_.turn_place, header_.turn_until}; }
 
   // Whether the owner lives, and has not left the term.
   [[nodiscard]] bool confirms(Term term, Era era) const;
@@ -50,7 +63,9 @@ class Board {
     std::atomic<uint32_t> life;
     Word era;
     std::array<Word, 64> notices;
-    std::array<Word, 13> padding;  // Keeps the next word off the cache lines of the others.
+    Word turn_place;
+    Word turn_until;
+    std::array<Word, 11> padding;  // Keeps the next word off the cache lines of the others.
     Word log_end;                  // In words since the start. It rises before they are written.
   };
 

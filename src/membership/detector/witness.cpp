@@ -56,9 +56,11 @@ void Witness::testify(Finding finding, absl::FunctionRef<bool(const Check&)> app
   std::erase_if(checks_, [&](const Check& check) {
     if (!applies(check)) return false;
     // On a node that is short of processor time, a sibling may only be waiting for its turn.
-    const bool is_starved = context_.layout().node_of(check.suspect.rank) ==
-                                context_.layout().node_of(context_.self.rank) &&
-                            timeouts_.own_slack() > Duration::zero();
+    const bool is_starved =
+        context_.layout().node_of(check.suspect.rank) ==
+            context_.layout().node_of(context_.self.rank) &&
+        (timeouts_.own_slack() > Duration::zero() ||
+         (finding == Finding::kSilent && context_.host.is_kept_waiting(check.suspect)));
     const bool heard = finding == Finding::kSilent &&
                        (is_starved || node_last_heard(context_, check.suspect.rank) > check.began);
     context_.send(check.asker, Testimony{check.suspect, check.stamp, finding, heard});
