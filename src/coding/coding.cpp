@@ -7,8 +7,8 @@ namespace holdfast::core {
 bool Coding::suits(Member caller, size_t fragment_bytes) const {
   constexpr size_t kBytesWorthADial = size_t{256} << 10;
   const Context& context = parts_.context;
-  const bool are_links_full =
-      parts_.receiver.usual_wait(caller) > kLeastQueueDelay + 2 * context.lateness.usual();
+  const bool are_links_full = parts_.receiver.usual_wait(caller) >
+                              kLeastQueueDelay + 2 * context.lateness.when_busy(context.now);
   return 2 * context.layout().size() <= context.settings.link_budget ||
          fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial);
 }

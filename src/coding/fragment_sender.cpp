@@ -5,7 +5,9 @@ namespace holdfast::core {
 FragmentSender::FragmentSender(const Context& context)
     : context_(context),
       window_(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now,
-              std::make_shared<BaseDelays>(context.least_round_trip)) {}
+              std::make_shared<BaseDelays>(context.least_round_trip)) {
+  window_.set_for_blocks();
+}
 
 void FragmentSender::take_ticket(Member keeper, FragmentName name, uint64_t bytes) {
   const Window::Ticket ticket =
@@ -46,7 +48,9 @@ void FragmentSender::on_answer(FragmentName name) {
 }
 
 void FragmentSender::on_kept(Member keeper, Duration took) {
-  prompt_until_[keeper] = took <= kMostQueueDelay ? context_.now + kHalfLife : Time::min();
+  constexpr Duration kPromptnessLasts = seconds(10);
+  const Duration prompt = kMostQueueDelay + 4 * context_.lateness.when_busy(context_.now);
+  prompt_until_[keeper] = took <= prompt ? context_.now + kPromptnessLasts : Time::min();
 }
 
 void FragmentSender::forget_where(absl::FunctionRef<bool(FragmentName, Member, Time)> holds) {

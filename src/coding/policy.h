@@ -8,7 +8,7 @@
 namespace holdfast::core {
 
 // A rank codes or decodes so much, and then looks at its sockets again.
-inline constexpr int64_t kCodedBytesPerTurn = 4 * kCacheStepBytes;
+inline constexpr int64_t kCodedBytesPerTurn = kCacheStepBytes;
 // Runs an encoder or a decoder while some of that `work` is left. Returns whether it is done.
 bool run_steps(auto& coder, int64_t& work) {
   while (work > 0) {

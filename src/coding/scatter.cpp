@@ -132,7 +132,7 @@ Time Scatter::judge() {
   }
   bool waits = kept_or_heard_within(kAwaitSilentKeeper) != head.sure;
   if (waits && head.sure.size() + 1 == head.rows.size()) {
-    const Time until = last_kept_ + kAwaitLastKeeper;
+    const Time until = last_kept_ + kAwaitLastKeeper + 2 * context.lateness.when_busy(context.now);
     waits = context.now < until;
     next = std::min(next, until);
   }

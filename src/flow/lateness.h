@@ -25,6 +25,11 @@ class Lateness {
     const Duration left = halved(worst_, age, kHalfLife);
     return left - left * (age % kHalfLife).count() / (2 * kHalfLife.count());
   }
+  // What a wake-up costs a rank that moves blocks. The kernel serves a rank that mostly sleeps at
+  // once, so its usual wait is far shorter. One bad moment does not count here either.
+  [[nodiscard]] Duration when_busy(Time now) const {
+    return std::clamp(at(now), usual_, 8 * usual_);
+  }
 
  private:
   Duration usual_{};

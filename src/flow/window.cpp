@@ -53,7 +53,8 @@ Duration Window::target_for(uint64_t size, Duration most) const {
   const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
   const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
-  const Duration all = crossings_ * (std::clamp(queued, least, most) + lateness_.usual());
+  const Duration late = is_for_blocks_ ? lateness_.when_busy(now_) : lateness_.usual();
+  const Duration all = crossings_ * (std::clamp(queued, least, most) + late);
   // A base that was learnt under load includes a queue, so it must not simply add to the target.
   return std::max({all - distance_, distance_ / 2,
                    std::min(kRampRoundTrips * round_trip_, crossings_ * kMostQueueDelay)});

@@ -64,6 +64,8 @@ class Window {
   // While it carries an urgent copy's blocks, it aims for a long delay at any size. Otherwise the
   // delay that others cause would keep it small.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+  // It carries pieces of blocks, whose senders and receivers wait longer for a processor.
+  void set_for_blocks() { is_for_blocks_ = true; }
   // Whether other answers have been slow too. An overdue flight then means a queue, and not a cut.
   void set_congested(bool is_congested) { is_congested_ = is_congested; }
   // The silence that shrank it was a cut, and that has ended.
@@ -132,6 +134,7 @@ class Window {
   uint64_t share_of_port_;
   int crossings_;
   bool is_urgent_ = false;
+  bool is_for_blocks_ = false;
   bool is_congested_ = false;
   const Lateness& lateness_;
   uint64_t size_ = 0;

@@ -5,6 +5,7 @@
 #include <random>
 #include <string_view>
 
+#include "flow/bulk_rest.h"
 #include "flow/call_meter.h"
 #include "flow/congestion.h"
 #include "flow/host.h"
@@ -33,6 +34,7 @@ struct Context {
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   Lateness lateness;
+  mutable SmallCallDelay small_call_delay;
   Duration least_round_trip{};  // As the host last gave it.
   mutable Precedence precedence;
   bool stranded = false;     // A recovery has abandoned this rank's view.

@@ -18,6 +18,7 @@ constexpr Duration kSeniorityOfRepeat = kCallDeadline + kCallDeadline * 3 / 8;
 constexpr Duration kGapOfPassingRepeats = kCallDeadline / 4;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
+constexpr int kRoundTripsOfCall = 4;  // With a hop, and a round that it must wait out.
 
 const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::Demand* other) {
   if (other == nullptr) return &one;
@@ -72,6 +73,11 @@ Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
           demand.is_write ? demand.value_bytes : answer_bytes_of(demand)};
 }
 
+bool CallGate::moves_block(const Demand& demand) const {
+  return kind_of(demand) == kBlock ||
+         (kind_of(demand) == kOtherRead && answer_bytes_of(demand) > kMostLoggedBytes);
+}
+
 bool CallGate::is_ready(Time ready_at) {
   if (ready_at > context_.now) due_at_ = std::min(due_at_, ready_at);
   return ready_at <= context_.now;
@@ -117,7 +123,8 @@ bool CallGate::is_held(const Demand& demand) {
          window_.has_its_share(destination_of(demand)) || has_its_share_of_slow_start(demand) ||
          (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
          (!starves && kind_of(demand) != kBlock &&
-          !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
+          !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority))) ||
+         (!demand.is_write && moves_block(demand) && !is_ready(turns_.ready_at()));
 }
 
 Time CallGate::end_of(bool is_patient, Time deadline) const {
@@ -194,7 +201,10 @@ bool CallGate::has_room(Track track, uint64_t bytes) {
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
   const Limit limit = limit_of(demand);
   auto given = limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand);
-  if (given) context_.precedence.on_call(traffic_of(demand), context_.now);
+  if (!given) return given;
+  context_.precedence.on_call(traffic_of(demand), context_.now);
+  given->has_turn = moves_block(demand);
+  if (given->has_turn) turns_.on_begun();
   return given;
 }
 
@@ -220,17 +230,21 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
   // A way through a hop is longer than a direct one to the same domain.
   const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
   permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
+  if (cost.track() == Track::kSmall) permit.small_call_sent = context_.now;
   if (is_direct) permit.share = node_windows_.take(demand.range, cost, primary);
   return permit;
 }
 
 std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
-  if (const Time room_at = blocks_.room_at(demand.value_bytes, demand.digest);
-      room_at > context_.now) {
-    due_at_ = std::min(due_at_, room_at);
+  const Time now = context_.now;
+  if (!is_ready(blocks_.room_at(demand.value_bytes, demand.digest))) return std::nullopt;
+  // A repeat goes on from its earlier pieces, which are kept only for a while.
+  const bool is_new = !blocks_.is_repeat(demand.digest);
+  const double rest_factor = is_new ? context_.small_call_delay.rest_factor(now) : 0;
+  if (!is_ready(block_rest_.ready_at(rest_factor, now)) || !is_ready(turns_.ready_at()))
     return std::nullopt;
-  }
-  return Permit{.block = blocks_.take(demand.value_bytes, context_.now, demand.digest)};
+  if (is_new) block_began_ = now;
+  return Permit{.block = blocks_.take(demand.value_bytes, now, demand.digest)};
 }
 
 uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) const {
@@ -243,6 +257,10 @@ uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) co
 }
 
 void CallGate::on_written(Permit& permit, bool in_time) {
+  if (permit.has_turn && in_time) turns_.on_served();
+  if (permit.block.charge > 0) {
+    block_rest_.begin(context_.now - block_began_, context_.now, context_.random());
+  }
   in_time ? blocks_.on_done(permit.block, context_.now)
           : blocks_.on_late(permit.block, context_.now);
   on_heard(permit);
@@ -250,6 +268,7 @@ void CallGate::on_written(Permit& permit, bool in_time) {
 }
 
 void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes) {
+  if (permit.has_turn && answer_bytes > 0) turns_.on_served();
   answer_sizes_.note(key_kind, answer_bytes);
   on_heard(permit);
 }
@@ -258,11 +277,16 @@ void CallGate::on_heard(Permit& permit) {
   if (const auto queueing = window_.on_answer(permit.ticket, context_.now)) {
     slow_start_.on_answer(*queueing, deadlines_.size() - held_calls_, context_.now);
   }
+  if (const Time sent = std::exchange(permit.small_call_sent, kNever); sent != kNever) {
+    const Duration distance = kRoundTripsOfCall * context_.least_round_trip;
+    context_.small_call_delay.note(context_.now - sent - distance, context_.now);
+  }
   permit.share.on_answer(context_.now);
   if (std::exchange(permit.is_scout, false) && !window_.is_silent()) node_windows_.start_afresh();
 }
 
 void CallGate::abandon(Permit& permit) {
+  if (std::exchange(permit.has_turn, false)) turns_.on_ended();
   blocks_.abandon(permit.block);
   window_.abandon(permit.ticket);
   permit.share.abandon(context_.now);

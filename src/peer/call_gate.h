@@ -13,6 +13,7 @@
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
+#include "peer/node_turns.h"
 #include "peer/node_windows.h"
 
 namespace holdfast::core {
@@ -46,6 +47,8 @@ class CallGate {
     uint32_t credit = 0;        // As in ReturnPath.
     BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
     bool is_scout = false;
+    bool has_turn = false;
+    Time small_call_sent = kNever;
     NodeWindows::Share share;  // Unless a hop does that for it.
   };
 
@@ -130,6 +133,7 @@ class CallGate {
   [[nodiscard]] Window::Cost cost_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
+  [[nodiscard]] bool moves_block(const Demand& demand) const;
   [[nodiscard]] bool is_starving(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] Duration ample_time() const { return (kCallDeadline - margin_) / 2; }
@@ -155,6 +159,9 @@ class CallGate {
   Window window_;
   SlowStart slow_start_{context_.ranks_per_node()};
   BlockWindow blocks_;
+  NodeTurns turns_{context_};
+  BulkRest block_rest_{4 * kPromisedBound};
+  Time block_began_;  // The last first try.
   NodeWindows node_windows_{context_};
   Duration margin_{};
   Duration grace_ = kWriteGrace;

@@ -9,16 +9,22 @@ constexpr Duration kScanStepPause = std::chrono::microseconds(200);
 
 }  // namespace
 
+// The less that safety needs a rewrite, the more it yields to small calls.
+Time Rewrites::ready_at(Urgency urgency) const {
+  if (urgency <= Urgency::kCritical) return paused_until_;
+  const Context& context = services_.context;
+  const int weight = urgency == Urgency::kUnsafe ? 2 : urgency == Urgency::kNarrow ? 256 : 8;
+  return std::max(
+      {paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(),
+       services_.repair.rate.free_at() + kSetbackPause,
+       rest_.ready_at(weight * context.small_call_delay.rest_factor(context.now), context.now)});
+}
+
 // Returns when to try again, if none has begun.
 Time Rewrites::begin_next() {
   const Context& context = services_.context;
   while (!line_.empty()) {
-    const Time ready_at =
-        line_.begin()->urgency <= Urgency::kCritical
-            ? paused_until_
-            : std::max({paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(),
-                        services_.repair.rate.free_at() + kSetbackPause});
-    if (context.now < ready_at) return ready_at;
+    if (const Time ready = ready_at(line_.begin()->urgency); context.now < ready) return ready;
     const Need first = std::move(line_.extract(line_.begin()).value());
     const std::optional<Row> row = replica_.table.find(first.key);
     std::optional<Need> need = row ? need_of(*row) : std::nullopt;
@@ -32,7 +38,7 @@ Time Rewrites::begin_next() {
       services_.repair.rewrite_rate.spend(context.now, 2 * row->whole_size(),
                                           context.settings.repair_rate);
     }
-    Job& job = job_.emplace(Job{std::move(*need), row->version(), row->stripe()});
+    Job& job = job_.emplace(Job{std::move(*need), context.now, row->version(), row->stripe()});
     if (const std::optional<Head> head = row->head()) {
       job.gather = services_.coding.gathers.begin(*head, Gather::Purpose::kRewrite, kNever);
       job.hold = stripes_.hold(*head);
@@ -64,7 +70,8 @@ void Rewrites::write(Job& job, const Value& block) {
   context.stats.repair_bytes_sent += block.size();
   writes_.add({.request = std::move(request),
                .room = std::move(room),
-               .is_optional = job.need.urgency == Urgency::kImprovable});
+               .is_optional = job.need.urgency == Urgency::kImprovable ||
+                              job.need.urgency == Urgency::kNarrow});
 }
 
 // Returns whether the job is over.
@@ -85,6 +92,7 @@ bool Rewrites::advance(Job& job) {
 
 void Rewrites::end(const Job& job) {
   const Context& context = services_.context;
+  rest_.begin(context.now - job.began, context.now, context.random());
   if (job.stripe) hurried_.erase(*job.stripe);
   const std::optional<Row> row = replica_.table.find(job.need.key);
   if (!row || row->version() != job.version) return context.count("rewrite_overtaken");
@@ -110,8 +118,11 @@ Time Rewrites::tick() {
     on_view();
   }
   if (!takes_writes_) return kNever;
+  // A failure gives all primaries work at the same moment, so even the first block follows a rest.
+  const bool was_idle = line_.empty() && !job_;
   scan_heads();
   scan_whole_blocks();
+  if (was_idle && !line_.empty()) rest_.begin(kCallDeadline, context.now, context.random());
   if (job_ && advance(*job_)) end(*std::exchange(job_, std::nullopt));
   const Time begin_at = job_ ? kNever : begin_next();
   if (scan_from_ || walk_from_) return context.now + kScanStepPause;

@@ -38,6 +38,7 @@ class Rewrites {
     kCritical,    // It has no fragment to spare, or is unsafe without a keeper that is leaving.
     kUnsafe,      // Even if its silent keepers return.
     kImprovable,  // It is safe, but lacks two keepers, or is whole and could be coded.
+    kNarrow,      // It lacks no keeper, but more have become free to share it.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.
   };
   struct Need {
@@ -49,6 +50,7 @@ class Rewrites {
   };
   struct Job {
     Need need;
+    Time began;
     Version version = 0;
     std::optional<StripeName> stripe;  // None for a whole block.
     std::shared_ptr<const Gather> gather;
@@ -62,6 +64,7 @@ class Rewrites {
   void on_view();
   void scan_heads();
   void scan_whole_blocks();
+  [[nodiscard]] Time ready_at(Urgency urgency) const;
   Time begin_next();
   void write(Job& job, const Value& block);
   [[nodiscard]] bool advance(Job& job);
@@ -93,6 +96,7 @@ class Rewrites {
   uint32_t failures_ = 0;  // In a row.
   Time paused_until_ = Time::min();
   Time paced_from_ = Time::min();
+  BulkRest rest_{2 * kExpectedBack};
 };
 
 }  // namespace holdfast::core

@@ -74,7 +74,8 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
                                hopeful.size() + kMissingKeepersWorthARewrite) {
     return std::nullopt;
   }
-  return need(Urgency::kImprovable, spare_rows);
+  const bool lacks_keepers = head->rows.size() >= hopeful.size() + kMissingKeepersWorthARewrite;
+  return need(lacks_keepers ? Urgency::kImprovable : Urgency::kNarrow, spare_rows);
 }
 
 void Rewrites::consider(StripeName name) {

@@ -13,8 +13,10 @@ PullWindows::PullWindows(TransferHost& host, uint32_t sharers, const Lateness& l
     : host_(host), sharers_(sharers), lateness_(lateness) {}
 
 PullWindows::Ptr PullWindows::make() const {
-  return std::make_shared<Entry>(
+  auto entry = std::make_shared<Entry>(
       Entry{Window(sharers_, /*crossings=*/2, lateness_, host_.now(), bases_)});
+  entry->window.set_for_blocks();
+  return entry;
 }
 
 void PullWindows::for_each(const auto& visit) {

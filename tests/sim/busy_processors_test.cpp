@@ -1,0 +1,119 @@
+// Blocks beside small calls, on ranks that are short of processor time.
+#include <fmt/format.h>
+
+#include "tests/sim/coded_job.h"
+
+namespace holdfast::sim {
+namespace {
+
+class BusyProcessors : public testing::Test {
+ protected:
+  static constexpr uint32_t kRanks = 32;
+
+  static Job plan() {
+    Job job = CodedScript::job();
+    job.sites = uniform_sites(16, 2, 4);
+    job.model.through_codec = false;
+    job.model.packet_bytes = 8948;
+    return job;
+  }
+
+  // Until `is_crowded` ends, every rank has a processor only after each wait.
+  void crowd(Span wait) {
+    is_crowded = true;
+    for (const Rank rank : first_ranks(kRanks)) keep_waiting(rank, wait);
+    job.pass(4s);
+  }
+  void keep_waiting(Rank rank, Span wait) {
+    if (!is_crowded || !job.cluster.process(rank).live()) return;
+    const Span pause = wait / 2 + dice.up_to(wait);
+    job.faults.apply(FaultKind::kPause, {rank}, pause);
+    job.cluster.agenda().after(pause + 1ms, [=, this] { keep_waiting(rank, wait); });
+  }
+
+  void keep_calling(Rank rank) {
+    if (!job.cluster.process(rank).live()) return;
+    const std::string key = fmt::format("small/{}", dice.up_to(1ms).count() % 100);
+    job.cluster.process(rank).call({Op::kPut, key, Value::copy_of("x")}, [](const auto&) {});
+    job.cluster.agenda().after(100ms, [=, this] { keep_calling(rank); });
+  }
+
+  // Puts one block after the other, and repeats those that fail.
+  void put_blocks(Rank rank, uint32_t count) {
+    if (count == 0) return;
+    const std::string key = fmt::format("block/{}/{}", rank.value, count);
+    Value block = Value::hollow(key, 256 << 10);
+    block.set_digest(block.checksum());
+    job.cluster.process(rank).call({Op::kPut, key, block}, [=, this](const auto& ended) {
+      if (!ended) return;
+      if (ended->status == Status::kOk) stored_at.push_back(job.cluster.now());
+      put_blocks(rank, count - (ended->status == Status::kOk ? 1 : 0));
+    });
+  }
+
+  std::vector<Instant> stored_at;
+  bool is_crowded = false;
+  Dice dice{1};
+  CodedScript job{plan()};
+};
+
+TEST_F(BusyProcessors, ARankThatWaitsForOneIsSuspendedOnlyIfThatLasts) {
+  const Rank rank{11};
+  job.pass(3s);
+  job.cluster.process(rank).starve();
+  job.faults.apply(FaultKind::kPause, {rank}, 900ms);
+  job.pass(10s);
+  EXPECT_EQ(job.view().epoch().value, 0);
+  job.faults.apply(FaultKind::kPause, {rank}, 10s);
+  job.pass(2500ms);
+  EXPECT_FALSE(job.view().is_up(rank));
+}
+
+TEST_F(BusyProcessors, ANodesRanksTakeTurnsAtBlocksOnlyWhileTheyAreShort) {
+  // Simulated processes have a clock each, and the ranks of a real node share one.
+  job.pass(1s);
+  for (const Rank rank : first_ranks(kRanks)) job.start(rank, Op::kGet);
+  job.pass(1ms);
+  for (const Rank rank : first_ranks(kRanks)) {
+    job.cluster.process(rank).jump_clock(Time(2000h) - job.cluster.process(rank).now());
+  }
+  job.pass(20s);
+  const auto turns_awaited_in_burst = [&](const Ranks& ranks) {
+    stored_at.clear();
+    for (const Rank rank : ranks) put_blocks(rank, 4);
+    job.until([&] { return stored_at.size() == 4 * ranks.size(); });
+    return job.count("block_awaited_turn");
+  };
+  EXPECT_EQ(turns_awaited_in_burst(first_ranks(kRanks)), 0);
+  crowd(20ms);
+  EXPECT_EQ(turns_awaited_in_burst({{0}, {2}, {4}}), 0);
+  EXPECT_GT(turns_awaited_in_burst(first_ranks(kRanks)), 2 * kRanks);
+}
+
+TEST_F(BusyProcessors, AStreamOfBlocksRestsWhileSmallCallsAreSlow) {
+  crowd(60ms);
+  put_blocks({0}, 1000);
+  job.pass(10s);
+  const size_t alone = std::exchange(stored_at, {}).size();
+  keep_calling({0});
+  job.pass(20s);
+  EXPECT_LT(stored_at.size(), alone * 2 / 3);
+  EXPECT_GT(stored_at.size(), 2);
+}
+
+TEST_F(BusyProcessors, RewritesYieldToSmallCallsAndEndSoonAfterThem) {
+  for (const Rank rank : first_ranks(kRanks)) put_blocks(rank, 8);
+  job.until([&] { return stored_at.size() == 8 * kRanks; });
+  for (const Rank rank : first_ranks(kRanks)) keep_calling(rank);
+  crowd(40ms);
+  job.faults.apply(FaultKind::kKill, {{10}, {11}, {20}, {21}}, kForGood);
+  job.pass(15s);
+  EXPECT_GT(job.count("block_rewritten"), 0);
+  EXPECT_LT(job.count("block_rewritten"), stored_at.size() / 3);
+  is_crowded = false;
+  job.pass(6s);
+  EXPECT_EQ(job.count("block_rewritten"), stored_at.size());
+}
+
+}  // namespace
+}  // namespace holdfast::sim
