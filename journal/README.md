@@ -33,6 +33,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
 | [serve-first](serve-first.md) | New members take writes before they have the rows | |
 | [calls-beside-a-fill](calls-beside-a-fill.md) | Only a flood yields to repair, and a late block does not give way to others' delay | |
+| [busy-processors](busy-processors.md) | Blocks take turns on a busy node, and rest while small calls are slow | |
 | [codec](codec.md) | Reed-Solomon by one formula on ISA-L, and a stand-in for static programs | |
 | [coding](coding.md) | A small head in the log, and fragments that the caller or the primary scatters and gathers | |
 | [crews](crews.md) | Fragments live on fixed crews of the closest ranks, in a code chosen for the odds | |

@@ -591,4 +591,6 @@ Numbers are not consecutive. All testers were models.
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
 | [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |
+| [1480](1480-waiting-rank-is-suspended.md) | 3 | A rank that waited for a processor was suspended for silence |
+| [1481](1481-blocks-crowd-out-small-calls.md) | 3 | On busy processors, bursts and rewrites stalled small calls for up to 7 s |
 | [1602](1602-caller-sleeps-through-due-work.md) | 3 | A caller that ran the loop slept through work that was due, so a coded put took 21 ms a MiB |
