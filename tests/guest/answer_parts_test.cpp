@@ -134,7 +134,7 @@ class BlocksForGuests : public testing::TestWithParam<bool> {
 
  private:
   TestJob job_{8};
-  Ranks ranks_ = job_.open([](RankConfig& config) { config.codes_blocks = GetParam(); });
+  Ranks ranks_ = job_.open([](RankConfig& config) { config.copies = GetParam() ? 0 : 3; });
 };
 
 // On a slow machine a late keeper is passed over, and the decoded block is then offered whole.
