@@ -14,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -77,7 +78,9 @@ def microseconds(
         if is_guest:
             with subprocess.Popen([*launch, holdfast, "serve"], env=environment):
                 try:
-                    output = "nan " + run([*timed, "guest"])
+                    # A guest passes no barrier, and would time the ranks' start.
+                    time.sleep(nodes * arguments.ranks_per_node / 30)
+                    output = "nan " + run(["env", "HOLDFAST_NODE=node0", *timed, "guest"])
                 finally:
                     run([holdfast, "serve", "--stop"])
         else:
