@@ -159,6 +159,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
 | [faults](faults-0.4.0.md), [performance](performance-0.4.0.md), [overload](overload-0.4.0.md), [scale](scale-0.4.0.md) | The full tables of release 0.4.0, with their methods | |
 | [peers](peers.md) | Other systems, run or read about | |
+| [release-checks-0.6.0](release-checks-0.6.0.md) | A new user's first steps, earlier releases' programs, and old faults on shared cores | |
 | [manual](manual.md) | Rewriting the manual, and where each fact went | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |

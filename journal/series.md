@@ -116,3 +116,23 @@ Each save also syncs one more small file.
 | The notes | A series that only the program knows, and which `open` is a run's first |
 | The mark of e3f1ec6 | A requeue across that upgrade |
 
+### Comparing the two versions
+
+4,000 random batch scripts were simulated with `tests/batch/fake_script.h`, on b9d89b05 and on this code. Each had up to four launches or steps and two requeues, with seven kinds of wrapper, side stores, skipped stages, dead stores and lost batch nodes.
+They favour odd cases, so these are not rates in real use. The simulation has no pruning, full disks, reused job IDs or `exec`. The second figure of a cell is with the list or the notes removed between runs.
+
+| | b9d89b05 | Now | Upgraded at the first requeue |
+|---|---|---|---|
+| Calls of `open`, of about 29,500, that got another stage's or step's data unasked | 377, 1,149 | 0, 0 | 38, 38, all before the upgrade |
+| Those that got their own program's side store's | 234, 302 | 1, 1 | 0, 0 |
+| Scripts in which a store that had got its own stage's data is now refused | | 82, 174 | 494, 804 |
+| Scripts in which a refused store now gets its own data | | 116, 98 | 86, 53 |
+
+The last two rows count each script's first difference only. Up to that point, no empty start became a resume, and no store went back to an older snapshot of its own.
+
+- The one side store had been restored from its stage's own store, and its script gave two launches one name.
+- In three scripts of each kind, restarts with no record no longer take the snapshot of an earlier launch with the same name or command. They begin as their own first `open` had.
+- Of the 82 refusals, 57 had a wrapper that hid `HOLDFAST_DIR`, and 6 one that hid the job and the restarts. The five others that were read had two lines with one name or command.
+- Refusals across the upgrade are mostly of programs that name their own directory, or are wrapped. The changelog has that step.
+
+With the tests' Slurm, three new cases show the faults at b9d89b05, and passed ten runs each on a busy machine. No older case was changed.

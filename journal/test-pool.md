@@ -32,6 +32,6 @@ a core on purpose are marked, and keep four to themselves. The three builds' tes
   up to 224 s and a test's 133 s, so those came in series. Now only their link waits.
 - clang-tidy is now the largest part of the first stage, at 54 core-minutes. It still reads each file alone, as that is what finds missing includes.
 
-## Not yet checked
+## Old faults
 
-That the cases which fail at e3f1ec6 still fail there when they share cores.
+Most cases that fail at e3f1ec6 still fail there when they share cores. [Two of a sample did not](release-checks-0.6.0.md#do-old-faults-still-show-when-cases-share-cores), on half a core each.

@@ -50,6 +50,9 @@ def lines_with(words, output):
 
 
 class Release:
+    # Examples that put several parts without `resume`. They are refused, as the changelog says.
+    lacking_resume = ()
+
     @classmethod
     def setUpClass(cls):
         cls.source = BUILD / "releases" / cls.commit
@@ -88,7 +91,11 @@ class Release:
         expected = lines_with(words, output := run(self.build, *old))
         self.assertTrue(expected, output)
         for program in programs:
-            self.assertEqual(lines_with(words, output := run(BUILD, *program)), expected, output)
+            output = run(BUILD, *program)
+            if pattern in self.lacking_resume:
+                self.assertIn("each writer must resume before it puts", output)
+            else:
+                self.assertEqual(lines_with(words, output), expected, output)
 
     def test_rings(self):
         for pattern in ("c/ring.c", "cpp/ring.cpp", "fortran/ring.f90", "python/ring.py"):
@@ -144,6 +151,11 @@ class Second(Release, Test):
 
 class Third(Release, Test):
     commit = "e3f1ec6"
+    lacking_resume = ("mpi/survive.f90", "slurm/member.f90")
+
+
+class Fourth(Release, Test):
+    commit = "b9d89b05"
 
 
 if __name__ == "__main__":
