@@ -95,20 +95,24 @@ void Stock::store(Cluster& cluster, const std::string& key, uint64_t number, con
 uint64_t Stock::incomplete_copies() const {
   uint64_t incomplete = 0;
   for (RangeId range; range.value < version_sums_.size(); range = range.next()) {
+    std::optional<uint64_t> agreed;  // The first holder's sum of the versions of overwrites.
     for (const Member holder : cluster_.view().range(range).holders) {
       const Process* process = cluster_.find(holder);
       if (process == nullptr) continue;
       uint64_t sum = 0;
+      uint64_t overwrites = 0;
       process->peer().table(range)->walk(0, [&](uint64_t /*position*/, const Row& row) {
         if (generation_of(row.version()) == kGeneration) {
           sum += row.version();
         } else if (row.key().starts_with(kStockBlockPrefix)) {
+          overwrites += row.version();
           sum += make_version(kGeneration,
                               std::stoull(std::string(row.key().substr(kStockBlockPrefix.size()))));
         }
         return true;
       });
-      if (sum != version_sums_[range.value]) ++incomplete;
+      if (!agreed) agreed = overwrites;
+      if (sum != version_sums_[range.value] || overwrites != agreed) ++incomplete;
     }
   }
   return incomplete;

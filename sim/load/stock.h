@@ -24,7 +24,7 @@ class Stock {
   [[nodiscard]] uint64_t blocks() const { return block_sizes_.size(); }
   // The put that would have stored a key. Keys are numbered from 1, and the blocks come first.
   [[nodiscard]] Call put_of(uint64_t number) const;
-  // How many listed, living holders lack some of it. A block may have been overwritten.
+  // How many listed, living holders lack some of it, or disagree on the overwrites of its blocks.
   [[nodiscard]] uint64_t incomplete_copies() const;
 
  private:

@@ -291,6 +291,7 @@ class ScaleRun {
                       {"keys_audited", history_.keys().size()}};
     aftermath_.audit(std::vector(history_.keys()));
     check_history(history_);
+    cluster_.agenda().run_for(1s);  // Followers learn of the last commits.
     if (stock_.incomplete_copies() > 0) throw Violation("durability", "a holder lacks old data");
     if (lost > 0) throw Violation("durability", "every holder of a range died");
     if (options_.codes_blocks) verify_fragments();
