@@ -126,6 +126,36 @@ The range served 20 to 30 ms after the suspension in all six. The last figure is
 
 It costs 72 bytes for each range in each rank's view, which is 1.2 MB at 16,000 ranks (computed). Holders that were only paused must now be sent what they missed.
 
+## With coding, and with more data
+
+Measured again at b48d02a9, on the same 12 nodes, but on four cores that builds kept full. Whole copies have values of 100 KB. Those are never coded, so the coded runs have blocks of 1 MB, as 7+5,
+and each rank calls on one every 20 s. A cell is the longest stall of any call, in seconds, of one run unless more are given. No call failed, and no answer was wrong.
+
+| Two nodes that hold one key are killed | Ranks | Whole copies | Coded |
+|---|---|---|---|
+| 10 MB a range | 24 | 0.14 | 0.29 |
+| 100 MB | 24 | 0.28, 0.31, 0.32 | 0.28, 0.35, 0.33 |
+| 100 MB, at b9d89b05 | 24 | 16.7, 16.7, 16.7, with over 8,000 errors each | |
+| 100 MB | 12 | 0.31 | 0.23 |
+| 1 GB | 12 | 0.32 | 0.36 |
+| A million small keys in each range that is struck | 24 | 0.34 | 0.34 |
+| 100 MB, and three of its four holders are killed | 24 | 0.42 | 0.60 |
+| 100 MB, and a chassis and a node lose power instead | 24 | 0.38 | 0.39 |
+
+24 ranks with 1 GB each would have taken 96 GB. Even with 12, the run with whole copies had 1 GB only in the four ranges that were struck, which is 4 GB on each of their holders.
+Most of each stall is detection: on busy cores a killed process closes its sockets late, and is suspended for silence after about 0.25 s.
+
+| Seconds until old data is back on the floor; 24 ranks with 100 MB | b9d89b05 | Whole copies | Coded |
+|---|---|---|---|
+| Two nodes are killed; three runs in turn | 16.9, 16.9, 17.0 | 17.6, 17.9, 17.8 | 1.9, 2.5, 1.9 |
+| A chassis and a node lose power | | 17.6 | **77** |
+| Three nodes are killed | | Not awaited | Over 60 |
+
+For coded blocks that means heads on three nodes, and no block that two more nodes or a chassis could take. Two dead keepers leave the blocks that safe, so only heads must move.
+
+**Beyond that, coding misses the aim of 1.25 times.** With a chassis and a node gone, each block had one fragment to spare. All blocks must then be rewritten, where only a third of the whole copies were urgent.
+That takes about 44 s at the links' limit (computed). At that commit rewrites also waited 30 s for silent keepers unless no fragment was to spare, which a fill never does.
+
 ## What was missed at first: heavy calls on a full link
 
 [calls-beside-a-fill.md](calls-beside-a-fill.md) has the causes and the present rules.
