@@ -65,6 +65,18 @@ std::optional<uint32_t> Gather::best_other_row() const {
   return best;
 }
 
+Members Gather::unreached_keepers() const {
+  Members keepers;
+  for (uint32_t row = 0; row < rows_.size(); ++row) {
+    const Member keeper = head_.rows[row].keeper;
+    const bool has_failed = rows_[row].retry_at != Time::min();
+    if (has_failed && !arrived_.has(row) && may_exist(row) && parts_.context.view->is_up(keeper)) {
+      keepers.push_back(keeper);
+    }
+  }
+  return keepers;
+}
+
 void Gather::doubt(uint32_t row) {
   doubted_[head_.rows[row].keeper] = parts_.context.now + kKeeperDoubt;
 }

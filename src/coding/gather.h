@@ -32,6 +32,8 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] const Head& head() const { return head_; }
   [[nodiscard]] const Value& block() const { return block_; }  // Once it is whole.
   [[nodiscard]] RowSet denied() const { return denied_; }  // Their keepers lacked them when asked.
+  // Those that are up in the view, and whose rows have failed to arrive.
+  [[nodiscard]] Members unreached_keepers() const;
 
   void want(Purpose purpose, Time deadline);
   // Reports the data rows as they arrive, to the last reader that has asked for that.

@@ -1,5 +1,6 @@
 #include "replication/coded_reads.h"
 
+#include "membership/membership.h"
 #include "wire/late_answer.h"
 
 namespace holdfast::core {
@@ -62,6 +63,7 @@ void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_ho
   const Time latest = now + 2 * kCallDeadline;
   pending.ends_call = pending.expires < latest;
   pending.expires = std::min(pending.expires, latest) - kSetbackPause;
+  pending.complain_at = now + kHoldUp;
   for (const Value& each : heads) {
     const std::optional<Head> head = head_in(each);
     if (!head || stripes_.is_lost(*head)) return say_lost(std::move(pending.path));
@@ -109,6 +111,18 @@ bool CodedReads::try_to_finish(Pending& pending) {
   return true;
 }
 
+// Fragments travel only on direct links. So a keeper that blocks a read is treated as a follower
+// that blocks a write: if the link to it is cut, one of its ends is suspended.
+void CodedReads::complain_if_blocked(Pending& pending) {
+  const Time now = services_.context.now;
+  if (now < pending.complain_at) return;
+  pending.complain_at = now + kHoldUp;
+  for (const auto& [gather, hold] : pending.gathers) {
+    if (gather->state() != Gather::State::kUnderWay) continue;
+    for (const Member keeper : gather->unreached_keepers()) services_.membership.complain(keeper);
+  }
+}
+
 void CodedReads::refuse_all() {
   for (Pending& pending : std::exchange(pending_, {})) {
     services_.replier.pass_back({std::move(pending.path), Verdict::kRefused});
@@ -119,7 +133,8 @@ Time CodedReads::tick() {
   Time next = kNever;
   pending_.remove_if([&](Pending& pending) {
     if (try_to_finish(pending)) return true;
-    next = std::min(next, pending.expires);
+    complain_if_blocked(pending);
+    next = std::min({next, pending.expires, pending.complain_at});
     return false;
   });
   return next;

@@ -34,6 +34,7 @@ class CodedReads {
   struct Pending : Read {
     std::vector<std::pair<std::shared_ptr<const Gather>, Stripes::Hold>> gathers;
     bool ends_call = false;  // When it expires.
+    Time complain_at;
   };
   struct Readers {
     uint32_t count = 0;
@@ -43,6 +44,7 @@ class CodedReads {
   [[nodiscard]] bool is_hot_after_read(StripeName name, bool is_repeat);
   void say_lost(ReturnPath path);
   bool try_to_finish(Pending& pending);
+  void complain_if_blocked(Pending& pending);
 
   const Services& services_;
   Stripes& stripes_;
