@@ -35,6 +35,7 @@ Numbers are not consecutive. All testers were models.
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
+| [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 
 ## Fixed
 
@@ -594,3 +595,4 @@ Numbers are not consecutive. All testers were models.
 | [1480](1480-waiting-rank-is-suspended.md) | 3 | A rank that waited for a processor was suspended for silence |
 | [1481](1481-blocks-crowd-out-small-calls.md) | 3 | On busy processors, bursts and rewrites stalled small calls for up to 7 s |
 | [1602](1602-caller-sleeps-through-due-work.md) | 3 | A caller that ran the loop slept through work that was due, so a coded put took 21 ms a MiB |
+| [1600](1600-cut-primary-cannot-gather.md) | 2 | Coded blocks stayed unreadable while their primary was cut off from many keepers |

@@ -13,8 +13,9 @@ from collections.abc import Callable
 from typing import Any
 
 import holdfast
-from client import Client, name_of
+from client import Client
 from record import MIB
+from values import name_of
 
 KEYS = 12
 SIZES = (40_000, 100_000, 300_000, MIB, 3 * MIB)

@@ -7,24 +7,14 @@ import json
 import os
 import queue
 import time
-import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import holdfast
+from values import make_value, name_of, name_of_part
 
 Fields = dict[str, Any]
-LABEL_BYTES = 24
-# A prime, so that a piece in the wrong place differs from the right one.
-NOISE_BYTES = 65521
-
-
-def name_of(value: bytes | memoryview) -> str:
-    if len(value) == 8:
-        return str(int.from_bytes(value, "little", signed=True))
-    label = bytes(value[:LABEL_BYTES]).decode("ascii", "replace").strip()
-    return f"{label}:{len(value)}:{zlib.crc32(value):x}"
 
 
 def describe(op: str, result: Any) -> Fields:
@@ -55,15 +45,10 @@ class Client:
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self._ids = itertools.count(1)
         self._values = itertools.count(1)
-        self._noise = memoryview(os.urandom(NOISE_BYTES) * 2)
 
     def value(self, size: int) -> bytes:
         """A value that no other call writes, nor any part of it at the same place."""
-        number = next(self._values)
-        label = f"{self.label}.{number}".ljust(LABEL_BYTES).encode()
-        noise = self._noise[number % NOISE_BYTES :][:NOISE_BYTES]
-        repeats, rest = divmod(size, NOISE_BYTES)
-        return b"".join([label, *[noise] * repeats, noise[:rest]])
+        return make_value(self.label, next(self._values), size)
 
     def _write(self, lines: Sequence[Fields]) -> None:
         os.write(self._file, "".join(json.dumps(line) + "\n" for line in lines).encode())
@@ -123,6 +108,16 @@ class Client:
             return [{"seen": name_of(memoryview(buffer)[: loaded.size]), "version": loaded.version}]
 
         return self.record([{"op": "get_into", "key": key}], run)[0]
+
+    def get_range(self, key: str, offset: int, size: int) -> Fields:
+        def run() -> list[Any]:
+            item = self.store.get_range(key, offset, size)
+            if item is None:
+                return [None]
+            return [{"seen": name_of_part(item.view), "version": item.version}]
+
+        ask = {"op": "get_range", "key": key, "offset": offset, "amount": size}
+        return self.record([ask], run)[0]
 
     def get_many(self, keys: Sequence[str]) -> list[Fields]:
         asks = [{"op": "get", "key": key} for key in keys]

@@ -11,6 +11,7 @@ from typing import Any
 import checks
 from linear import Search, State, Step
 from record import MIB, NEVER, Call, Process, Record
+from values import make_value, name_of, name_of_part
 
 
 def honest() -> Record:
@@ -233,6 +234,28 @@ class DoctoredRecords(unittest.TestCase):
             record.calls[5].end = 8
             record.processes[0].pauses = [(5.5, 5.5 + stopped)]
             self.assertEqual("prompt" not in failed_checks(record), excused)
+
+    def test_a_range_must_have_the_right_bytes_of_the_latest_value(self) -> None:
+        old, new = (make_value("lives", number, 500) for number in (1, 2))
+        for part, version, check in (
+            (new[-90:-70], 2, None),
+            (new[-91:-71], 2, "intact"),
+            (old[-90:-70], 2, "intact"),
+            (old[-90:-70], 1, "linearizable"),
+        ):
+            rows: list[tuple[str, dict[str, Any]]] = [
+                ("put", dict(sent=name_of(old), version=1)),
+                ("put", dict(sent=name_of(new), version=2)),
+                (
+                    "get_range",
+                    dict(seen=name_of_part(part), version=version, offset=-90, amount=20),
+                ),
+            ]
+            record = Record(must_recover=False)
+            for second, (op, rest) in enumerate(rows):
+                record.calls.append(Call(op, "k", second, second + 0.5, "ok", "lives", **rest))
+            failed = failed_checks(record)
+            self.assertTrue(check in failed if check else not failed, failed)
 
     def test_the_search_agrees_with_trying_every_order(self) -> None:
         dice = random.Random(1)

@@ -89,7 +89,8 @@ def one_instant(record: Record) -> Iterator[str]:
     writes = [call for call in settled(record.calls) if call.sent and call.op in ("put", "put_if")]
     by_value = {call.sent: call for call in writes}
     erasable = {call.key for call in record.calls if call.op in ("erase", "erase_if")}
-    for path, (snapshot, *later) in _by_key(record, "snapshot", "contents").items():
+    for path, calls in _by_key(record, "snapshot", "contents").items():
+        snapshot, *later = sorted(calls, key=lambda call: call.begin)
         for contents in (call for call in later if call.op == "contents"):
             had = []
             for key, (value, _) in contents.items.items():

@@ -209,16 +209,21 @@ class Job:
             raise Stuck(f"holdfast {name} ended with {done.returncode}: {done.stderr}")
         return done.stdout
 
-    def verdict(self) -> str:
-        report = self.command("status", "--json", "--interval", "0.2", exit_codes=(0, 2))
-        return str(json.loads(report)["verdict"])
+    def status(self) -> Any:
+        return json.loads(self.command("status", "--json", "--interval", "0.2", exit_codes=(0, 2)))
 
-    def await_safety(self) -> None:
+    def verdict(self) -> str:
+        return str(self.status()["verdict"])
+
+    def locate(self, key: str) -> Any:
+        return json.loads(self.command("locate", "--json", key, exit_codes=(0, 2)))
+
+    def await_safety(self, seconds: float = 60) -> None:
         """Returns once the job says that it can bear the next failure."""
-        deadline = time.monotonic() + 60
+        deadline = time.monotonic() + seconds
         while (verdict := self.verdict()) != "safe":
             if time.monotonic() > deadline:
-                raise Stuck(f"the job is still {verdict} after 60 s")
+                raise Stuck(f"the job is still {verdict} after {seconds} s")
 
     def order_exit(self, ranks: list[int], code: int) -> None:
         """They end their program with the store open. `dismiss` waits for that."""
@@ -252,7 +257,7 @@ class Job:
     def calls(self) -> list[Call]:
         return [call for path in sorted(self.folder.glob("*.calls")) for call in load_calls(path)]
 
-    def dismiss(self, ranks: Iterable[int]) -> None:
+    def dismiss(self, ranks: Iterable[int], seconds: float = 20) -> None:
         """Lets the ranks end by themselves."""
         leaving = {rank: self.alive[rank] for rank in ranks}
         for life in leaving.values():
@@ -261,7 +266,7 @@ class Job:
             life.child.stdin.close()
         for rank, life in leaving.items():
             try:
-                life.facts.exit_code = life.child.wait(20)
+                life.facts.exit_code = life.child.wait(seconds)
             except subprocess.TimeoutExpired:
                 raise Stuck(f"{life.facts.name} does not exit") from None
             del self.alive[rank]

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from linear import Step
 from record import NEVER, READS, WRITES, Call
+from values import name_of_part, value_named
 
 UNDECIDED = ("open", "unknown")
 ANSWERED = ("ok", "none", "conflict")
@@ -43,6 +44,20 @@ def settled(calls: list[Call]) -> list[Call]:
     return [resolve(call) for call in calls]
 
 
+def _as_whole_read(read: Call, calls: list[Call]) -> Call:
+    """A get_range has seen the value that has those bytes, if a write of its version can have."""
+    for write in calls:
+        if (
+            write.process
+            and write.sent
+            and (write.version == read.version or write.status in UNDECIDED)
+        ):
+            part = value_named(write.sent)[read.offset :][: read.amount]
+            if write.status != "conflict" and name_of_part(part) == read.seen:
+                return replace(read, seen=write.sent)
+    return read
+
+
 def by_key(calls: list[Call]) -> dict[str, list[Call]]:
     """Each key's settled calls. A scan tells about every key with its prefix, listed or not."""
     keys: dict[str, list[Call]] = defaultdict(list)
@@ -52,6 +67,8 @@ def by_key(calls: list[Call]) -> dict[str, list[Call]]:
             keys[call.key].append(call)
         elif call.op == "scan" and call.status == "ok":
             scans[call.key].append(call)
+    for each in keys.values():
+        each[:] = [_as_whole_read(c, each) if c.op == "get_range" and c.seen else c for c in each]
     strays = {key for each in scans.values() for scan in each for key in scan.keys}
     arrays = {call.key for call in calls if call.op == "put_array"}  # They have their own check.
     for prefix, each in scans.items():

@@ -12,8 +12,9 @@ from functools import partial
 from typing import Any
 
 import holdfast
-from client import Client, Fields, name_of
+from client import Client, Fields
 from record import MIB
+from values import name_of
 
 # Either side of the 8 MiB above which an array is stored in chunks.
 ARRAY_SIZES = (100, 100_000, 8 * MIB - 100, 9 * MIB, 13 * MIB)

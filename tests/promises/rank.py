@@ -18,8 +18,9 @@ from pathlib import Path
 
 import holdfast
 from careless import Careless, lock_memory
-from client import Client, Fields, name_of
+from client import Client, Fields
 from member import Member
+from values import name_of
 from workload import Workload
 
 SET_PARENT_DEATH_SIGNAL = 1
@@ -74,6 +75,10 @@ class Rank:
 
     def write(self, keys: list[str], size: int, seconds: float) -> None:
         insist(keys, seconds, lambda part: self.client.put_many(part, size))
+
+    def put_each(self, keys: list[str], size: int) -> None:
+        for key in keys:
+            self.client.put(key, size)
 
     def read(self, keys: list[str], seconds: float) -> None:
         insist(keys, seconds, self.client.get_many)

@@ -11,8 +11,11 @@ NEVER = math.inf
 MIB = 1 << 20
 LEDGER_KEYS = 6000
 COUNTERS = 4
+STOCK_BLOCKS = 160
+STOCK_BLOCK_BYTES = 300_000
+SIGNS = 60
 WRITES = ("put", "put_if", "erase", "erase_if", "add")
-READS = ("get", "get_into", "wait", "loaded")
+READS = ("get", "get_into", "get_range", "wait", "loaded")
 
 
 @dataclass
@@ -35,7 +38,9 @@ class Call:
     # The version passed to put_if, erase_if or wait, and the value that the caller saw with it.
     given: int = 0
     expected: str | None = None
+    # What an add adds, or how many bytes a get_range asks for.
     amount: int = 0
+    offset: int = 0
     timeout: float = 0.0
     # For a settle, the id of the write that it asks about.
     about: int = 0

@@ -4,6 +4,7 @@
 from __future__ import annotations
 
 import argparse
+import fnmatch
 import multiprocessing
 import os
 import resource
@@ -72,6 +73,9 @@ def play(task: tuple[str, int, Path]) -> Report:
         f"{max((process.memory_peak >> 20 for process in processes), default=0):>6}"
         f"{time.monotonic() - began:>6.0f}"
     )
+    if trial.reached:
+        counts = (f"{what} {count}" for what, count in sorted(trial.reached.items()))
+        report.line += f"\n  seed {seed} reached " + ", ".join(counts)
     if not report.breaches:
         shutil.rmtree(trial.folder)
     return report
@@ -84,7 +88,7 @@ def parse_arguments() -> argparse.Namespace:
         epilog=f"scenarios:\n{listing}",
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("names", nargs="*", metavar="SCENARIO", help="default: all")
+    parser.add_argument("names", nargs="*", metavar="SCENARIO", help="or a pattern; default: all")
     parser.add_argument("--quick", action="store_true", help="the self-test and one short scenario")
     parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
     parser.add_argument("--seed", type=int, default=1, help="picks the victims and the moments")
@@ -92,8 +96,10 @@ def parse_arguments() -> argparse.Namespace:
     jobs = max(2, len(os.sched_getaffinity(0)) // 8)
     parser.add_argument("--jobs", type=int, default=jobs, help="scenarios at once")
     arguments = parser.parse_args()
-    if unknown := [name for name in arguments.names if name not in scenarios.ALL]:
+    matches = {name: fnmatch.filter(scenarios.ALL, name) for name in arguments.names}
+    if unknown := [name for name, found in matches.items() if not found]:
         parser.error(f"no scenario {unknown[0]!r}; --help lists them")
+    arguments.names = list(dict.fromkeys(name for found in matches.values() for name in found))
     if not (arguments.build / "python" / "holdfast").is_dir():
         parser.error(f"{arguments.build} has no Python package; run ./run.sh build")
     return arguments

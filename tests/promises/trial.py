@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -30,6 +31,8 @@ class Trial:
         self.histories: list[Record] = []
         # Demands that only this scenario makes, and that were not met.
         self.breaches: list[str] = []
+        # Counts that show what the scenario has reached.
+        self.reached: Counter[str] = Counter()
         self._load: dict[str, object] = {}
 
     @property

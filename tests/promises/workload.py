@@ -8,8 +8,9 @@ import threading
 import time
 from collections.abc import Callable
 
-from client import LABEL_BYTES, Client, name_of
-from record import COUNTERS, LEDGER_KEYS, MIB
+from client import Client
+from record import COUNTERS, LEDGER_KEYS, MIB, SIGNS, STOCK_BLOCK_BYTES, STOCK_BLOCKS
+from values import LABEL_BYTES, name_of
 
 HOT_KEYS = 3
 WARM_KEYS = 200
@@ -176,3 +177,65 @@ class Workload:
         """A large put_if that is bound to fail, so its bytes are of no use to anyone."""
         key = f"taken/{self.dice.randrange(BLOCKS)}"
         self.client.after("put_if", key, {}, 4 * MIB)
+
+    def _coded_size(self) -> int:
+        """Values above 128 KiB are coded. A few are just too small, so that a key changes kind."""
+        edge = MIB // 8 - LABEL_BYTES
+        most = self.dice.choices([edge + 1, MIB // 2, 2 * MIB, 8 * MIB], [6, 30, 4, 0.5])[0]
+        return self.dice.randint(edge, most)
+
+    def _read_part(self, key: str) -> None:
+        """It begins within 128 KiB of either end, so it has enough bytes to tell values apart."""
+        offset = self.dice.choice([1, -1]) * self.dice.randrange(16, MIB // 8 - 16)
+        self.client.get_range(key, offset, self.dice.choice([16, 3000, 70_000, MIB]))
+
+    def state(self) -> None:
+        """Every kind of call on coded blocks. Half go to a few keys, on which they race."""
+        key = f"state/{self.dice.randrange(self.dice.choice([HOT_KEYS, 2 * BLOCKS]))}"
+        draw = self.dice.random()
+        if draw < 0.3:
+            self.client.put(key, self._coded_size())
+        elif draw < 0.35:
+            self.client.call("erase", key)
+        elif draw < 0.6:
+            self._read_and_change(key, self._coded_size())
+        elif draw < 0.8:
+            self._read_part(key)
+        else:
+            self._buffer = self._buffer or bytearray(9 * MIB)
+            self.client.get_into(key, self._buffer)
+
+    def cold_block(self) -> None:
+        self.client.put(self._new_key("cold"), self.dice.randrange(MIB // 8, MIB // 6))
+
+    def old_block(self) -> None:
+        """These are seldom written, so a write meets the rewrite that a failure has caused."""
+        key = f"stock/{STOCK_BLOCK_BYTES}/{self.dice.randrange(STOCK_BLOCKS)}"
+        draw = self.dice.random()
+        if draw < 0.15:
+            self._read_and_change(key, STOCK_BLOCK_BYTES)
+        elif draw < 0.5:
+            self._read_part(key)
+        else:
+            self.client.call("get", key)
+
+    def glance(self) -> None:
+        """Enough small gets at once that they walk."""
+        self.client.get_many([f"sign/{index}" for index in self.dice.sample(range(SIGNS), 12)])
+
+    def stare(self) -> None:
+        """One key only, so that no call for another range holds the reader up."""
+        self.client.get_many(["sign/0"] * 6)
+
+    def flash(self) -> None:
+        self.client.put("sign/0", 0)
+
+    def sign(self) -> None:
+        """Changes what `glance` reads. A few values are too large for a node's shared memory."""
+        key = f"sign/{self.dice.randrange(SIGNS)}"
+        size = self.dice.choices([0, 300, self.dice.randint(600, 620), MIB // 7], [60, 30, 4, 1])[0]
+        if self.dice.random() < 0.6:
+            self.client.put(key, size)
+        else:
+            self._read_and_change(key, size)
+        self.client.call("get", key)

@@ -6,6 +6,9 @@ from . import (
     absences,
     blocks,
     buffers,
+    coded_endings,
+    coded_faults,
+    coded_room,
     crashes,
     endings,
     ensembles,
@@ -22,6 +25,7 @@ from . import (
     rounds,
     series,
     snapshots,
+    walks,
 )
 
 __all__ = [
@@ -29,6 +33,9 @@ __all__ = [
     "absences",
     "blocks",
     "buffers",
+    "coded_endings",
+    "coded_faults",
+    "coded_room",
     "crashes",
     "endings",
     "ensembles",
@@ -45,4 +52,5 @@ __all__ = [
     "rounds",
     "series",
     "snapshots",
+    "walks",
 ]

@@ -13,13 +13,13 @@ from .fills import await_fillers, loaded_job, members
 from .operators import reset
 
 
-def _lost_keys(trial: Trial, since: float) -> set[str]:
+def lost_keys(trial: Trial, since: float, seconds: float = 3) -> set[str]:
     """Reads every key. One that has been written since that time must not be among the lost."""
     job = trial.job
     job.ask(job.alive, "rest", seconds=5)
     writes = [call for call in settled(job.calls()) if call.op in WRITES]
     keys, began = sorted({call.key for call in writes}), time.monotonic()
-    job.ask([trial.dice.choice(list(job.alive))], "read", keys=keys, seconds=3)
+    job.ask([trial.dice.choice(list(job.alive))], "read", keys=keys, seconds=seconds)
     last = {call.key: call for call in job.calls() if call.op == "get" and call.begin > began}
     for write in writes:
         if write.status == "ok" and write.begin > since:
@@ -59,7 +59,7 @@ def _lose_holders(trial: Trial, cables: Cables, sequel: str) -> None:
             job.dismiss(filler)
         trial.nap(1)
     cables.unshape()
-    lost = _lost_keys(trial, since)
+    lost = lost_keys(trial, since)
     trial.demand(lost, "the fill had ended before its holders died")
     trial.demand(job.verdict() == "lost", "status does not say that keys are lost")
 
