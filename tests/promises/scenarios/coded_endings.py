@@ -91,8 +91,8 @@ def coded_errors_in_trouble(trial: Trial) -> None:
     trial.nap(8)
     cables.mend()
     job.resume(stayers if trouble == "pause" else [])
-    job.dismiss(leavers, seconds=60)
     cables.unshape()
+    job.dismiss(leavers, seconds=60)
     trial.demand_recovery()
     end_without_leaks(trial)
 
@@ -183,9 +183,10 @@ def coded_last_snapshot(trial: Trial) -> None:
     job.tell(set(job.alive) - set(half), "close")
     trial.nap(0, trial.dice.choice([0.02, 1]))
     crash(job, [] if way == "error" else promised_loss(trial))
+    trial.nap(8)  # Longer than a failed rank waits before it may go.
+    cables.unshape()
     job.await_answers(set(job.alive) - set(half))
     job.dismiss(job.alive)
-    cables.unshape()
     path = str(max(each for each in Path(saves).glob("snapshot-*") if not each.suffix))
     job.record.calls.append(Call("snapshot", path, began, time.monotonic(), "ok"))
     restore(trial, job, path, shape)
