@@ -11,11 +11,13 @@ A figure that misses its target is marked `!`, and the exit code is then 1.
 
 import argparse
 import sys
+import time
 from pathlib import Path
 
 from bad_links import FRAME, NODES, Report, Run
 
 QUEUE_PACKETS = 200
+SET_UP = 15  # Seconds to start the job and shape its links. The load would starve those commands.
 SETTLED = 8  # Seconds into the load, from which the figures count.
 FAILURE = 16
 SECONDS = 22
@@ -29,9 +31,11 @@ def limit(run: Run, nodes: list[int], packets: float) -> None:
 def offer(options: argparse.Namespace, calls_a_second: float) -> Report:
     ranks = NODES * options.ranks_per_node
     probes = options.packets / 25  # Calls that are repeated until they are answered.
+    start = time.time() + SET_UP
     load = (
         f"--nodes-per-domain 2 --copies 5 --links {ranks * 5 // 8} --blocks 0 --block-rate 0 "
-        f"--skew 0 --rate {calls_a_second / ranks} --probe-rate {probes / ranks}"
+        f"--skew 0 --rate {calls_a_second / ranks} --probe-rate {probes / ranks} "
+        f"--start-at {start}"
     )
     fault = f" --fault power:domain=2@{FAILURE}" if options.failure else ""
     run = Run(options.holdfast, options.seed)
@@ -41,9 +45,13 @@ def offer(options: argparse.Namespace, calls_a_second: float) -> Report:
     weak = [2, 3, 10, 11, 6, 7, 14, 15][: options.weak]
     limit(run, weak, options.packets / 2)
     limit(run, [node for node in range(NODES) if node not in weak], options.packets)
+    was_late = time.time() > start
     run.at(SECONDS)
     limit(run, [*range(NODES)], 1000 * options.packets)
-    return run.finish()
+    report = run.finish()
+    if was_late:
+        sys.exit("the load began before the links were shaped; use a less busy machine")
+    return report
 
 
 def settled_ticks(report: Report) -> list[Report]:
