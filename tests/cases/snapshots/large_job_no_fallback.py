@@ -20,7 +20,7 @@ def scenario(place):
                 "--",
                 BUILD + "/bin/ring_c",
             ],
-            **place.saving(timeout=60),
+            **place.saving(timeout=60, retry_for=60),
         )
         return job.wait(80), job.output()
 
