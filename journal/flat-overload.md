@@ -168,7 +168,7 @@ With the second column's rule the real job suspended healthy ranks again, and se
 
 | Times the capacity | 1 | 2 | 4 | 10 |
 |---|---|---|---|---|
-| Served, of the capacity | 98% | 104% | 99% | 975%, which these links cannot carry. The run is void, and was not traced |
+| Served, of the capacity | 98% | 104% | 99% | Void: the load starved the commands that shape the links, which ended after it did. The benchmark now shapes them first |
 | The longest repeated call, s | 1.7 | 1.6 | **4.3** | |
 | `--weak 4`: served | 130% | 159% | 147% | 96% |
 | The longest repeated call, s | **9.1** | **10.0** | **12.8** | **12.1** |
@@ -184,3 +184,83 @@ suspended no rank, dropped no packet and left no write `Unknown`. The longest re
   Later ones take 3 to 5.5 s there. A rank of those machines has 62 packets a second, and idle heartbeats take a third of them.
 - Surveys still cost that job about a quarter of its calls.
 - [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md).
+
+## Why weak machines still serve little after a step
+
+`bench/flat_overload.py`'s job with `--weak 4` was offered 1,800 calls a second, on a crowded machine. These are the counts of two weak nodes, which together pass 1,000 packets a second each way.
+
+| Second | 1 | 2 | 3 | 5 | 7 | 9 | 11 | 13 | 17 |
+|---|---|---|---|---|---|---|---|---|---|
+| Calls that the job served | 147 | 83 | 38 | 98 | 153 | 312 | 549 | 888 | 1,030 |
+| New segments sent | 2,607 | 1,363 | 1,232 | 971 | 976 | 949 | 981 | 1,013 | 1,012 |
+| Segments resent | 575 | 380 | 277 | 120 | 51 | 22 | 0 | 0 | 1 |
+
+A weak rank has 62 packets a second, so the job's first calls make a queue of over 200 ms, which is TCP's timeout. We infer that each connection then resends until it has learnt the longer round trip.
+Meanwhile chains and walks, which save most of the packets, are off because answers are slow, and inquiries take up to a third of the messages.
+
+| Variant, one run each | Served a second in the first 5 s | Seconds until 500 | The longest repeated call, s |
+|---|---|---|---|
+| As it is, two runs | 92, 83 | 11, 11 | 12.1, 9.2 |
+| One call in flight for a restrained rank, and fewer passing repeats | 122 | 9 | 9.6 |
+| One call for every rank, no surveys, no second attempts, and fewer passing repeats | 102 | 9 | 8.0 |
+| Twice the packets and twice the load | 2,419 | 1 | 5.5 |
+| Twice the packets and 7,000 calls a second | 2,751 | 1 | 3.6 |
+| Four times the packets and the load, which is then within the capacity | 6,148 | 1 | 2.3 |
+
+So none of these rules of admission cures it, and the collapse is gone at 125 packets a second for each weak rank.
+
+## Repeated calls where processors are the limit
+
+On 1,024 real ranks at 1.7 times their capacity a repeated call waited 8 s. This shows the like, in simulation:
+
+    holdfast sim overload --nodes 16 --ranks-per-node 8 --gigabits 25 --processor-slowdown 300 --value-bytes 128 \
+      --get-share 0.8 --skew 1 --light-calls 1 --probes 4 --warm-up 3 --rate 30000 --seconds 8
+
+The longest calls were never sent, and were those of one rank that had no processor time left. Its window had closed, though its own calls were a small part of its work.
+And its waits for a processor counted as its caller's pauses, so a repeat's age faded as fast as it grew. That the real run had the same causes is not shown.
+
+| Rule, simulated | The longest repeated call, s, by seed | Served a second, thousands |
+|---|---|---|
+| None | 5.0, 5.4 | 14.4, 13.7 |
+| A repeat passes also after another call has found no room | 6.9, 5.2 | 13.9, 13.4 |
+| That, and waits for a processor do not fade its age | 4.3, 4.0, 4.4 | 13.7 to 14.6 |
+| Those, and a tiny call in flight for each 100 packets that the rank hears a second | 3.1, 3.5, 3.6 | 13.6 to 14.3 |
+| For each 50 packets | 2.8, 2.9, 3.1 | 12.4 to 13.5 |
+| Instead, a repeat passes for each 40 packets heard | 3.6, 3.8, 3.4 | 12.0 to 12.3 |
+
+The last three rows excuse only the wait for the rank's lock or turn. The first rule alone takes two simulated weak machines from 3.3 and 3.4 s to 2.9 and 2.6 s.
+None of these rules is in the code yet.
+
+## Unknown writes: a cure that made it worse
+
+All figures are simulated. Traces of a dozen seeds of [bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) showed three causes.
+A request carries only its time left, so the primary gives up too late by the time that the request spent in queues. A cancellation waits for slow rounds like any write. And some writes are in the log before their links slow down.
+
+We took the 69 of 8,000 seeds that came within a quarter of the limit, and tried rules on those.
+
+| Rule | Of those seeds, fail |
+|---|---|
+| None | 17 |
+| No surveys of speed | 11 |
+| The primary tells the origin of any cancellation at once, before the commit | 13 |
+| That, and writes stay out of the log during a slow round, and are cancelled if the slack leaves them no time | 11 |
+| A primary takes twice its slack off a block's time; a hop gives up sooner; a write needs four slacks to leave | 13 each |
+| The origin asks for the cancellation itself, 0.2 s and twice the slack before it gives up | 9 |
+| That, with the word at once, and with the primary's test of the time left | 4 |
+
+The last was built (commit d9964819). **On 4,000 fresh seeds it failed 35 by unknown writes, where the code without it failed 17 of 8,000.** So it was not kept.
+The mistake was to judge by seeds that were chosen for failing: any change of schedule mends many of those, and they cannot show which others a rule breaks.
+One traced seed suggested that an instant cancellation frees room in the window, so that more heavy writes reach a slow log. Not counting it as an answer did not cure that.
+
+## Where each demand stands
+
+| Demand | Figure | Cause of a miss |
+|---|---|---|
+| 90% of the capacity is served at 1 to 10 times it | 98 to 104% up to 4 times. 10 times is not measured | |
+| The same with weak machines | Met from about the thirteenth second; **a tenth in the first five** | Queues longer than TCP's timeout, see above |
+| The same where processors are the limit, with skewed keys | **About 82%** of its first seconds' rate (simulated) | Not traced |
+| Overload suspends no healthy rank, and leaves under 1% of writes unknown | **19 of 8,000 seeds fail**, counting only those on the narrower links: 17 by unknown writes, 1 by a suspension, 1 is not calm | See above. The other two involve the test of speed |
+| A repeated call is answered in 3 s | 1.6 to **4.3 s** on like machines; **9 to 12 s** from a step with weak ones, and 2.2 to **4.2 s** later; **8 s** on 1,024 ranks | See above |
+| A real failure is acted on in 2 s | 0.84 and 1.12 s, on an earlier version | |
+| The start of a load is no failure | On 1,024 real ranks, [two runs](full-job.md) had 0 and 1 errors, and 0 and **1** suspensions | One rank fell silent; not traced |
+| The library's own part of a call is under 2 s | 1.83 s under overlapping faults; **2.17 s** on a crowded core; **2.73 s** at 128 ranks a core | The rank's lock is held by a thread that waits for a processor ([bug 115](bugs/115-calls-late-on-a-crowded-core.md)) |
