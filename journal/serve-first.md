@@ -155,6 +155,7 @@ For coded blocks that means heads on three nodes, and no block that two more nod
 
 **Beyond that, coding misses the aim of 1.25 times.** With a chassis and a node gone, each block had one fragment to spare. All blocks must then be rewritten, where only a third of the whole copies were urgent.
 That takes about 44 s at the links' limit (computed). At that commit rewrites also waited 30 s for silent keepers unless no fragment was to spare, which a fill never does.
+One run without that wait took 45.5 s, which is still 2.6 times as long as with whole copies.
 
 ## What was missed at first: heavy calls on a full link
 
