@@ -12,6 +12,8 @@ constexpr Duration kLongestWalkPause = seconds(32);
 constexpr Duration kEntryDialInterval = seconds(1);
 constexpr uint8_t kPromptAnswersOwed = 4;
 constexpr Duration kBusyAnswerGap = milliseconds(2);
+// A rank that makes one call at a time on a crowded core is busy too.
+constexpr Duration kBusyGapOfSingleCalls = milliseconds(10);
 
 }  // namespace
 
@@ -56,6 +58,7 @@ bool WalkPolicy::has_link_to(Rank entry) {
 // Where gets take no hop, walks pay only by sharing packets with the rank's other walks. On full
 // links they cost more than rounds, which many gets then share.
 bool WalkPolicy::pays_without_hops() const {
+  if (usual_time_ < answer_gap_ && answer_gap_ < kBusyGapOfSingleCalls) return true;
   return answer_gap_ < kBusyAnswerGap && usual_time_ < kMostQueueDelay;
 }
 

@@ -112,6 +112,14 @@ TEST(Walks, InAJobWithoutHopsABusyRanksGetTakesOneMessageMoreThanThereAreHolders
   EXPECT_EQ(job.sent.for_calls, 6);
 }
 
+TEST(Walks, InAJobWithoutHopsSingleGetsWalkFromAHundredASecond) {
+  for (const Span gap : {Span(5ms), Span(25ms)}) {
+    WalkScript job(walking_job(20, 5, /*link_budget=*/384));
+    for (int gets = 0; gets < 120; ++gets, job.pass(gap)) job.get(job.reader());
+    EXPECT_EQ(job.walks() > 0, gap == 5ms);
+  }
+}
+
 TEST(Walks, PausedHoldersHoldUpNoWalk) {
   WalkScript job(walking_job(20, 5));
   job.warm_up();
