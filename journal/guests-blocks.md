@@ -14,6 +14,9 @@ of a busy VM, and a rank's get took 2.5 to 4.8 ms. Each cell has four such ratio
 | The guest pulls parts while they arrive | 1.56 to 1.63 | 1.46 to 1.62 |
 | **And copies them from the gateway's memory** | 1.17 to 1.30 | 1.21 to 1.28 |
 
+With 7.3 MB on 4 nodes of 8, the four languages' `get` took 1.22 to 1.30 times a rank's, and their `get_into`, `get_array` and checkpoint gets 1.10 to 1.48. So the aim is met only just, and not in every run.
+A guest of another node took 1.4 to 1.5 times for `get_into`, and 1.5 to 2.2 for `get`.
+
 ## Overlap was not enough
 
 I had expected overlap alone to reach 1.1. A profile showed that the two transfers did overlap, but that the gateway had become the limit. It lends pages to the socket

@@ -79,7 +79,7 @@ Beside hot keys (Zipf 1.5, 800 ranks, three seeds), other calls' p99 was 8.3 to 
 | The group is far slower than the others | One slow node failed 1,123 of 75,234 calls, as walks pass no hop's admission. Now none fail |
 | Many ranks read the key | All would arrive on five nodes. With only hops watching for crowds, 14 to 47% still walked; with primaries too, under 5% |
 | Routes have one hop, and links are full | Goodput in a deep overload fell from 5,400 to 3,000. With gathering at an entry, three tests of slow nodes failed |
-| Routes have one hop, and the rank makes under 500 gets a second | It saves one message of seven. It also changed which seeds show [bug 1290](bugs/1290-lossy-machine-found-late.md), though not how many. Try it again once that is fixed |
+| Routes have one hop, and the rank makes under 500 gets a second, or [100 one at a time](wake-ups.md#the-targets) | It saves one message of seven. It also changed which seeds show [bug 1290](bugs/1290-lossy-machine-found-late.md), though not how many. Try it again once that is fixed |
 
 A crowd is known only from earlier answers. So the first time that all ranks read one key of a kind that has had no crowd, such as one entry of a ledger, those reads walk.
 
