@@ -3,6 +3,7 @@
 
 Calls that fail are repeated. TCP sends the same bytes between the same nodes, all at once. An
 array's chunks have random keys, so there TCP sends blocks of a chunk's size under other keys.
+With `--copies 0` blocks are coded, and TCP sends their fragments.
 Every value is read back. Listed values multiply.
 """
 
@@ -10,6 +11,8 @@ from __future__ import annotations
 
 import argparse
 import itertools
+import json
+import subprocess
 import sys
 import time
 from collections import Counter
@@ -52,6 +55,22 @@ def flows_of(job: Job, count: int, size: int) -> Flows:
     return flows
 
 
+def coded_flows_of(case: Case, setup: Setup) -> Flows:
+    """A put sends a fragment to each node. Gets read only data fragments, from all nodes alike."""
+    shape = {"nodes": case.nodes, "ranks-per-node": case.ranks}
+    shape["nodes-per-domain"] = max(case.nodes // case.domains, 1)
+    command = [str(setup.library / "bin/holdfast"), "plan", "--json"]
+    command += [f"--{name}={number}" for name, number in shape.items()]
+    code = json.loads(subprocess.check_output(command)).get("codes")
+    for data_rows in range(1, case.nodes):
+        if code == f"{data_rows}+{case.nodes - data_rows}":
+            each = case.ranks * case.count * case.size // (data_rows if case.puts else case.nodes)
+            return Flows(dict.fromkeys(itertools.permutations(range(case.nodes), 2), each))
+    sys.exit(
+        "--copies 0 needs a job in which every node has a fragment of each block: try --nodes 12"
+    )
+
+
 def busiest_link(flows: Flows) -> int:
     loads = Counter[tuple[str, int]]()
     for (source, target), count in flows.items():
@@ -74,6 +93,7 @@ def burst(job: Job, way: str, puts: bool) -> Burst:
 def measure(case: Case, way: str, retry_for: float, setup: Setup) -> bool:
     """Prints one line. Returns whether the burst met its target."""
     each = case.count * case.size
+    flows = Flows() if case.copies else coded_flows_of(case, setup)
     with staged(case, setup) as job:
         job.launch(retry_for=f"{retry_for:g}")
         count, size = (1, each) if way == "array" else (case.count, case.size)
@@ -81,7 +101,8 @@ def measure(case: Case, way: str, retry_for: float, setup: Setup) -> bool:
             caller.do("keys", keys="burst", names=names_of(rank, count), size=size)
         if not case.puts:
             burst(job, way, puts=True)
-        flows = flows_of(job, *((each // CHUNK, CHUNK) if way == "array" else (count, size)))
+        if case.copies:
+            flows = flows_of(job, *((each // CHUNK, CHUNK) if way == "array" else (count, size)))
         job.links.shape()
         ours = burst(job, way, case.puts)
         sent, suspensions = job.links.sent_bytes() or 0, job.false_suspensions()

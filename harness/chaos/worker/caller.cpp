@@ -52,7 +52,7 @@ void Caller::expect(std::vector<Incident> incidents) {
 void Caller::start(Operation operation) {
   if (pending_.size() >= kMostInFlight) {
     const std::scoped_lock lock(sample_mutex_);
-    ++(operation.moves_block ? sample_.tick.errors : findings().shed_calls);
+    ++findings().shed_calls;
     return;
   }
   pending_.emplace(++last_tag_, Pending{std::move(operation), core::kNever});
@@ -185,6 +185,9 @@ void Caller::measure(const Pending& pending, const Response& response) {
   if (is_small) {
     tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);
     tick.latencies.add(response.end - pending.operation.due);
+  } else {
+    // A block's call is never dropped for being late, so the time before its first try counts.
+    tick.stall = std::max(tick.stall, response.end - pending.operation.due);
   }
 }
 
