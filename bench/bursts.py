@@ -65,7 +65,8 @@ def coded_flows_of(case: Case, setup: Setup) -> Flows:
     for data_rows in range(1, case.nodes):
         if code == f"{data_rows}+{case.nodes - data_rows}":
             each = case.ranks * case.count * case.size // (data_rows if case.puts else case.nodes)
-            return Flows(dict.fromkeys(itertools.permutations(range(case.nodes), 2), each))
+            pairs = itertools.permutations(range(case.nodes), 2)
+            return Flows({(source, target): each for source, target in pairs})
     sys.exit(
         "--copies 0 needs a job in which every node has a fragment of each block: try --nodes 12"
     )

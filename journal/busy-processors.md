@@ -57,12 +57,25 @@ I chose the turns and rests of the fifth row, with the windows of the sixth.
 My wrong guesses: that the host froze whole cores (a real-time thread was never 0.1 s late in three runs), and that a rank's usual lateness describes a busy one (it was 2 to 3 ms, and the worst 35).
 Four cores with 32 ranks each ranked the options differently from real machines with 8, as a rank that codes gets a far smaller share there.
 
+## Coded bursts on shaped links
+
+`bench/bursts.py --copies 0 --nodes 12 --ranks 4` on four cores: 24 MiB a rank, coded as 7+5. Each cell is one run's time over that of plain TCP with the same fragments.
+
+| | Single puts | With `retry_for` | One batch | With `retry_for` |
+|---|---|---|---|---|
+| 0.4 Gbit/s, without turns | 1.36 | 1.40 | 1.70 | 1.50 |
+| 0.4 Gbit/s | 1.41 | 1.25 | 1.48 | 1.42 |
+| 0.2 Gbit/s | 1.58 | | 1.48 | |
+
+Turns cost nothing that these runs can show, and with no small calls there are no rests. The wider windows were not measured apart.
+**The aim of 1.25 is missed.** At most 7% more bytes were sent, so links are idle for part of the time. That was not traced.
+
 ## The verdict
 
 | Error | Now |
 |---|---|
 | A healthy rank that was 1 s late skipped its burst, and passed | It makes it late |
-| Late samples and block calls counted as unserved small calls | They are made late |
+| Late samples and block calls counted as unserved small calls | They are made late, and a block's lateness counts towards its stall |
 | A slow node counted as stopped, and a cut-off node's calls outside the sample were not timed | Both are held to 2 s |
 | One thread made a burst's blocks and timed other blocks' calls, which seemed to take up to 2.6 s | Bursts have their own thread |
 
@@ -72,4 +85,5 @@ The page does not say whether memory was touched beforehand, as a process cannot
 
 - A fragment still costs about seven messages, with its inventory and its drop. Blocks under 1 MiB have a tenth of the bytes and half of the fragments, so narrower stripes for them would gain the most.
 - A put that waits for its turn or its rest can end `Unavailable`, and its repeat copies the value again.
+- Guests never measure their lateness, so their windows and their deadline do not allow for busy processors. That may be why one share of an audit was never read.
 - Copies of whole ranges take no turns and no rests.
