@@ -1,6 +1,8 @@
 // Which of a range's blocks need rewriting, and how soon.
 #include "replication/rewrites.h"
 
+#include "kademlia/odds.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -69,7 +71,10 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   if (spare_rows == 0 || (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
     return need(Urgency::kCritical, spare_rows);
   }
-  if (!survives_faults(view.layout(), *head, hopeful)) return need(Urgency::kUnsafe, spare_rows);
+  // As with whole copies, silent ranks are not awaited if two more crashes could lose the block.
+  const bool is_below_floor = up.size() + 1 < head->data_rows + kHoldersToServe;
+  if (is_below_floor || !survives_faults(view.layout(), *head, hopeful))
+    return need(Urgency::kUnsafe, spare_rows);
   if (choice == nullptr || std::max(head->rows.size(), choice->keepers.size()) <
                                hopeful.size() + kMissingKeepersWorthARewrite) {
     return std::nullopt;

@@ -73,6 +73,12 @@ TEST_F(Rebuilding, ABlockWithNoSpareFragmentWaitsForNoSilentKeeper) {
   EXPECT_TRUE(job.keeps_only_the_key());
 }
 
+TEST_F(Rebuilding, ABlockThatTwoMoreCrashesCouldLoseWaitsForNoSilentKeeper) {
+  job.faults.apply(FaultKind::kPause, job.plain_keepers(5), 20s);
+  job.pass(3s);
+  EXPECT_EQ(job.head().rows.size(), 11);
+}
+
 TEST_F(Rebuilding, ARewriteNeverUndoesALaterWrite) {
   job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
   job.until_sent(job.primary(), "Keep");
