@@ -13,6 +13,13 @@ namespace {
 // Such a seed costs five others.
 constexpr uint64_t kOneSeedWithFullNodesIn = 16;
 constexpr uint64_t kOneSeedWithOverloadAloneIn = 25;
+constexpr uint64_t kOneCodedSeedIn = 7;
+constexpr uint64_t kLastQuickSeed = 1000;  // The tests run these, and coded ones besides.
+
+bool is_coded_seed(uint64_t seed, bool overload_alone) {
+  return seed >= kFirstCodedSeed ||
+         (!overload_alone && seed > kLastQuickSeed && seed % kOneCodedSeedIn == 2);
+}
 
 std::vector<Site> draw_sites(Dice& dice, bool full_nodes, bool is_coded) {
   const uint32_t size_class = is_coded ? dice.between(68, 100) : dice.below(100);
@@ -115,9 +122,8 @@ void draw_overload(Plan& plan, Dice dice, bool alone) {
 
 // Most values are then blocks, unless the links or the memory are too small for that.
 void draw_coding(Plan& plan, uint64_t seed) {
-  if (seed < kFirstCodedSeed) return;
+  if (!plan.job.codes_blocks) return;
   Dice dice(seed ^ hash_of("coding"));
-  plan.job.codes_blocks = true;
   plan.job.settings.link_budget = dice.one_of({1, 384, 384});
   if (plan.overload == Overload::kAlone) return;
   plan.workload.max_value_bytes = 200'000;
@@ -136,8 +142,8 @@ double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 
 
 Plan draw_plan(uint64_t seed, bool overload_alone) {
   Dice dice(seed);
-  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13,
-                                        seed >= kFirstCodedSeed),
+  const bool is_coded = is_coded_seed(seed, overload_alone);
+  Plan plan{.job = {.sites = draw_sites(dice, seed % kOneSeedWithFullNodesIn == 13, is_coded),
                     .model = draw_model(dice)},
             .workload = draw_workload(dice)};
   plan.job.copies = dice.one_of({0, 0, 3, 3, 4, 5});
@@ -206,6 +212,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
   plan.retry_for = retrying.one_of<Duration>({3s, 15s});
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
+  plan.job.codes_blocks = is_coded;
   draw_coding(plan, seed);
   return plan;
 }

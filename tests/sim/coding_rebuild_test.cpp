@@ -198,6 +198,7 @@ TEST(RebuildingAFullStore, EndsOnceTheLostDomainIsBack) {
   const Ranks domain = job.domain_of(job.primary());
   job.faults.apply(FaultKind::kKill, domain, kForGood);
   job.pass(20s);
+  for (uint32_t key = 0; key < 100; ++key) put(key);  // In a narrower code, while there is room.
   ASSERT_NE(find_unsafe_block(job.cluster), "");
   for (const Rank rank : domain) job.cluster.restart(rank);
   job.pass(60s);
