@@ -423,6 +423,13 @@ void Aftermath::reset_lost_ranges(const std::vector<std::string>& keys) {
   recover(true);
   demand("reset", kPromisedRecovery, [&] {
     erase_lost_blocks();
+    // any_lost() does not see the blocks of a rank that has yet to hear of the reset.
+    const auto is_behind = [&](const Process& each) {
+      return each.live() && cluster_.view().is_up(each.member()) &&
+             cluster_.find(each.member()) == &each &&
+             each.peer().view().epoch() < cluster_.view().epoch();
+    };
+    if (std::ranges::any_of(cluster_.processes(), is_behind)) return "a rank holds an old view";
     return any_lost() ? "a range is still lost" : "";
   });
   for (RangeId id; id.value < probes_.size(); id = id.next()) expected.erase(probe_key(id));
