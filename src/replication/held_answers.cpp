@@ -11,9 +11,14 @@ bool HeldAnswers::must_wait(const Outcome& outcome, bool is_settle) {
   if (outcome.status != Status::kOk || replica_.table.heads().empty()) return false;
   bool waits = false;
   for (const StripeName name : replica_.table.heads().of_version(outcome.version)) {
-    const std::optional<Stripes::Stored> stored = stripes_.find(name);
-    if (!stored || stripes_.is_safe(stored->head)) continue;
-    if (is_settle && (stripes_.is_lost(stored->head) || rewrites_.has_failed(name))) continue;
+    // A filler may have been sent the head, and the write's result, before it can rewrite the
+    // block.
+    const std::optional<Row> row = replica_.table.find(replica_.table.heads().keys().at(name));
+    const std::optional<Head> head = row ? row->head() : std::nullopt;
+    if (!head || stripes_.is_safe(*head)) continue;
+    if (is_settle &&
+        (!stripes_.find(name) || stripes_.is_lost(*head) || rewrites_.has_failed(name)))
+      continue;
     rewrites_.hurry(name);
     waits = true;
   }
