@@ -178,13 +178,43 @@ A caller can keep a link to every rank only up to about 190 ranks.
 
 These runs charge a dial its packets, but no processor time. Its real cost at this size has not been measured.
 
+## Against the aims
+
+At default settings, on 16 nodes in four domains unless the row says otherwise. Real runs had three cores of a crowded machine, and are ratios of medians of three alternating runs. They predate the rests of blocks on busy processors.
+
+| Measure | Aim | Measured | Cause of a miss |
+|---|---|---|---|
+| Memory | Under 1.8 | 1.61 to 1.73 in 14 runs, and 2.20 in one that had failed tries. Earlier, 1.71 for the brief's sizes | Probably the stripes that failed tries keep for 30 s |
+| At 2,000 nodes | 1.6 | 1.56 by `plan`; 1.594 simulated | |
+| `HOLDFAST_MEMORY` for the brief's job | 750 MiB | 695 MiB by `plan` | |
+| Puts of 1 MiB at 200 Mbit/s: new keys, overwrites | 2.3 | **1.8, 2.0** | Coding sends 1.6 times the data against 4.3, but the links were only half full. Before coders were paced we measured 2.4 and 2.3, on four cores. We did not separate the two |
+| Of 8 MiB | 2.3 | **1.9, 1.8** | The same |
+| With too few links for all keepers | 1.7 | 1.7, 1.9 | |
+| First gets there, 1 and 8 MiB | 0.9 | 1.19, 1.11. Simulated at 1,024 ranks, earlier: 1.25, 1.36 | |
+| First gets on loopback, 1 and 8 MiB | 0.6 | 0.68, 0.90. In busier hours the first was **0.47 to 0.50** | Ten pulls and ten wake-ups for each block. Over half of the profile is the kernel's, and no function of ours has 2% |
+| Puts, times Valkey: 1 and 8 MiB | 2.3 | **1.06** and **0.79** in two series; 2.85 | Three whole copies also reach only 1.19 and 1.06 here, with 16 ranks on three cores. Each block wakes 16 keepers |
+| Repeated gets of 1 MiB, times Valkey | 1.25 | **0.54**, on 128 keys | Not coding: three whole copies reach 0.52, and plain TCP 0.97 |
+
+`bench/compare.py` spreads its gets over 2 GiB, so in its short runs most are first or second reads. That gave 0.45 times Valkey, and 1.04 with whole copies. The aims against Valkey were set on 32 cores, and need measuring there.
+
 ## What is left
 
 - A lone writer whose own link is the limit sends 1.6 times the bytes that it did.
 - A new generation of a range gives up the stripes under way, so those puts send their fragments again. So does a view that makes them unsafe.
 - A keeper does not check its fragments. A damaged one is passed over by readers, but still counts.
 - A primary looks at each of its writes under way in every turn, which is slow with hundreds of small blocks.
-- Coded seeds that hold many whole blocks of 3 MB, and repair at 1 MiB/s, do not have full copies after the 120 s that the simulator allows.
-- Of 8,881 coded seeds 21 failed, none by a wrong value or a leaked fragment. Ten lacked full copies, and the four of those that were traced are of that kind. Six ended with a rank suspended or
-  data still moving, and the three that were traced were in endless tests of speed. Two had too many `Unknown` writes in an overload, and one a late audit. One acknowledged a head that a later primary
-  had replaced, which the check had forgotten in a recovery. One wrongly said `Lost`, which is fixed ([1255](bugs/1255-old-denial-makes-block-lost.md)).
+- A lone writer should leave the coding to its primary, but cannot tell that it is alone.
+
+## What the seeds find
+
+Two earlier searches failed in 21 of 8,881 and 27 of 20,000 coded seeds, mostly for want of full copies. In five that we traced, one rank had sent 102 to 114 MiB at exactly its set 1 MiB/s when the 120 s ended.
+So the plan was wrong: it drew values 15 times the usual size, and not the repair rate. It now scales both. Of the next 20,000 seeds six failed, and none lost or leaked a fragment.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 1 | An unsafe put | [1464](bugs/1464-filler-acknowledges-unsafe-block.md), fixed |
+| 2 | A block was still lost after a reset | In the one traced, the check went on while the block's holders were a view behind. It now waits for them |
+| 2 | A range did not serve | [1465](bugs/1465-restarts-wait-for-a-filler.md), open |
+| 1 | A rank stayed suspended | Tests of its speed did not end. Seeds without coding fail this check too |
+
+Three seeds of other searches left over 1% of a flood's writes `Unknown`. The one traced had no block in it. One ordinary seed in seven now codes, so a plain search covers both.

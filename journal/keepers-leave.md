@@ -76,9 +76,9 @@ Each rule was removed in turn from the product's code. Seeds were run until abou
 Those seeds missed nine rules, and a scripted test fails without each: the sweep's round, reading by name, a drop's view, a restart's question, a failed program's question,
 the round, the view and the tail of the answer to a leaver, and that a leaver stores nothing new. Seeds that aim faults at these moments are still to be written.
 
-## What the seeds still find
+## What the first search found
 
-27 of 20,000 fresh coded seeds failed. None had a fragment dropped too soon or leaked, an unsafe put, or a needed keeper gone.
+[coding.md](coding.md#what-the-seeds-find) has the later one. 27 of 20,000 fresh coded seeds failed. None had a fragment dropped too soon or leaked, an unsafe put, or a needed keeper gone.
 
 | Seeds | Failure | Cause |
 |---|---|---|

@@ -36,6 +36,7 @@ Numbers are not consecutive. All testers were models.
 | [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
+| [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
 
 ## Fixed
 
@@ -282,6 +283,7 @@ Numbers are not consecutive. All testers were models.
 | [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
 | [1460](1460-lost-block-comes-back.md) | 1 | A coded block that had been called `Lost` could be read again later |
+| [1464](1464-filler-acknowledges-unsafe-block.md) | 1 | A primary that was still being filled acknowledged a coded put that had no fragment to spare |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
 | [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
 | [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
