@@ -74,3 +74,8 @@ One run each, with 1,024 ranks on another 64 machines. Both also have slow start
 - Single ranks fell silent for long enough to be suspended. The first touch of a machine's memory may explain those while storing; I did not touch it beforehand.
 
 Neither run passes, so 4,096 ranks must wait.
+
+## 128 cores, to choose the pacing
+
+The question: which way of pacing blocks spares small calls where the processors are the limit? On one machine, with 32 ranks a core, the options
+rank differently than with 8, and packets are cheap. So five settings and the old code each get one short burst on the same 64 machines.
