@@ -372,8 +372,10 @@ class Slurm(unittest.TestCase):
 
     def test_an_mpi_ensemble_gives_the_same_bits_through_every_fault(self):
         output = self.played["ensemble"].result()
-        for event in ("restarting rank 3 on n6", "restarting rank 0 on n7", "no spare is left"):
-            self.assertIn(event, output)
+        # The first loss takes whichever spare is ready by then.
+        moves = dict(re.findall(r"restarting rank (\d) on (n\d)", output))
+        self.assertIn(moves, [{"3": "n6", "0": "n7"}, {"3": "n7", "0": "n6"}], output)
+        self.assertIn("no spare is left", output)
         self.assert_calm_results(output)
 
     def test_mpi_ranks_share_one_step_and_so_show_what_a_reboot_does_to_it(self):
