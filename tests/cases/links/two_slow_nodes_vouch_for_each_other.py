@@ -5,6 +5,7 @@ one would show the fault only now and then. --control slows no others.
 """
 # Needs: root.
 
+import itertools
 import re
 import time
 
@@ -37,15 +38,20 @@ def scenario(job):
         job.shape(SLOW, None)
         assert holds_within(90, has_returned), "the node did not return once its link was mended"
 
-    ranks = job.launch(8, wired=True, copies=4)
-    assert ranks[0](put_block) == "ok"
-    while True:
+    # Its full queue often has it suspended for another reason. Each try has a new job, as the
+    # time for which a node stays out doubles with each such suspension.
+    for attempt in itertools.count():
+        job.dir = f"{job.root}/job{attempt}"
+        ranks = job.launch(8, wired=True, copies=4)
+        assert ranks[0](put_block) == "ok"
         since = len(job.events())
         job.shape(SLOW, 10)
         suspension = holds_within(90, suspension_after_a_put)[0]
         if accuser := re.search(r"as large packets .* from node n(\d)", suspension):
             break
-        mend()  # Its full queue had it suspended for another reason.
+        if attempt == 0:
+            mend()
+        job.kill_all()
     others = [node for node in range(8) if node % DOMAINS not in (SLOW, int(accuser[1]) % DOMAINS)]
     for node in [] if CONTROL else others[-3:]:
         job.shape(node, 10)
