@@ -79,3 +79,7 @@ Neither run passes, so 4,096 ranks must wait.
 
 The question: which way of pacing blocks spares small calls where the processors are the limit? On one machine, with 32 ranks a core, the options
 rank differently than with 8, and packets are cheap. So five settings and the old code each get one short burst on the same 64 machines.
+
+## 128 cores, with that pacing
+
+The question: does the whole script now pass, and if not at 47 calls a second a rank, then at what rate? The answer decides the run of 4,096 ranks.
