@@ -64,6 +64,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [heard-by-nobody](heard-by-nobody.md) | Starved machines without a job-wide brake, and where a silent chassis's stall goes | |
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
 | [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | |
+| [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |

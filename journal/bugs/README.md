@@ -33,7 +33,6 @@ Numbers are not consecutive. All testers were models.
 | [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
 | [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
-| [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
@@ -431,6 +430,9 @@ Numbers are not consecutive. All testers were models.
 | [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
 | [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
 | [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
+| [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
+| [1520](1520-lossy-nodes-stay-on-crowded-cores.md) | 2 | On crowded cores, nodes that lost 30% of their packets stayed in |
+| [1521](1521-healthy-node-blamed-for-the-network.md) | 3 | A healthy node was suspended for a fault of the whole network |
 | [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
 | [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
 | [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 using testing::Not;
 
 using BadLinks = testing::TestWithParam<uint32_t>;
-INSTANTIATE_TEST_SUITE_P(Seeds, BadLinks, testing::Range(1U, 4U));
+INSTANTIATE_TEST_SUITE_P(Seeds, BadLinks, first_seeds(3));
 
 // Each packet takes 7 ms, and the links are two thirds full before anything fails.
 constexpr BusyJob::Shape kFullLinks{.link = {.packets = 150}, .calls_per_rank = 12};
@@ -123,12 +123,15 @@ void expect_out_until_it_works(BusyJob& job, const Ranks& victims) {
 
 constexpr BusyJob::Shape kEightNodes{.nodes = 8, .ranks_per_node = 2, .nodes_per_domain = 2};
 
+// From 1 to `last`, by the seed.
+uint32_t one_of(uint32_t last) { return 1 + (BadLinks::GetParam() - 1) % last; }
+
 TEST_P(BadLinks, ANodeThatDropsLargePacketsStaysOut) {
   for (const size_t bytes : {size_t{64} << 10, size_t{1} << 20}) {
     for (const bool inbound : {true, false}) {
       SCOPED_TRACE(fmt::format("{} bytes, inbound {}", bytes, inbound));
       BusyJob job(kEightNodes, GetParam());
-      const Ranks victims = job.node(GetParam());
+      const Ranks victims = job.node(one_of(7));
       const Ranks others = job.faults.all_but(victims);
       job.put_blocks({0}, bytes, 50ms);
       if (GetParam() > 1) job.pass(1s);  // Or else from the start.
@@ -141,7 +144,7 @@ TEST_P(BadLinks, ANodeThatDropsLargePacketsStaysOut) {
 // Its rate is tested only once its queue has drained, which these blocks seldom allow.
 TEST_P(BadLinks, ANodeWhoseLinkFallsTo20MegabitsStaysOut) {
   BusyJob job(kEightNodes, GetParam());
-  const Ranks victims = job.node(GetParam());
+  const Ranks victims = job.node(one_of(7));
   job.put_blocks({0}, 8'000'000, 200ms);
   job.pass(1s);
   job.excuse(victims);
@@ -204,20 +207,42 @@ TEST_P(BadLinks, ANodeReturnsWhereAllLinksAreEquallySlow) {
   }
 }
 
-// The port has too many small packets, but passes half as many as the others can.
+constexpr BusyJob::Shape kManySmallPackets{
+    .nodes = 8,
+    .ranks_per_node = 2,
+    .nodes_per_domain = 2,
+    .link = {.packets = 20'000, .queue_ms = 200, .packet_bytes = 60'000},
+    .calls_per_rank = 200};
+
+// The port has too many small packets, but passes half as many as the others can. When all recover,
+// what it did before must not be held against what they do afterwards.
 TEST_P(BadLinks, ANodeWhosePortIsOnlyFullIsNotSuspended) {
-  BusyJob::Shape shape = kEightNodes;
-  shape.link = {.packets = 20'000, .queue_ms = 200, .packet_bytes = 60'000};
-  shape.calls_per_rank = 200;
-  BusyJob job(shape, GetParam());
+  for (const Span length : {Span(8s), Span(2500ms), Span(3s)}) {
+    BusyJob job(kManySmallPackets, GetParam());
+    job.put_blocks({0}, 200'000, 500ms);
+    job.pass(1s);
+    job.faults.slow_links(job.node(one_of(7)), 30, length);
+    job.faults.slow_links(job.faults.all_but(job.node(one_of(7))), 15, length);
+    job.pass(length + 2s);
+    EXPECT_GT(job.cluster.count("speed_tested"), 0U);
+    EXPECT_EQ(job.views(), 0U) << seconds_of(length);
+  }
+}
+
+// Its queue is longer than the path tests wait for a large probe.
+TEST_P(BadLinks, AFullPortIsTakenForNeitherSilenceNorACutNorAWrongMtu) {
+  BusyJob job(kManySmallPackets, GetParam());
+  const Ranks full = job.node(one_of(7));
+  job.excuse(full);
   job.put_blocks({0}, 200'000, 500ms);
   job.pass(1s);
-  job.faults.slow_links(job.node(GetParam()), 30, 8s);
-  job.faults.slow_links(job.faults.all_but(job.node(GetParam())), 15, 8s);
+  job.faults.slow_links(full, 30, 8s);
   job.pass(10s);
   EXPECT_GT(job.cluster.count("path_tested"), 0U);
-  EXPECT_GT(job.cluster.count("speed_tested"), 0U);
-  EXPECT_EQ(job.views(), 0U);
+  EXPECT_EQ(job.cluster.count("cut_path_reported") + job.cluster.count("slow_path_reported"), 0U);
+  EXPECT_EQ(job.cluster.count("accused_silent"), 0U);
+  EXPECT_LE(job.survey.suspensions()[full.front().value], 1U);
+  EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
 // Four nodes share each port, which their calls fill to 80%.
@@ -236,7 +261,7 @@ TEST_P(BadLinks, AMachineThatCannotCarryItsLoadLeavesOnce) {
   BusyJob::Shape shape = kMachines;
   shape.link.queue_ms = 400;
   BusyJob job(shape, GetParam());
-  const Ranks weak = machine(job, GetParam());
+  const Ranks weak = machine(job, GetParam() % 8);
   job.pass(1s);
   job.excuse(weak);
   job.faults.slow_links(weak, 4, 13s);
@@ -252,21 +277,32 @@ TEST_P(BadLinks, AMachineThatCannotCarryItsLoadLeavesOnce) {
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
-TEST_P(BadLinks, AMachineThatQueuesAndDropsStaysAndASilentChassisIsStillFoundSoon) {
-  BusyJob job(kMachines, GetParam());
-  const Ranks weak = machine(job, 2 * GetParam());
+void expect_half_speed_machine_to_stay(BusyJob& job) {
   job.pass(1s);
-  job.faults.slow_links(weak, 2, 8s);
+  job.faults.slow_links(machine(job, 2 * BadLinks::GetParam() % 8), 2, 8s);
   job.pass(5s);
   EXPECT_EQ(job.views(), 0U);
+}
+
+TEST_P(BadLinks, AMachineThatQueuesStaysAndASilentChassisIsStillFoundSoon) {
+  BusyJob job(kMachines, GetParam());
+  expect_half_speed_machine_to_stay(job);
   job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
   job.pass(500ms);  // Watchers that have lately waited for the weak machine allow for that.
   EXPECT_EQ(job.cluster.view().suspended(), job.domain(0));
 }
 
+TEST_P(BadLinks, AMachineWhoseShortQueueOverflowsStays) {
+  BusyJob::Shape shape = kMachines;
+  shape.link.queue_ms = 20;
+  BusyJob job(shape, GetParam());
+  expect_half_speed_machine_to_stay(job);
+  EXPECT_GT(job.cluster.network().counts().packets_dropped, 100U);
+}
+
 TEST_P(BadLinks, AMachineThatKeepsDroppingLeavesAsSlowAndNotAsSilent) {
   BusyJob job(kMachines, GetParam());
-  const Ranks weak = machine(job, 2 * GetParam());
+  const Ranks weak = machine(job, 2 * GetParam() % 8);
   job.pass(1s);
   job.faults.slow_links(weak, 2, 8s);
   job.faults.lose_packets(weak, 0.15, 8s);
@@ -277,10 +313,13 @@ TEST_P(BadLinks, AMachineThatKeepsDroppingLeavesAsSlowAndNotAsSilent) {
   job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
   job.pass(500ms);
   EXPECT_THAT(job.cluster.view().suspended(), testing::IsSupersetOf(job.domain(0)));
+  job.excuse(weak);
+  job.excuse(job.domain(0));
+  EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
 using LossyLinks = testing::TestWithParam<uint32_t>;
-INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinks, testing::Range(1U, 41U));
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinks, first_seeds(40));
 
 TEST_P(LossyLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
   BusyJob job({.nodes = 32, .ranks_per_node = 4, .nodes_per_domain = 8}, GetParam());
@@ -298,7 +337,7 @@ TEST_P(LossyLinks, RandomLossIsTakenForNeitherACutNorAWrongMtu) {
 TEST_P(BadLinks, NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied) {
   BusyJob job({.ranks_per_node = 2, .calls_per_rank = 100}, GetParam());
   std::vector<NodeId> nodes;
-  for (const Member holder : job.cluster.view().range({GetParam()}).holders) {
+  for (const Member holder : job.cluster.view().range({GetParam() % 32}).holders) {
     if (nodes.size() < 3) nodes.push_back(job.cluster.layout().node_of(holder.rank));
   }
   const Ranks weak = job.faults.ranks_of(nodes);
@@ -310,6 +349,23 @@ TEST_P(BadLinks, NodesThatLoseAThirdOfTheirPacketsLeaveThoughARangeMustBeCopied)
   EXPECT_THAT(job.log, Contains(HasSubstr("as many packets are lost")));
   job.pass(60s);
   EXPECT_THAT(job.cluster.view().suspended(), IsEmpty());
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
+// All answers are late here. The first seats are the lossy ones.
+TEST_P(BadLinks, LossyNodesLeaveAsSoonWhereAllRanksWaitForCores) {
+  BusyJob job({.ranks_per_node = 2, .calls_per_rank = 100}, GetParam());
+  for (const Rank rank : job.faults.all_but({})) job.crowd(rank, 40ms);
+  std::vector<NodeId> nodes;
+  for (const Member seat : job.cluster.view().council()) {
+    if (nodes.size() < 3) nodes.push_back(job.cluster.layout().node_of(seat.rank));
+  }
+  const Ranks weak = job.faults.ranks_of(nodes);
+  job.pass(1s);
+  job.excuse(weak);
+  job.faults.lose_packets(job.faults.all_but({}), weak, 0.3, 10s);
+  job.pass(4s);
+  for (const Rank rank : weak) EXPECT_GT(job.survey.suspensions()[rank.value], 0U);
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
@@ -334,6 +390,15 @@ TEST_P(BadLinks, NoNodeIsBlamedForTheLossOfAWholeNetwork) {
   job.faults.lose_packets(job.faults.all_but({}), job.faults.all_but({}), 0.3, 9s);
   job.pass(20s);
   EXPECT_THAT(job.log, Not(Contains(HasSubstr("as many packets are lost"))));
+}
+
+TEST_P(BadLinks, NoNodeIsBlamedByChanceWhereAllLoseAFewPackets) {
+  for (const double share : {0.01, 0.05}) {
+    BusyJob job({.calls_per_rank = 100}, GetParam());
+    job.faults.lose_packets(job.faults.all_but({}), job.faults.all_but({}), share, 10s);
+    job.pass(10s);
+    EXPECT_THAT(job.log, Not(Contains(HasSubstr("now suspended, as")))) << share;
+  }
 }
 
 TEST_P(BadLinks, LossBetweenTwoDomainsTakesOutOnlyOneOfThem) {

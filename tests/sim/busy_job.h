@@ -3,12 +3,21 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <cstdlib>
+
 #include "sim/checks/invariants.h"
 #include "sim/load/load.h"
 #include "sim/measures/meter.h"
 #include "sim/network/hardware.h"
 
 namespace holdfast::sim {
+
+// The seeds of a test. HOLDFAST_TEST_SEEDS gives another count, to see whether it passes by luck.
+inline auto first_seeds(uint32_t count) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no test changes the environment.
+  const char* asked = std::getenv("HOLDFAST_TEST_SEEDS");
+  return testing::Range<uint32_t>(1, 1 + (asked != nullptr ? std::stoul(asked) : count));
+}
 
 // A job under a steady load of small calls.
 class BusyJob : Observer {
@@ -66,6 +75,15 @@ class BusyJob : Observer {
     const Instant began = cluster.now();
     pass(span);
     return std::max(changed_at_, began) - began;
+  }
+
+  // From now on the rank waits for a core for up to `longest`, after each millisecond that it ran.
+  void crowd(Rank rank, Span longest) {
+    cluster.process(rank).pause(false);
+    cluster.agenda().after(dice.up_to(longest), [=, this] {
+      cluster.process(rank).resume();
+      cluster.agenda().after(1ms, [=, this] { crowd(rank, longest); });
+    });
   }
 
   // Puts a value of `bytes` once in each `gap`, from now on, under each of `keys` in turn.

@@ -104,7 +104,7 @@ INSTANTIATE_TEST_SUITE_P(
     Kinds, Stragglers,
     testing::Combine(testing::Values(Straggle::kNarrow, Straggle::kDelay, Straggle::kLoss,
                                      Straggle::kStutter, Straggle::kStarved),
-                     testing::Values(400, 4000, 25'000), testing::Values(1U, 2U)),
+                     testing::Values(400, 4000, 25'000), first_seeds(2)),
     [](const testing::TestParamInfo<StraggleCase>& each) {
       return fmt::format("{}_{}_{}", kStraggleNames.at(static_cast<size_t>(get<0>(each.param))),
                          get<1>(each.param), get<2>(each.param));
@@ -214,6 +214,22 @@ TEST(SlowNodes, OneThatTheFloorNeedsStaysAndIsNamed) {
   job.pass(10s);
   EXPECT_EQ(job.views(), 0U);
   EXPECT_THAT(job.log, testing::Contains(testing::HasSubstr("node1 in chassis1 is not suspended")));
+}
+
+TEST(SlowNodes, ComplaintsThatChangeNothingCostNoBallot) {
+  struct Ballots : Observer {
+    void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+      const auto* control = std::get_if<MembershipMessage>(&envelope.message);
+      prepares += control != nullptr && std::holds_alternative<Prepare>(*control) ? 1 : 0;
+    }
+    uint32_t prepares = 0;
+  } ballots;
+  BusyJob job({.nodes = 3, .nodes_per_domain = 1}, 1);
+  job.cluster.watch(ballots);
+  job.faults.obstruct(job.node(1), job.faults.all_but(job.node(1)), 60ms, 10s);
+  job.pass(10s);
+  EXPECT_GT(job.cluster.count("bad_path_borne"), 0U);
+  EXPECT_EQ(ballots.prepares, 0U);
 }
 
 }  // namespace

@@ -13,17 +13,18 @@ constexpr Duration kReceiptWait = milliseconds(80);
 Member Chair::find(const Requests& agenda) const {
   const Layout& layout = context_.layout();
   for (const Member seat : context_.view->council()) {
-    if (seat == context_.self) break;
     const bool accused = std::ranges::any_of(agenda.accusations, [&](const Accusation& each) {
       return each.suspect == seat ||
              (each.whole_node && layout.node_of(each.suspect.rank) == layout.node_of(seat.rank));
     });
-    const bool overloaded = std::ranges::any_of(agenda.complaints, [&](const Complaint& each) {
+    const bool is_slow = std::ranges::any_of(agenda.complaints, [&](const Complaint& each) {
       return !is_between_two(each.fault) &&
              layout.node_of(each.suspect.rank) == layout.node_of(seat.rank);
     });
-    if (context_.view->is_up(seat) && !accused && !overloaded && context_.now < overdue_at(seat))
-      return seat;
+    // A slow seat's ballot would outbid the chair, which then waits for that slow round.
+    if (is_slow) continue;
+    if (seat == context_.self) break;
+    if (context_.view->is_up(seat) && !accused && context_.now < overdue_at(seat)) return seat;
   }
   return context_.self;
 }

@@ -9,9 +9,9 @@ namespace holdfast::core {
 // Finds the chair: the one seat that proposes. Every other seat refers its requests to it, as rival
 // proposers outbid each other for as long as a round takes longer than their back-off.
 //
-// The chair is the first seat that is up, is not accused or overloaded, and answers. Seats may
-// disagree about that, which costs time but not safety. A seat only refers to earlier ones, so
-// nothing loops.
+// The chair is the first seat that is up, is not accused or called slow, and answers. Seats may
+// disagree about that, which costs time but not safety. A seat refers to a later one only along
+// with the complaints that show why, so nothing comes back to it.
 class Chair {
  public:
   explicit Chair(const Context& context) : context_(context) {}

@@ -52,10 +52,12 @@ void Council::on_requests(Requests&& requests, Epoch epoch) {
   merge(agenda_, std::move(requests), view.layout());
 }
 
-// The chair has the requests now. Only the accusations stay, as they say who the chair is.
+// The chair has the requests now. Accusations and complaints stay, as they say who the chair is.
 void Council::on_receipt(Member from) {
   chair_.on_receipt(from);
-  if (referred_to_ == from) agenda_ = {.accusations = std::move(agenda_.accusations)};
+  if (referred_to_ != from) return;
+  agenda_ = {.accusations = std::move(agenda_.accusations),
+             .complaints = std::move(agenda_.complaints)};
 }
 
 bool Council::can_decide() const {
@@ -160,17 +162,36 @@ Time Council::tick() {
   due_ = kNever;
   if (!view.is_seated(context_.self)) {
     if (view.epoch() >= agenda_epoch_) agenda_ = {};
-  } else {
-    proposer_.propose(council_electorate(view), [this] { return draft(); });
+    return kNever;
   }
+  if (!is_worth_a_ballot()) return complaints_due_;
+  proposer_.propose(council_electorate(view), [this] { return draft(); });
   return kNever;
+}
+
+// Most complaints change nothing, as they lack a second accuser or the job needs the node. A ballot
+// for them would only outbid a rival that has something to decide.
+bool Council::is_worth_a_ballot() {
+  std::vector<Complaint> complaints = std::exchange(agenda_.complaints, {});
+  const bool has_more = !is_empty(agenda_);
+  agenda_.complaints = std::move(complaints);
+  if (has_more || upkeep_.has_changes() || agenda_epoch_ > context_.view->epoch()) return true;
+  if (context_.now < complaints_due_) return false;
+  Change change;
+  weigh_complaints(change);
+  if (change != Change{}) complaints_due_ = context_.now;
+  return change != Change{};
 }
 
 Time Council::refer_to(Member chair) {
   if (proposer_.is_outbid()) proposer_.stop();
   Requests requests = std::exchange(unreferred_, {});
   if (std::exchange(referred_to_, chair) != chair) requests = agenda_;
-  if (!is_empty(requests)) chair_.refer(chair, agenda_epoch_, std::move(requests));
+  if (is_empty(requests)) return chair_.overdue_at(chair);
+  const std::vector<Member>& seats = context_.view->council();
+  if (std::ranges::find(seats, chair) > std::ranges::find(seats, context_.self))
+    requests.complaints = agenda_.complaints;
+  chair_.refer(chair, agenda_epoch_, std::move(requests));
   return chair_.overdue_at(chair);
 }
 
@@ -204,6 +225,7 @@ std::optional<Change> Council::draft() {
   prune(agenda_, view);
   Change change = change_for(agenda_, view);
   if (context_.now >= complaints_due_) weigh_complaints(change);
+  if (!change.bad_paths.empty()) context_.count("dispute_settled");
   upkeep_.add_changes(change);
   if (change == Change{}) return std::nullopt;
   return change;
@@ -218,7 +240,6 @@ void Council::weigh_complaints(Change& change) {
     context_.count("bad_path_borne");
     context_.host.log(describe_kept(view, first, {borne.accuser.rank, borne.fault}));
   }
-  if (!change.bad_paths.empty()) context_.count("dispute_settled");
 }
 
 // A chair without a quorum is passed over, so each seat finds the deadlock. Of those that can hear

@@ -39,6 +39,7 @@ class Council {
   [[nodiscard]] Duration pace() const;
   Time refer_to(Member chair);
   void drop_withdrawn();
+  bool is_worth_a_ballot();
   std::optional<Change> draft();
   void weigh_complaints(Change& change);
   void report_deadlock();

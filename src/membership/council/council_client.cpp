@@ -55,7 +55,14 @@ void CouncilClient::accuse(Member suspect, bool dead, bool whole_node) {
 }
 
 void CouncilClient::complain(Member suspect, PathFault fault) {
-  request({.complaints = {{suspect, fault, context_.self, context_.view->epoch()}}});
+  const View& view = *context_.view;
+  const Requests complaint{.complaints = {{suspect, fault, context_.self, view.epoch()}}};
+  request(Requests(complaint));
+  if (!slows_whole_node(fault)) return;
+  // The first seats may be on slow nodes too, which the others pass over only once they know.
+  for (const Member seat : view.council()) {
+    if (view.is_up(seat)) on_petition({seat.rank, 0, view.epoch(), complaint});
+  }
 }
 
 void CouncilClient::withdraw(Member suspect, PathFault fault) {

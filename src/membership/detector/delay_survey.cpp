@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kSurveyPeriod = kPromisedBound / DelaySurvey::kPeriodsJudged;
 constexpr uint32_t kLeastRoundsInPeriod = 3;
 constexpr Duration kShortestSurveyGap = milliseconds(10);
-constexpr uint32_t kLeastPacketsCounted = 10;  // So that one or two are not a heavy loss.
 constexpr int kRoundTripsPerProbe = 4;
 constexpr Duration kTcpTimeout = milliseconds(200);
 
@@ -25,15 +24,13 @@ bool DelaySurvey::Subject::was_mostly_late() const {
   return std::popcount(late_periods % (1U << kPeriodsJudged)) + 1U >= kPeriodsJudged;
 }
 
-DelaySurvey::DelaySurvey(const Context& context, PacketCounts& packets, const Members& panel,
-                         Duration longest_gap)
+DelaySurvey::DelaySurvey(const Context& context, const Members& panel, Duration longest_gap)
     : context_(context),
-      packets_(packets),
       longest_gap_(longest_gap),
       epoch_(context.view->epoch()),
       round_at_(context.now),
       period_began_(context.now) {
-  for (const Member who : panel) subjects_.push_back({who, packets.to(who)});
+  for (const Member who : panel) subjects_.push_back({who});
 }
 
 void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
@@ -44,7 +41,6 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   if (had_timeout && subject->round_trip < kMostQueueDelay) ++subject->stalls;
   const Activity& latest = *answer.activity;
   const std::optional<Activity> previous = std::exchange(subject->reading, latest);
-  if (!previous) subject->got_before = {latest.sent, latest.resent};
   // A late probe waited either before its reading or after it, and so made that span the longer.
   if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
     if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
@@ -57,6 +53,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   if (subject->late_periods == 1 && !std::exchange(subject->has_dropped_onset, true)) {
     subject->while_late = {};
   }
+  ++subject->answers;
   if (!is_far_later(subject->round_trip, usual_wait_)) return;
   ++subject->late_answers;
   subject->before_late_answer = previous;
@@ -66,16 +63,6 @@ void DelaySurvey::on_broken(Member peer) {
   const auto subject = std::ranges::find(subjects_, peer, &Subject::who);
   if (subject == subjects_.end() || subject->asked == kNever) return;
   subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
-}
-
-double DelaySurvey::loss_of(const Subject& subject) const {
-  const auto share = [](SentPackets before, SentPackets now) {
-    return static_cast<double>(now.lost - before.lost) /
-           std::max(now.all - before.all, kLeastPacketsCounted);
-  };
-  const std::optional<Activity>& reading = subject.reading;
-  return std::max(share(subject.sent_before, packets_.to(subject.who)),
-                  reading ? share(subject.got_before, {reading->sent, reading->resent}) : 0);
 }
 
 const DelaySurvey::Subject* DelaySurvey::often_late() const {
@@ -124,7 +111,7 @@ Time DelaySurvey::tick() {
   // A probe that is still under way counts in each round, as every call in that time would wait.
   std::vector<Duration> waits;
   for (Subject& each : subjects_) {
-    waits.push_back(each.asked == kNever ? each.round_trip : now - each.asked);
+    waits.push_back(each.wait(now));
     each.waited += waits.back();
     if (each.asked != kNever) continue;
     each.asked = now;

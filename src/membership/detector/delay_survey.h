@@ -5,7 +5,6 @@
 
 #include "membership/context.h"
 #include "membership/detector/effort.h"
-#include "membership/detector/packet_counts.h"
 
 namespace holdfast::core {
 
@@ -21,9 +20,8 @@ class DelaySurvey {
 
   struct Subject {
     Member who;
-    SentPackets sent_before;    // To it, when the survey began.
-    SentPackets got_before;     // From it, at its first answer.
     uint32_t late_periods = 0;  // One bit for each, the latest lowest.
+    uint32_t answers = 0;
     uint32_t late_answers = 0;
     uint32_t stalls = 0;   // Answers that took one of TCP's timeouts, before one that met no queue.
     Duration mean_wait{};  // In the last period.
@@ -36,6 +34,10 @@ class DelaySurvey {
     std::optional<Activity> reading;
     std::optional<Activity> before_late_answer;  // The reading before `reading`, if that was late.
 
+    // For the probe that is under way, or else for the last one.
+    [[nodiscard]] Duration wait(Time now) const {
+      return asked == kNever ? round_trip : now - asked;
+    }
     [[nodiscard]] bool was_mostly_late() const;
     // One that has stopped answering is left to the detectors of silence and of cuts. Without a
     // reading of its effort, a busy node would pass for one that does nothing.
@@ -45,8 +47,7 @@ class DelaySurvey {
     [[nodiscard]] bool is_prompt() const { return !was_mostly_late() && late_periods % 2 == 0; }
   };
 
-  DelaySurvey(const Context& context, PacketCounts& packets, const Members& panel,
-              Duration longest_gap);
+  DelaySurvey(const Context& context, const Members& panel, Duration longest_gap);
 
   void on_answer(Member from, const SpeedProbe& answer);
   void on_broken(Member peer);
@@ -55,8 +56,6 @@ class DelaySurvey {
 
   [[nodiscard]] uint32_t periods() const { return periods_; }
   [[nodiscard]] const std::vector<Subject>& subjects() const { return subjects_; }
-  // The share of the packets to it that were lost, or of those from it if that is more.
-  [[nodiscard]] double loss_of(const Subject& subject) const;
   // The one that gave nearly all of the late answers, if there were more than a hiccup's.
   [[nodiscard]] const Subject* often_late() const;
   // Those that `who` is compared with: the others that are as far from this rank.
@@ -66,7 +65,6 @@ class DelaySurvey {
   void end_period();
 
   const Context& context_;
-  PacketCounts& packets_;
   Duration longest_gap_;
   Epoch epoch_;
   std::vector<Subject> subjects_;

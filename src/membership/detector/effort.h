@@ -6,6 +6,11 @@
 
 namespace holdfast::core {
 
+// A node is slow if a peer can do so many times as much. Half speed is healthy, and the rest is
+// room for the error of a short trial.
+inline constexpr double kSlowByFactor = 3;
+inline constexpr uint32_t kStandardFrame = 1500;  // Of Ethernet, in bytes.
+
 // The work that a rank and its machine's link did in some spans of time.
 class Effort {
  public:

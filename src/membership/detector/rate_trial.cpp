@@ -29,10 +29,14 @@ Value probe_padding(size_t bytes) {
   });
 }
 
+Duration round_trip_without_queue(const Context& context) {
+  return 4 * context.least_round_trip + kLeastQueueDelay;
+}
+
 RateTrial::RateTrial(const Context& context, const HoldUp& cause, Duration round_trip)
     : context_(context),
       cause_(cause),
-      round_trip_(std::min(round_trip, 4 * context.least_round_trip + kLeastQueueDelay)),
+      round_trip_(round_trip),
       length_(std::clamp(kRoundTripsInTrial * round_trip_, kShortestTrial, kResendBackstop)),
       began_(context.now),
       ends_(context.now + context.backstop()),
@@ -54,7 +58,7 @@ void RateTrial::on_answer(Member from, const SpeedProbe& answer) {
   first_answer_ = std::min(first_answer_, now);
   echoed_ += answer.padding.size();
   if (refutes(cause_, echoed_, now - first_answer_)) {
-    answers_ = 0;
+    has_ended_early_ = true;
     ends_ = now;
     return;
   }
@@ -84,7 +88,7 @@ void RateTrial::on_broken(Member peer) {
 
 Effort RateTrial::result() const {
   Effort effort;
-  if (answers_ < 2 * kProbesInFlight) return effort;
+  if (has_ended_early_ || answers_ < 2 * kProbesInFlight) return effort;
   effort.add(*from_, to_);
   if (context_.remoteness_of(cause_.by.rank) == Remoteness::kSameMachine) effort.forget_link();
   effort.raise_to(bytes_);

@@ -10,13 +10,16 @@ namespace holdfast::core {
 // Zeros for a probe to carry. The value is refused if there is no memory for it.
 Value probe_padding(size_t bytes);
 
+// The most that a small probe takes where it meets no queue.
+Duration round_trip_without_queue(const Context& context);
+
 // Finds out how much a node can carry, by having it echo a stream of probes for a moment. The
 // probes grow until they meet a short queue, so the trial suits a link of any speed. The result is
 // read from the node's own counters, and so includes whatever else its link was carrying.
 class RateTrial {
  public:
-  // `round_trip` is the usual one of small probes. The trial ends early if the node shows that it
-  // can move the blocks of `cause` far sooner, so an accident costs about one more block.
+  // The probes grow until they take twice `round_trip`. The trial ends early if the node shows that
+  // it can move the blocks of `cause` far sooner, so an accident costs about one more block.
   RateTrial(const Context& context, const HoldUp& cause, Duration round_trip);
 
   void on_answer(Member from, const SpeedProbe& answer);
@@ -24,6 +27,7 @@ class RateTrial {
 
   // The trial is over at this time, unless an answer comes first.
   [[nodiscard]] Time ends() const { return ends_; }
+  [[nodiscard]] bool has_ended_early() const { return has_ended_early_; }
   // Empty if it ended early, or too few answers came.
   [[nodiscard]] Effort result() const;
 
@@ -32,13 +36,14 @@ class RateTrial {
 
   const Context& context_;
   HoldUp cause_;
-  Duration round_trip_;  // Without any queue, which the trial must not double.
+  Duration round_trip_;
   Duration length_;
   Time began_;
   Time ends_;
   Time first_answer_ = kNever;
   Value padding_;
   bool has_broken_ = false;
+  bool has_ended_early_ = false;
   uint64_t echoed_ = 0;
   uint32_t answers_ = 0;  // Since `from_`.
   uint64_t bytes_ = 0;    // Likewise.

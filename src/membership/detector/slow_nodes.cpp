@@ -25,7 +25,6 @@ constexpr int kRestPerSlack = 50;
 bool is_verdict(const HoldUp& hold_up) { return hold_up.small_us >= kVerdictUs; }
 
 PathFault fault_of(const SpeedTest::Suspect& slow, bool held_blocks) {
-  if (slow.is_lossy) return PathFault::kLoss;
   return held_blocks && !slow.effort.is_processor_bound() ? PathFault::kSlow : PathFault::kLate;
 }
 
@@ -67,7 +66,7 @@ void SlowNodes::on_ask(Member suspended) {
     // A fault that comes and goes takes as long to rule out as it took to find.
     const bool was_late = state.bad_path && slows_whole_node(state.bad_path->fault);
     asked.epoch = view.epoch();
-    asked.test.emplace(context_, packets_, peer_speed_,
+    asked.test.emplace(context_, loss_, peer_speed_,
                        SpeedTest::Plan{with_peers({suspended}), HoldUp{suspended},
                                        DelaySurvey::kPeriodsJudged / (was_late ? 1 : 2)});
   }
@@ -81,13 +80,14 @@ void SlowNodes::on_ask(Member suspended) {
 void SlowNodes::on_probe(Member from, SpeedProbe&& probe) {
   if (probe.padding.is_refused()) return;
   if (!probe.activity) {
-    const SentPackets packets = packets_.to(from);
+    const SentPackets packets = loss_.sent_to(from);
     probe.activity = context_.host.activity(context_.view->state(context_.self.rank).address);
     if (probe.activity->clock_us == 0) probe.activity->clock_us = stamp_of(context_.now);
     probe.activity->sent = packets.all;
     probe.activity->resent = packets.lost;
     return context_.send(from, std::move(probe));
   }
+  lossy_nodes_.on_answer(from, probe);
   if (inquiry_) inquiry_->on_answer(from, probe);
   for (auto& [node, asked] : returns_) {
     if (asked.test) asked.test->on_answer(from, probe);
@@ -95,6 +95,7 @@ void SlowNodes::on_probe(Member from, SpeedProbe&& probe) {
 }
 
 void SlowNodes::on_broken(Member peer) {
+  lossy_nodes_.on_broken(peer);
   if (inquiry_) inquiry_->on_broken(peer);
   for (auto& [node, asked] : returns_) {
     if (asked.test) asked.test->on_broken(peer);
@@ -185,7 +186,7 @@ void SlowNodes::begin_inquiry(const std::vector<HoldUp>& worst) {
   }
   context_.count("speed_tested");
   opinions_asked_.clear();
-  inquiry_.emplace(context_, packets_, peer_speed_, std::move(plan));
+  inquiry_.emplace(context_, loss_, peer_speed_, std::move(plan));
 }
 
 // The council wants the word of two nodes, and this may be the only one whose work was held up.
@@ -198,18 +199,22 @@ void SlowNodes::ask_for_opinions(const HoldUp& hold_up) {
   }
 }
 
+void SlowNodes::complain(Member who, PathFault fault) {
+  context_.count("slow_node_reported");
+  const auto [filed, is_new] = complaints_.try_emplace({who, fault});
+  // The council drops a complaint once either end has changed its standing.
+  const View& view = *context_.view;
+  const Epoch since = std::max(view.state(who.rank).since, view.state(context_.self.rank).since);
+  if (is_new || filed->second.epoch < since) council_client_.complain(who, fault);
+  filed->second = {view.epoch(), context_.now + kComplaintHolds};
+}
+
 void SlowNodes::end_inquiry() {
   for (const SpeedTest::Suspect& slow : inquiry_->slow()) {
     const auto cause = std::ranges::find(inquired_, slow.who, &HoldUp::by);
     const bool held_blocks =
         slow.wait == Duration::zero() || (cause != inquired_.end() && cause->blocks_us > 0);
-    const PathFault fault = fault_of(slow, held_blocks);
-    context_.count("slow_node_reported");
-    if (const auto old = complaints_.find(slow.who); old != complaints_.end()) {
-      council_client_.withdraw(slow.who, old->second.fault);
-    }
-    council_client_.complain(slow.who, fault);
-    complaints_[slow.who] = {fault, context_.now + kComplaintHolds};
+    complain(slow.who, fault_of(slow, held_blocks));
     // A verdict has other nodes test, and they pass on their own. That must end once no work waits,
     // or the two ends of a slow path would have each other tested for ever.
     if (context_.now >= work_waited_at_ + 2 * kComplaintHolds) continue;
@@ -276,11 +281,14 @@ Time SlowNodes::tick_returns() {
 Time SlowNodes::tick() {
   std::erase_if(complaints_, [&](const auto& each) {
     if (context_.now < each.second.until) return false;
-    council_client_.withdraw(each.first, each.second.fault);
+    council_client_.withdraw(each.first.first, each.first.second);
     return true;
   });
+  for (const PacketLoss::Lossy& lossy : lossy_nodes_.tick()) {
+    complain(lossy.who, lossy.is_heavy ? PathFault::kLoss : PathFault::kLate);
+  }
   const Time next = tick_inquiry();
-  return std::min(next, tick_returns());
+  return std::min({next, tick_returns(), lossy_nodes_.due()});
 }
 
 }  // namespace holdfast::core

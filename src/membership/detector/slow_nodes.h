@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "kademlia/router.h"
+#include "membership/detector/lossy_nodes.h"
 #include "membership/detector/speed_test.h"
 
 namespace holdfast::core {
@@ -15,6 +16,8 @@ class CouncilClient;
 // Every rank notes for how long other nodes hold up its work, and tells its node's first rank, the
 // examiner. That tests the nodes that have cost most, and complains of those that fail. So a job in
 // which nothing waits sends no probe, and a node's probes do not grow with its ranks.
+//
+// Lost packets need no survey, as TCP counts them: see LossyNodes.
 class SlowNodes {
  public:
   SlowNodes(const Context& context, const Router& router, CouncilClient& council_client)
@@ -38,7 +41,7 @@ class SlowNodes {
     Time holds_until = kNever;
   };
   struct Filed {
-    PathFault fault;
+    Epoch epoch;
     Time until;
   };
 
@@ -49,6 +52,7 @@ class SlowNodes {
   void pass_on_hold_ups();
   void begin_inquiry(const std::vector<HoldUp>& worst);
   void ask_for_opinions(const HoldUp& hold_up);
+  void complain(Member who, PathFault fault);
   void end_inquiry();
   Time tick_inquiry();
   Time tick_returns();
@@ -59,12 +63,13 @@ class SlowNodes {
   std::map<NodeId, HoldUp> hold_ups_;  // Since they were last passed on.
   Time pass_on_at_;
   Time work_waited_at_ = Time::min();
-  PacketCounts packets_{context_};
+  PacketLoss loss_{context_};
+  LossyNodes lossy_nodes_{context_, loss_};
   PeerSpeed peer_speed_;
   std::optional<SpeedTest> inquiry_;
   std::vector<HoldUp> inquired_;  // What began it.
   Members opinions_asked_;        // About these, in this inquiry.
-  std::map<Member, Filed> complaints_;
+  std::map<std::pair<Member, PathFault>, Filed> complaints_;
   std::map<NodeId, Return> returns_;
 };
 

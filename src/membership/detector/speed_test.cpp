@@ -3,14 +3,14 @@
 namespace holdfast::core {
 namespace {
 
-// Half speed is healthy. The rest is room for the error of a short trial.
-constexpr double kSlowByFactor = 3;
+// A suspended node is tested until it passes. With no higher bar, the error of some trial would let
+// it back in, only to be suspended again.
+constexpr double kSlowByFactorToReturn = 2.5;
 // To be suspended a node must be slower than both controls, as one may be faster than is usual. To
 // return it is held against four, as some may be as slow as it is, and again two count against it.
 constexpr size_t kControlsToSuspend = 2;
 constexpr size_t kControlsToReturn = 4;
 constexpr double kGainOfTrial = 1.1;
-constexpr double kHeavyLoss = 0.25;
 constexpr double kNoticeableLoss = 0.05;
 constexpr uint32_t kLeastSurveyPeriods = 2;
 constexpr uint32_t kMostSurveyPeriods = 3 * DelaySurvey::kPeriodsJudged;
@@ -21,43 +21,44 @@ constexpr Duration kLongestGapToReturn = milliseconds(150);
 // packets may spend as long on each, whatever its size. But that excuses no queue which is longer
 // than flow control ever keeps, and no stalls on a link without a queue.
 uint64_t packet_cost(const SpeedTest::Suspect& suspect) {
-  constexpr uint32_t kFrame = 1500;
   constexpr uint32_t kLargestJumboFrame = 9216;
   const uint32_t mtu = suspect.effort.mtu();
-  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp && !suspect.keeps_stalling ? mtu
-                                                                                       : kFrame;
+  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp && !suspect.keeps_stalling
+             ? mtu
+             : kStandardFrame;
 }
 
-bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer) {
+bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer,
+               double factor = kSlowByFactor) {
   const Effort& own = suspect.effort;
   if (own.is_processor_bound() &&
       kSlowByFactor * own.processor_used() >= peer.processor_offered()) {
     return false;
   }
   const uint64_t packet = packet_cost(suspect);
-  return kSlowByFactor * own.busier_way(packet) < peer.quieter_way(packet);
+  return factor * own.busier_way(packet) < peer.quieter_way(packet);
 }
 
 }  // namespace
 
-SpeedTest::SpeedTest(const Context& context, PacketCounts& packets, PeerSpeed& peer_speed,
+SpeedTest::SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed,
                      Plan plan)
     : context_(context),
+      loss_(loss),
       peer_speed_(peer_speed),
       plan_(std::move(plan)),
-      survey_(context, packets, plan_.panel,
-              is_for_return() ? kLongestGapToReturn : kLongestGapToSuspend) {}
+      survey_(context, plan_.panel, is_for_return() ? kLongestGapToReturn : kLongestGapToSuspend) {}
 
 void SpeedTest::on_answer(Member from, const SpeedProbe& answer) {
   if (answer.padding.size() == 0) {
-    survey_.on_answer(from, answer);
+    (recheck_ ? *recheck_ : survey_).on_answer(from, answer);
   } else if (trial_) {
     trial_->on_answer(from, answer);
   }
 }
 
 void SpeedTest::on_broken(Member peer) {
-  survey_.on_broken(peer);
+  (recheck_ ? *recheck_ : survey_).on_broken(peer);
   if (trial_) trial_->on_broken(peer);
 }
 
@@ -103,9 +104,10 @@ void SpeedTest::end_survey() {
   bool wants_trial = false;
   for (const DelaySurvey::Subject& each : survey_.subjects()) {
     const bool is_tried = plan_.tried && each.who == plan_.tried->by;
-    if (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late()) {
-      suspects_.push_back({each.who, each.while_late, std::max(each.mean_wait, Duration(1)),
-                           survey_.loss_of(each) >= kHeavyLoss, each.stalls >= 2});
+    const bool is_unlucky = 2 * each.late_answers < each.answers && loss_.is_widespread();
+    if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late())) {
+      suspects_.push_back(
+          {each.who, each.while_late, std::max(each.mean_wait, Duration(1)), each.stalls >= 2});
       if (context_.remoteness_of(each.who.rank) == Remoteness::kSameMachine) {
         suspects_.back().effort.forget_link();
       }
@@ -128,7 +130,7 @@ void SpeedTest::end_survey() {
 void SpeedTest::choose_controls(Member suspect) {
   const auto peers = survey_.peers_of(suspect);
   // Where all links lose packets, chance decides which are late.
-  const auto loses = [&](const auto* peer) { return survey_.loss_of(*peer) >= kNoticeableLoss; };
+  const auto loses = [&](const auto* peer) { return loss_.share(peer->who) >= kNoticeableLoss; };
   if (2 * std::ranges::count_if(peers, loses) > std::ssize(peers)) return;
   for (const DelaySurvey::Subject* peer : peers) {
     if (!peer->is_prompt()) continue;
@@ -174,7 +176,8 @@ void SpeedTest::on_control_tried(const Effort& effort) {
     peer_speed_.measured = context_.now;
   }
   if (is_for_return()) {
-    ++(is_slower(suspects_.front(), effort) ? faster_controls_ : other_controls_);
+    ++(is_slower(suspects_.front(), effort, kSlowByFactorToReturn) ? faster_controls_
+                                                                   : other_controls_);
     // A node that was also late in the survey has that against it already.
     const size_t enough = suspects_.front().wait > Duration::zero() ? 1 : kControlsToSuspend;
     if (faster_controls_ < enough && !controls_.empty()) return;
@@ -186,7 +189,30 @@ void SpeedTest::on_control_tried(const Effort& effort) {
     return;
   }
   keep_those_slower_than(effort);
-  if (suspects_.empty() || controls_.empty()) step_ = Step::kOver;
+  if (suspects_.empty() || controls_.empty()) begin_recheck();
+}
+
+void SpeedTest::begin_recheck() {
+  const auto was_late = [](const Suspect& each) { return each.wait > Duration::zero(); };
+  step_ = std::ranges::any_of(suspects_, was_late) ? Step::kRecheck : Step::kOver;
+  if (step_ == Step::kRecheck) recheck_.emplace(context_, plan_.panel, kLongestGapToReturn);
+}
+
+Time SpeedTest::recheck() {
+  const Time next = recheck_->tick();
+  const auto is_late = [&](const Suspect& suspect) {
+    return std::ranges::any_of(recheck_->subjects(), [&](const DelaySurvey::Subject& each) {
+      return each.who == suspect.who && is_far_later(each.wait(context_.now), round_trip_);
+    });
+  };
+  for (Suspect& each : suspects_) each.is_still_late = each.is_still_late || is_late(each);
+  if (next != kNever && recheck_->periods() == 0 &&
+      !std::ranges::all_of(suspects_, &Suspect::is_still_late)) {
+    return next;
+  }
+  std::erase_if(suspects_, std::not_fn(&Suspect::is_still_late));
+  step_ = Step::kOver;
+  return kNever;
 }
 
 void SpeedTest::on_trial_over(const Effort& effort) {
@@ -220,10 +246,11 @@ Time SpeedTest::tick(bool may_try) {
     on_trial_over(effort);
     may_try = true;
   }
+  if (step_ == Step::kRecheck) return recheck();
   if (step_ == Step::kOver) return kNever;
   if (!may_try) return context_.now + kSetbackPause;
   trial_.emplace(context_, step_ == Step::kControls ? HoldUp{controls_.back()} : *plan_.tried,
-                 round_trip_);
+                 std::min(round_trip_, round_trip_without_queue(context_)));
   return trial_->ends();
 }
 

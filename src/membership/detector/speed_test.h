@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "membership/detector/delay_survey.h"
+#include "membership/detector/packet_loss.h"
 #include "membership/detector/rate_trial.h"
 
 namespace holdfast::core {
@@ -24,6 +25,8 @@ struct PeerSpeed {
 // 1. A survey finds the nodes that answer late, and what each did meanwhile.
 // 2. A node that is not late may only have had little to do. If there is reason, it gets a trial.
 // 3. Prompt nodes, the controls, get the same trial, which shows what a peer can do.
+// 4. A late node must still be so, as all links may have recovered between the survey and the
+// trial.
 //
 // A suspended node takes the same test in order to return, but the doubt then counts against it.
 class SpeedTest {
@@ -34,7 +37,7 @@ class SpeedTest {
     uint32_t prompt_periods = 0;  // For a return: `tried` must be prompt in so many. Else zero.
   };
 
-  SpeedTest(const Context& context, PacketCounts& packets, PeerSpeed& peer_speed, Plan plan);
+  SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed, Plan plan);
 
   void on_answer(Member from, const SpeedProbe& answer);
   void on_broken(Member peer);
@@ -51,14 +54,14 @@ class SpeedTest {
     Member who;
     Effort effort;
     Duration wait{};  // Zero if it was not late, and the effort is that of a trial.
-    bool is_lossy = false;
     bool keeps_stalling = false;
+    bool is_still_late = false;
   };
   // Once the test is over, the slow nodes.
   [[nodiscard]] const std::vector<Suspect>& slow() const { return suspects_; }
 
  private:
-  enum class Step : uint8_t { kSurvey, kSuspect, kControls, kOver };
+  enum class Step : uint8_t { kSurvey, kSuspect, kControls, kRecheck, kOver };
 
   [[nodiscard]] bool is_for_return() const { return plan_.prompt_periods > 0; }
   [[nodiscard]] bool is_survey_over() const;
@@ -69,13 +72,17 @@ class SpeedTest {
   void begin_controls();
   void on_trial_over(const Effort& effort);
   void on_control_tried(const Effort& effort);
+  void begin_recheck();
+  Time recheck();
   void keep_those_slower_than(const Effort& peer);
 
   const Context& context_;
+  const PacketLoss& loss_;
   PeerSpeed& peer_speed_;
   Plan plan_;
   Step step_ = Step::kSurvey;
   DelaySurvey survey_;
+  std::optional<DelaySurvey> recheck_;
   std::optional<RateTrial> trial_;
   std::vector<Suspect> suspects_;
   Members controls_;            // Those yet to be tried, the next one last.
