@@ -66,9 +66,10 @@ void SlowNodes::on_ask(Member suspended) {
     // A fault that comes and goes takes as long to rule out as it took to find.
     const bool was_late = state.bad_path && slows_whole_node(state.bad_path->fault);
     asked.epoch = view.epoch();
-    asked.test.emplace(context_, loss_, peer_speed_,
-                       SpeedTest::Plan{with_peers({suspended}), HoldUp{suspended},
-                                       DelaySurvey::kPeriodsJudged / (was_late ? 1 : 2)});
+    asked.test.emplace(
+        context_, loss_, peer_speed_,
+        SpeedTest::Plan{with_peers({suspended}), HoldUp{suspended},
+                        DelaySurvey::kPeriodsJudged / (was_late ? 1 : 2), failing_rates_[node]});
   }
   if (!asked.test) {
     context_.send(suspended, SpeedReport{asked.has_passed});
@@ -215,6 +216,7 @@ void SlowNodes::end_inquiry() {
     const bool held_blocks =
         slow.wait == Duration::zero() || (cause != inquired_.end() && cause->blocks_us > 0);
     complain(slow.who, fault_of(slow, held_blocks));
+    failing_rates_[node_of(slow.who)] = slow.effort.busier_way(0);
     // A verdict has other nodes test, and they pass on their own. That must end once no work waits,
     // or the two ends of a slow path would have each other tested for ever.
     if (context_.now >= work_waited_at_ + 2 * kComplaintHolds) continue;

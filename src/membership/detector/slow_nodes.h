@@ -66,6 +66,7 @@ class SlowNodes {
   PacketLoss loss_{context_};
   LossyNodes lossy_nodes_{context_, loss_};
   PeerSpeed peer_speed_;
+  std::map<NodeId, double> failing_rates_;  // At which nodes were last found slow.
   std::optional<SpeedTest> inquiry_;
   std::vector<HoldUp> inquired_;  // What began it.
   Members opinions_asked_;        // About these, in this inquiry.

@@ -178,8 +178,12 @@ void SpeedTest::on_control_tried(const Effort& effort) {
   if (is_for_return()) {
     ++(is_slower(suspects_.front(), effort, kSlowByFactorToReturn) ? faster_controls_
                                                                    : other_controls_);
-    // A node that was also late in the survey has that against it already.
-    const size_t enough = suspects_.front().wait > Duration::zero() ? 1 : kControlsToSuspend;
+    // A node that was late in the survey, or does hardly better than when it failed, has that
+    // against it already.
+    const Suspect& suspect = suspects_.front();
+    const bool is_unmended =
+        suspect.wait > Duration::zero() || suspect.effort.busier_way(0) < 2 * plan_.failing_rate;
+    const size_t enough = is_unmended ? 1 : kControlsToSuspend;
     if (faster_controls_ < enough && !controls_.empty()) return;
     if (faster_controls_ < enough && faster_controls_ < other_controls_) {
       suspects_.clear();

@@ -35,6 +35,7 @@ class SpeedTest {
     Members panel;                // On different nodes.
     std::optional<HoldUp> tried;  // The one that gets step 2.
     uint32_t prompt_periods = 0;  // For a return: `tried` must be prompt in so many. Else zero.
+    double failing_rate = 0;      // For a return: its bytes a second when this rank found it slow.
   };
 
   SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed, Plan plan);
