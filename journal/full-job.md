@@ -79,7 +79,29 @@ Neither run passes, so 4,096 ranks must wait.
 
 The question: which way of pacing blocks spares small calls where the processors are the limit? On one machine, with 32 ranks a core, the options
 rank differently than with 8, and packets are cheap. So five settings and the old code each get one short burst on the same 64 machines.
+The figures are in [busy-processors.md](busy-processors.md). I lost the records of the last three, and ran those again on other machines.
 
 ## 128 cores, with that pacing
 
 The question: does the whole script now pass, and if not at 47 calls a second a rank, then at what rate? The answer decides the run of 4,096 ranks.
+
+There was time for one run, so I took 30 calls a second, with 128 GB and bursts of four blocks a rank (c018b9d5). **It failed P5, and nothing else.**
+
+| | 47 a second, before | 30 a second, paced |
+|---|---|---|
+| Processors busy when calm | 82% | 68% |
+| Small calls' stall: chassis silent; back | 1.9; 7.0 s | 1.06; 1.76 s |
+| Two holders killed; 5% killed; in a burst | 1.1; 1.9; 3.5 s | 0.84; 1.60; 1.30 s |
+| Small calls unserved | 178,656 | 369 of 9.8 million |
+| Healthy ranks suspended; slowest call | 26; 2.9 s | 0; 1.93 s |
+| A calm burst; one beside the 5% repair | 16 s; 36 s | 25 s; 43 s |
+| Longest wait of a block | 29 s | **35.6 s** |
+
+The rate and the pacing both changed, so the table does not separate them. Every key was audited.
+The second burst kept the median machine 88% busy and the busiest 99%, so I take the block's wait for a queue at the processors; I did not trace that put.
+In one reading of one machine, the tunnels that carry its packets took about half of all the processor time in use.
+
+## 128 cores, at what they carry; then 4,096 ranks
+
+The questions: does the script pass with bursts of two blocks, and with one machine starved of processor time as well? If it does,
+do 4,096 ranks hold and audit about 1 TB through it? Nothing smaller than 256 such machines has the memory.
