@@ -156,6 +156,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [scale](scale.md) | The first runs on several machines | [many-machines](many-machines.md) |
 | [many-machines](many-machines.md) | The stall on 2,048 to 16,000 real ranks | |
 | [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
+| [two-hours](two-hours.md) | Two hours of faults and snapshots on one machine | |
 | [at-size](at-size.md) | The coded job at full size, and a whole weather machine: simulated and computed | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
