@@ -34,7 +34,7 @@ TEST(Tidewater, ForecastsWhatOneProcessWithNoStoreDoes) {
 TEST(Demo, Passes) {
   std::vector<int> cores = allowed_cores();
 #if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  cores.resize(std::min<size_t>(cores.size(), 8));  // As many as tests/schedule.cmake.in reserves.
+  cores.resize(std::min<size_t>(cores.size(), 8));  // A larger job takes minutes longer.
 #endif
   const Ran ran = shell(fmt::format("taskset -c {} holdfast demo --json", fmt::join(cores, ",")));
   ASSERT_EQ(ran.code, 0) << ran.output;
