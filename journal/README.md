@@ -139,7 +139,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 | [quick-build](quick-build.md) | Compiling in large units | |
-| [test-pool](test-pool.md) | One pool of tests, with cores reserved by use | |
+| [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | |
 
 ## Evidence
 

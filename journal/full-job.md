@@ -105,3 +105,17 @@ In one reading of one machine, the tunnels that carry its packets took about hal
 
 The questions: does the script pass with bursts of two blocks, and with one machine starved of processor time as well? If it does,
 do 4,096 ranks hold and audit about 1 TB through it? Nothing smaller than 256 such machines has the memory.
+
+With bursts of two blocks, at 30 calls a second (a140a450), **it failed P4 by 40 ms, and nothing else.** Five `settle` calls of one rank, in the chassis
+that is cut off, took 2.01 s; the slowest call took 2.04 s. I have not traced them. This load is lighter than the last, so it shows what these machines carry, and is no fix of that run's 35.6 s.
+
+| Measure | Result |
+|---|---|
+| Small calls' stall: chassis silent; back | 1.14; 1.63 s |
+| Two holders killed; 5% killed; in a burst | 1.05; 0.92; 1.34 s |
+| While 40 busy loops starve one machine for 20 s | 0.63 s; it was not suspended |
+| Small calls unserved; healthy ranks suspended | 47 of 9.8 million; 0 |
+| A calm burst of 3.4 GB; one beside the 5% repair | 8.5 s; 19.8 s |
+| Longest wait of a block | 14.3 s |
+
+So 4,096 ranks have not run.

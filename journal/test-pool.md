@@ -1,4 +1,4 @@
-# One pool of tests, with cores reserved by use
+# Pools of tests, with cores reserved by use
 
 CI took 41 to 52 minutes on 32 cores. It compiled the library five times ([quick-build](quick-build.md)), and then ran four stages of
 tests in turn. The release tests alone took 19.4 minutes with the machine 22% busy: each test of real processes reserved four cores, 612
@@ -35,3 +35,12 @@ a core on purpose are marked, and keep four to themselves. The three builds' tes
 ## Old faults
 
 Most cases that fail at e3f1ec6 still fail there when they share cores. [Two of a sample did not](release-checks-0.6.0.md#do-old-faults-still-show-when-cases-share-cores), on half a core each.
+
+## Two pools
+
+With one pool, no whole run of CI had passed. Some failures were the product's ([lossy nodes](lossy-nodes.md)), but crowding brought those out too.
+One run showed its size: single-threaded simulations took up to 2.7 times as long as in the run before, and three tests of real processes missed deadlines beside them.
+I could not tell how much of that was the host's doing. Both sanitized demos pinned themselves to the first eight cores, which cases also take first.
+
+So tests of real processes now go first, with a quarter of the cores unreserved, and the sanitized demos run alone. The deterministic tests follow.
+No limit, workload or seed changed. This gives up the goal of 20 minutes, which one pool had missed too, at 25.
