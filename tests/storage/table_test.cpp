@@ -246,8 +246,9 @@ TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFi
   const auto resident_bytes = [] {
     BlockPool::shared(BlockPool::Use::kDense).release_spare();
     size_t pages = 0;
-    std::ifstream("/proc/self/statm") >> pages >> pages;
-    return pages * BlockPool::page_bytes();
+    size_t of_files = 0;  // The program's code, of which each run maps a different amount.
+    std::ifstream("/proc/self/statm") >> pages >> pages >> of_files;
+    return (pages - of_files) * BlockPool::page_bytes();
   };
   constexpr size_t kBudget = size_t{64} << 20;
   for (const size_t first_size : {size_t{2100}, 4 * BlockPool::page_bytes()}) {
@@ -263,7 +264,7 @@ TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFi
         table.store(key_of(rows), 1, Value::copy_of(std::string(size, static_cast<char>(rows))));
       }
     }
-    EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 8) << first_size;
+    EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 9) << first_size;
     table.walk(0, [](uint64_t, const Row& row) {
       EXPECT_TRUE(row.value().intact()) << row.key();
       return true;
