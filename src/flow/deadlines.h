@@ -14,7 +14,8 @@ inline constexpr Duration kCallDeadline = kPromisedBound * 80 / 100;
 // A write that has been sent by then is awaited for so much longer, unless the rank is short of
 // processor time. So one that starts late need not end unknown.
 inline constexpr Duration kWriteGrace = kPromisedBound * 10 / 100;
-// A guest gives up later than its gateway, whose answer is more exact.
+// A guest gives up later than its gateway, whose answer is more exact. One that is short of
+// processor time does so sooner, by up to kWriteGrace.
 inline constexpr Duration kGuestDeadline = kPromisedBound * 95 / 100;
 // Only a wait that asks for more than the bound may be kept past it.
 inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;

@@ -30,6 +30,8 @@ class Lateness {
   [[nodiscard]] Duration when_busy(Time now) const {
     return std::clamp(at(now), usual_, 8 * usual_);
   }
+  // An outcome may wait for a processor three times on its way to the caller, then for the lock.
+  [[nodiscard]] Duration to_reach_caller(Time now) const { return 3 * at(now) + when_busy(now); }
 
  private:
   Duration usual_{};

@@ -127,14 +127,14 @@ void Guest::narrow_to(Rank rank, const GuestConfig& config) {
 
 void Guest::search() {
   search_.emplace(reactor_, job_, Address{}, [this](ConnectionPtr got) { use(std::move(got)); });
-  review_.set_after(kReviewInterval);
+  review_later();
 }
 
 // The contacts on record change as ranks die and restart. Refusals may come from a firewall, so
 // they are no reason to stop dialing.
 void Guest::review_search() {
   if (attached_ && pending_.empty() && reactor_.now() >= idle_search_ends_) return search_.reset();
-  review_.set_after(kReviewInterval);
+  review_later();
   if (!search_) return;
   bool starts_again = attached_ && search_->all_refused();
   if (const std::shared_ptr<RecordNews> news = take_news()) {
@@ -297,7 +297,7 @@ void Guest::watch_gateway() {
     better_search_.reset();
     return echo_sent_.reset();
   }
-  review_.set_after(kReviewInterval);
+  review_later();
   if (!echo_sent_ || gateway_->last_heard() > echo_sent_) {
     echo_sent_ = reactor_.now();
     send_echo();

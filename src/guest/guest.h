@@ -80,6 +80,8 @@ class Guest final : public Machine {
   void on_gateway_ended();
   void lose_gateway();
   void move_if_asked();
+  void review_later();
+  void review();
   void watch_gateway();
   void seek_better_gateway();
 
@@ -98,6 +100,7 @@ class Guest final : public Machine {
   void on_held(CallId id);
   void on_answer(GuestOutcome&& answer);
   void give_up_overdue();
+  Time give_up_early();
   void pull_answer(CallId id, const BlockHandle& handle);
   void pull_part(const GuestPart& part);
   void review_parts(CallId id, BlockReceiver::Arrival arrival);
@@ -140,15 +143,17 @@ class Guest final : public Machine {
   GuestLine small_;
   GuestLine large_;
   Time room_at_ = kNever;
+  Time review_at_;
   Time flushed_at_;
   Time woke_at_;  // From the last pause.
   AnswerSizes answer_sizes_;
   size_t waits_ = 0;
   absl::btree_map<CallId, Pending> pending_;
   absl::btree_set<std::pair<Time, CallId>> deadlines_;
+  absl::btree_set<std::pair<Time, CallId>> short_deadlines_;  // Of those that asked for no wait.
   GuestWrites writes_;
   bool grant_asked_ = false;
-  Timer review_{reactor_, [this] { gateway_ ? watch_gateway() : review_search(); }};
+  Timer review_{reactor_, [this] { review(); }};
 };
 
 }  // namespace holdfast::core

@@ -54,10 +54,11 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
     deadline -= kCallDeadline - limit_of(call);
   }
   deadlines_.emplace(deadline, id);
+  if (!lasts(call)) short_deadlines_.emplace(deadline, id);
   const bool is_large = call.value.large();
   const bool is_alone = call.is_alone;
   pending_.emplace(id, Pending{std::move(call), began, deadline});
-  if (!review_.is_set()) review_.set_after(kReviewInterval);
+  if (!review_.is_set()) review_later();
   if (gateway_) {
     line(is_large).push(id, is_alone);
   } else if (!search_) {
@@ -96,11 +97,34 @@ void Guest::give_up_overdue() {
   }
 }
 
+// Leaves a busy machine time to hand the outcomes over. Returns when to do so next.
+Time Guest::give_up_early() {
+  const Duration margin = std::min(lateness_.to_reach_caller(reactor_.now()), kWriteGrace);
+  while (!short_deadlines_.empty()) {
+    const auto [deadline, id] = *short_deadlines_.begin();
+    if (deadline - margin > reactor_.now()) return deadline - margin;
+    reactor_.work();  // As above.
+    if (pending_.contains(id)) give_up(id);
+  }
+  return kNever;
+}
+
+void Guest::review_later() {
+  review_at_ = reactor_.now() + kReviewInterval;
+  review_.set(review_at_);
+}
+
+void Guest::review() {
+  lateness_.note(reactor_.now() - review_at_, reactor_.now());
+  gateway_ ? watch_gateway() : review_search();
+}
+
 Time Guest::flush() {
   // Reviews keep a guest with calls under way from being idle for so long.
   if (reactor_.now() > flushed_at_ + 2 * kReviewInterval) woke_at_ = reactor_.now();
   flushed_at_ = reactor_.now();
   give_up_overdue();
+  const Time give_up_at = give_up_early();
   room_at_ = kNever;
   move_if_asked();
   if (gateway_) {
@@ -115,7 +139,7 @@ Time Guest::flush() {
       room_at_ = std::min(room_at_, window_->review(reactor_.now()));
     }
   }
-  return std::min(room_at_, deadlines_.empty() ? kNever : deadlines_.begin()->first);
+  return std::min({room_at_, give_up_at, deadlines_.empty() ? kNever : deadlines_.begin()->first});
 }
 
 void Guest::serve(GuestLine& served) {
@@ -468,6 +492,7 @@ void Guest::finish(CallId id, Outcome&& outcome) {
   waits_ -= is_wait ? 1 : 0;
   if (pending.call.author) writes_.release(pending.call.author->id);
   deadlines_.erase({pending.deadline, id});
+  short_deadlines_.erase({pending.deadline, id});
   pending_.erase(found);
   calls.complete(id, std::move(outcome));
 }

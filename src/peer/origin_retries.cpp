@@ -214,12 +214,10 @@ void Origin::on_link_broken(Rank peer) {
   }
 }
 
-// An outcome may wait for a processor three times on its way to the caller, then for the lock, and
-// behind all the calls that end with it. The margin narrows slowly, as those are handed over after
-// they have ended.
+// An outcome also waits behind all the calls that end with it. The margin narrows slowly, as those
+// are handed over after they have ended.
 Duration Origin::review_margin() {
-  const Duration needed = 3 * context_.lateness.at(context_.now) +
-                          context_.lateness.when_busy(context_.now) +
+  const Duration needed = context_.lateness.to_reach_caller(context_.now) +
                           kEndingTime * static_cast<int64_t>(unsent_.size());
   const Duration wanted = needed - (kPromisedBound - kCallDeadline);
   const Duration least = margin_ - std::max(context_.now - margin_holds_until_, Duration{}) / 4;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "directory/directory.h"
+#include "flow/deadlines.h"
 #include "guest/guest_write_ids.h"
 #include "replication/decide.h"
 #include "tests/support/test_job.h"
@@ -248,6 +249,25 @@ TEST_F(GuestOfRankZero, AWriteThatFindsNoGatewayDidNotHappen) {
                           "/holdfast.job");  // So the guest cannot tell that it is over.
   ASSERT_EQ(guest->run({.op = Op::kGet, .key = "key"}).status, Status::kUnavailable);
   EXPECT_EQ(put(*guest, "key", "value").status, Status::kUnavailable);
+}
+
+// With no gateway, the guest alone decides when a call ends.
+TEST_F(GuestOfRankZero, GivesUpSoonerWhenItHasLatelyWaitedForAProcessor) {
+  zero.kill();
+  ranks.clear();
+  std::filesystem::remove(job.dir() + "/holdfast.job");
+  const auto hold_up = [] {
+    std::this_thread::sleep_for(1s);
+    return true;
+  };
+  EXPECT_TRUE(eventually([&] {
+    std::vector<Outcome> outcomes;
+    const Time began = read_clock();
+    start(*guest, {{.op = Op::kGet, .key = "key"}}, outcomes);
+    guest->drive(hold_up, kLong);
+    guest->drive([&] { return !outcomes.empty(); }, kLong);
+    return read_clock() - began < kGuestDeadline;
+  }));
 }
 
 }  // namespace
