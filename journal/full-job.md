@@ -119,3 +119,14 @@ that is cut off, took 2.01 s; the slowest call took 2.04 s. I have not traced th
 | Longest wait of a block | 14.3 s |
 
 So 4,096 ranks have not run.
+
+All five calls were a guest's, made 1.3 s after the chassis returned, while its machine was being refilled. They ended in the same microsecond.
+A rank gives up sooner when its timers run late. A guest always gave up at 1.9 s, and never measured its lateness. It now uses the rank's rule, for up to 0.2 s.
+
+Storing took 136 s, of which the last 45 waited for a few machines. At full size that wait would cost a twentieth of all the machine time there is,
+so ranks now draw most blocks from counters, as in the audit.
+
+## 128 cores again, then 4,000 ranks
+
+The questions are those of the last section, and one more: do machines of 4 cores carry as much for each core as those of 2? Those of 8 did not.
+But 1,000 machines take 11 minutes to start, which is over a third of all the machine time there is, and 500 take 6. So the first run has 32 machines of 4 cores.

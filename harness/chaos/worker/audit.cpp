@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // These go to different ranges and share no packets, so more would only queue on slow links.
 constexpr size_t kGetsInFlight = 4;
 constexpr uint64_t kBlocksInAuditShare = 16;
+constexpr uint32_t kNodesInTeam = 64;
 constexpr Duration kAuditPatience = 30s;
 
 }  // namespace
@@ -36,15 +37,24 @@ void Worker::fill_and_audit() {
   if (plan_.sample == 1) return;
   const auto notes = tools::files_below(files_.directory, {kAcknowledgedExtension});
   const std::string counter = fmt::format("audit/{}", notes.front().stem().string());
-  while (const auto share = draw_share(counter, notes.size())) audit_writes(notes[*share]);
+  while (const auto share = draw(counter, notes.size())) audit_writes(notes[*share]);
 }
 
 // Nothing once all have been drawn, or this rank has given up.
-std::optional<uint64_t> Worker::draw_share(std::string_view counter, uint64_t shares) {
+std::optional<uint64_t> Worker::draw(std::string_view counter, uint64_t shares) {
   if (audit_failed_ || shares == 0) return std::nullopt;
   const auto number = static_cast<uint64_t>(take_number(counter, wall_time() + kAuditPatience));
   audit_failed_ |= number == 0;
   return number > 0 && number <= shares ? std::optional(number - 1) : std::nullopt;
+}
+
+// Likewise, for work of the whole job. One counter would set the pace of a large one, so its nodes
+// form teams, each spread over the job.
+std::optional<uint64_t> Worker::draw_share(std::string_view work, uint64_t shares) {
+  const uint32_t teams = std::max(plan_.shape.nodes / kNodesInTeam, 1U);
+  const uint32_t team = plan_.shape.node_of(self_.rank).value % teams;
+  const auto turn = draw(fmt::format("{}/{}", work, team), (shares + teams - 1 - team) / teams);
+  return turn ? std::optional(*turn * teams + team) : std::nullopt;
 }
 
 void Worker::audit_ledger(core::RangeId range) {

@@ -101,8 +101,8 @@ void Worker::offer_bursts() {
   follow(schedule, burst_caller_, start_ + plan_.length());
 }
 
-// One after another, as a model that saves its state would. Each burst takes the next of the blocks
-// that this rank stored.
+// One after another, as a model that saves its state would. Each burst takes the next of this
+// rank's blocks.
 void Worker::rewrite_block(size_t burst, uint32_t turn) {
   const Time end = start_ + plan_.length();
   const auto done = [=, this](const core::Call& call, const Response& response) {

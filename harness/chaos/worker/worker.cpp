@@ -80,14 +80,31 @@ void Worker::run(uint64_t opening_bytes) {
   if (!plan_.beyond_promises) closed.check();
 }
 
-void Worker::store_share() {
-  // Ranks that share cores cannot all fill their memory at once and still keep their deadlines.
+// Each rank begins with blocks of its own, and then draws shares of the rest, so that the job does
+// not wait for its slowest machine.
+void Worker::store_blocks() {
+  constexpr uint64_t kOwnBlocks = 32;
+  constexpr uint64_t kBlocksInShare = 4;
   const Time begin = wall_time();
-  const uint64_t blocks = plan_.has_blocks() ? plan_.blocks().keys : 0;
-  for (uint64_t index = self_.rank.value; index < blocks; index += plan_.shape.ranks()) {
+  const uint64_t blocks = plan_.blocks().keys;
+  const auto store_block = [&](uint64_t index) {
+    // Ranks that share cores cannot all fill their memory at once and still keep their deadlines.
     caller_.work_until(begin + Duration(plan_.storing_time(plan_.block_bytes) * index / blocks));
     store(blocks_.put(index), 1);
+  };
+  const uint64_t owned = std::min(blocks, kOwnBlocks * plan_.shape.ranks());
+  for (uint64_t index = self_.rank.value; index < owned; index += plan_.shape.ranks()) {
+    store_block(index);
   }
+  const uint64_t shares = (blocks - owned + kBlocksInShare - 1) / kBlocksInShare;
+  while (const std::optional<uint64_t> share = draw_share("store", shares)) {
+    for (uint64_t index = owned + *share; index < blocks; index += shares) store_block(index);
+  }
+  if (audit_failed_) throw std::runtime_error("a counter stayed unusable before the load began");
+}
+
+void Worker::store_share() {
+  if (plan_.has_blocks()) store_blocks();
   const core::RangeId own_range{self_.rank.value};
   for (const uint32_t index : read_ledger_index(files_.ledger(), own_range)) {
     store(ledger_.put(index), kEntriesInFlight);

@@ -37,6 +37,7 @@ class Worker {
   static constexpr Duration kStoringPatience = std::chrono::seconds(120);
   static constexpr Duration kCostsInterval = std::chrono::seconds(1);
 
+  void store_blocks();
   void store_share();
   void store(core::Call put, size_t window);
   Time agree_on_start();
@@ -64,7 +65,8 @@ class Worker {
 
   // In audit.cpp.
   void fill_and_audit();
-  std::optional<uint64_t> draw_share(std::string_view counter, uint64_t shares);
+  std::optional<uint64_t> draw(std::string_view counter, uint64_t shares);
+  std::optional<uint64_t> draw_share(std::string_view work, uint64_t shares);
   void audit_writes(const std::filesystem::path& file);
   void audit_ledger(core::RangeId range);
   void audit_beside_ledger(uint64_t share, uint64_t shares);
