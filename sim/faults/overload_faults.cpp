@@ -9,6 +9,8 @@ namespace holdfast::sim {
 namespace {
 
 constexpr Span kPromisedCalm = 2s;
+constexpr Span kVerdictInFlight = 1s;
+constexpr Span kLongestReturn = 10s;  // Of a slow node, once the job is calm.
 constexpr double kLightCallsPerSecond = 50;
 // These keep a seed cheap, and its data few enough to be repaired over narrow links.
 constexpr double kMostCalls = 2000;
@@ -93,8 +95,17 @@ void OverloadFaults::plan_slow_links() {
     std::set<NodeId> nodes;
     for (const Rank rank : victims) nodes.insert(cluster_.layout().node_of(rank));
     if (factor > 2 && 2 * nodes.size() < cluster_.layout().node_count()) {
-      slow_ = injector_.ranks_of(std::vector(nodes.begin(), nodes.end()));
+      allow_one_suspension(injector_.ranks_of(std::vector(nodes.begin(), nodes.end())), length);
     }
+  });
+}
+
+// A node with under half the speed of most others is not healthy, for as long as that lasts.
+void OverloadFaults::allow_one_suspension(const Ranks& slow, Span length) {
+  slow_ = slow;
+  cluster_.agenda().after(length + kVerdictInFlight, [this, before = survey_.suspensions()] {
+    allowed_suspensions_ = std::ranges::count_if(
+        slow_, [&](Rank rank) { return survey_.suspensions()[rank.value] > before[rank.value]; });
   });
 }
 
@@ -124,14 +135,17 @@ void OverloadFaults::demand_no_harm() {
     if (survey_.suspensions()[rank.value] > 0) light_.excuse(rank);
   }
   const bool calm = light_.await_calm(cluster_.now(), kPromisedCalm).has_value();
+  const auto are_all_up = [this] { return cluster_.view().suspended().empty(); };
+  cluster_.agenda().run_until(are_all_up, kLongestReturn);
   light_.set_rate(0);
 
-  std::vector<uint32_t> suspensions = survey_.suspensions();
-  for (const Rank rank : slow_) suspensions[rank.value] = 0;
-  if (const uint32_t count = std::reduce(suspensions.begin(), suspensions.end()); count > 0) {
+  const std::vector<uint32_t>& suspensions = survey_.suspensions();
+  const int64_t count = std::reduce(suspensions.begin(), suspensions.end()) - allowed_suspensions_;
+  if (count > 0) {
     throw Violation("overload", fmt::format("healthy ranks were suspended, {} in all", count));
   }
   if (!calm) throw Violation("overload", "the job is not calm 2 s after its end");
+  if (!are_all_up()) throw Violation("overload", "a node that is no longer slow stays suspended");
   uint64_t unknown = 0;
   for (const Flood& flood : floods_) unknown += flood.tally().unknown;
   if (unknown > 1 + writes_ / 100) {

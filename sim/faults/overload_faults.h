@@ -18,12 +18,14 @@ class OverloadFaults {
 
   void stop();
   // For a job that has met no other fault. Throws Violation unless it is calm within 2 s of the
-  // floods' last answer, has suspended nobody, and has left under 1% of their writes unknown.
+  // floods' last answer, has suspended no healthy rank, and has left under 1% of their writes
+  // unknown. A node that was slow may have been suspended once meanwhile, and must come back.
   void demand_no_harm();
 
  private:
   void plan_flood(uint32_t number);
   void plan_slow_links();
+  void allow_one_suspension(const Ranks& slow, Span length);
   void weaken_machines();
   Ranks draw_ranks();
 
@@ -38,6 +40,7 @@ class OverloadFaults {
   std::deque<Flood> floods_;
   uint64_t writes_ = 0;
   Ranks slow_;  // Their nodes were given under half the speed of another.
+  int64_t allowed_suspensions_ = 0;
   bool stopped_ = false;
 };
 
