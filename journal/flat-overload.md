@@ -229,7 +229,7 @@ And its waits for a processor counted as its caller's pauses, so a repeat's age 
 | Instead, a repeat passes for each 40 packets heard | 3.6, 3.8, 3.4 | 12.0 to 12.3 |
 
 The last three rows excuse only the wait for the rank's lock or turn. The first rule alone takes two simulated weak machines from 3.3 and 3.4 s to 2.9 and 2.6 s.
-None of these rules is in the code yet.
+The rules of the fourth row are in the code ([bug 1541](bugs/1541-repeated-call-starves-on-a-busy-rank.md)), as the faster ones cost a tenth of the calls.
 
 ## Unknown writes: a cure that made it worse
 

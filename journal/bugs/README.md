@@ -594,6 +594,7 @@ Numbers are not consecutive. All testers were models.
 | [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
 | [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
+| [1540](1540-submit-with-retry-for-waits-out-outage.md) | 3 | With `retry_for`, a long asynchronous batch did not return during an outage |
 | [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |
 | [1480](1480-waiting-rank-is-suspended.md) | 3 | A rank that waited for a processor was suspended for silence |

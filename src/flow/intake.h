@@ -13,6 +13,7 @@ struct Intake {
   bool takes_small = true;
   bool takes_large = true;
   Duration longest_wait = kCallDeadline;  // A call that is older would be turned away.
+  bool is_unanswered = false;             // The queue stands for an outage, and not for overload.
 };
 
 }  // namespace holdfast::core

@@ -13,9 +13,9 @@ constexpr Duration kLongestBreak = kCallDeadline / 8;
 // On a full link a few calls take so many times as long as the mean.
 constexpr int kSlowestPerMean = 3;
 constexpr Duration kScoutInterval = milliseconds(100);
-// What goes ahead has one deadline's seniority. The rest is most of a try that was turned away.
-constexpr Duration kSeniorityOfRepeat = kCallDeadline + kCallDeadline * 3 / 8;
 constexpr Duration kGapOfPassingRepeats = kCallDeadline / 4;
+constexpr uint32_t kPacketsPerNegligibleCall = 100;  // A second.
+constexpr uint32_t kMostNegligibleCalls = 64;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
 constexpr int kRoundTripsOfCall = 4;  // With a hop, and a round that it must wait out.
@@ -93,7 +93,9 @@ bool CallGate::is_scout(const Demand& demand) {
 // A light call that its caller has repeated at once passes the windows, but only one in a while.
 // A window that has closed, or is full of overdue calls, could otherwise refuse it again and again.
 bool CallGate::passes_as_repeat(const Demand& demand) {
-  return !demand.must_try && demand.began - demand.seniority > kSeniorityOfRepeat &&
+  // What goes ahead has one deadline's seniority. The rest is most of a try that was turned away.
+  const Duration of_repeat = kCallDeadline + ample_time() * 3 / 4;
+  return !demand.must_try && demand.began - demand.seniority > of_repeat &&
          limit_of(demand) == kSmallTrack && is_ready(next_repeat_at_);
 }
 
@@ -193,9 +195,18 @@ void CallGate::withdraw(const Demand& demand) {
   heads.emplace(line.begin()->first, id);
 }
 
+// A few tiny calls add next to nothing to the traffic of a rank that hears many packets. Holding
+// them back would not shorten the queue, which is that of blocks or of other ranks' calls.
+bool CallGate::is_negligible(uint64_t bytes) const {
+  const uint32_t calls = context_.congestion.packets_a_second() / kPacketsPerNegligibleCall;
+  return bytes <= kPacketBytes && window_.small_flights() < std::min(calls, kMostNegligibleCalls);
+}
+
 bool CallGate::has_room(Track track, uint64_t bytes) {
-  return is_ready(window_.room_at(track, bytes)) &&
-         (track != Track::kSmall || window_.small_flights() < slow_start_.bound(context_.now));
+  const bool fits =
+      is_ready(window_.room_at(track, bytes)) &&
+      (track != Track::kSmall || window_.small_flights() < slow_start_.bound(context_.now));
+  return fits || is_negligible(bytes);
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
@@ -274,6 +285,7 @@ void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer
 }
 
 void CallGate::on_heard(Permit& permit) {
+  heard_at_ = context_.now;
   if (const auto queueing = window_.on_answer(permit.ticket, context_.now)) {
     slow_start_.on_answer(*queueing, deadlines_.size() - held_calls_, context_.now);
   }
@@ -300,7 +312,8 @@ Intake CallGate::intake() const {
   if (!stands && !is_overloaded()) return {};
   return {.takes_small = deadlines_.size() < held_calls_ + kShortQueueCalls,
           .takes_large = !was_full_[kPulledWrites],
-          .longest_wait = is_overloaded() ? ample_time() : kCallDeadline};
+          .longest_wait = is_overloaded() ? ample_time() : kCallDeadline,
+          .is_unanswered = heard_at_ <= queue_began_};
 }
 
 Time CallGate::tick(Duration margin, Caller& caller) {
@@ -351,7 +364,7 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
         continue;
       }
       const Limit limit = limit_of(first);
-      if (pass.is_full[limit]) break;
+      if (pass.is_full[limit] && !passes_as_repeat(first)) break;
       if (owed_to_[limit] == index) return &first;
       found = older_of(first, found);
       break;

@@ -144,6 +144,7 @@ class CallGate {
   bool passes_as_repeat(const Demand& demand);
   bool has_its_share_of_slow_start(const Demand& demand);
   bool is_ready(Time ready_at);
+  [[nodiscard]] bool is_negligible(uint64_t bytes) const;
   bool has_room(Track track, uint64_t bytes);
   std::optional<Permit> permit(const Demand& demand);
   std::optional<Permit> permit_windowed(const Demand& demand);
@@ -181,6 +182,7 @@ class CallGate {
   // The first and the last time that a call had to wait, with no long break between.
   Time queue_began_;
   Time queue_seen_ = Time::min();
+  Time heard_at_ = Time::min();  // The last answer.
   AnswerSizes answer_sizes_;
   Time due_at_ = kNever;
 };

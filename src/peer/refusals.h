@@ -22,10 +22,11 @@ class Refusals {
     forget_at_ = now + kExpectedBack;
   }
 
-  // Zero unless the key is among them, which it then no longer is.
-  Duration take(std::string_view key, Time now) {
+  // Zero unless the key is among them, which it then no longer is. The new call was `made` then,
+  // as far as its caller could help it: waits for a processor do not fade the age.
+  Duration take(std::string_view key, Time made) {
     if (places_.empty()) return {};
-    if (now >= forget_at_) {
+    if (made >= forget_at_) {
       places_ = std::vector<Place>();
       return {};
     }
@@ -33,7 +34,8 @@ class Refusals {
     Place& place = places_[hash % kPlaces];
     if (place.hash != hash) return {};
     const Place taken = std::exchange(place, {});
-    return taken.waited * kHalfLife.count() / (kHalfLife + (now - taken.refused)).count();
+    const Duration pause = std::max(made - taken.refused, Duration{});
+    return taken.waited * kHalfLife.count() / (kHalfLife + pause).count();
   }
 
  private:

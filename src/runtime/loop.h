@@ -118,7 +118,8 @@ class Loop {
     bool is_away = false;  // Its caller runs the user's code, which may make calls of its own.
   };
   void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
-  [[nodiscard]] bool has_room(size_t charge, uint64_t room, bool is_last_chance) const;
+  [[nodiscard]] bool has_room(const CallSource& source, size_t charge, uint64_t room,
+                              bool is_last_chance) const;
   [[nodiscard]] bool ends_batch(const CallSource& source, size_t next, Time latest) const;
   [[nodiscard]] bool may_start(const CallSource& source) const;
   bool await_room(std::optional<Visit>& visit, const CallSource& source,

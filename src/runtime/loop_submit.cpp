@@ -141,20 +141,22 @@ bool Loop::ends_batch(const CallSource& source, size_t next, Time latest) const 
   if (next == 0) return false;
   const size_t charge = source.charge(next);
   return reactor_.now() >= latest ||
-         (!needs_no_room(source.pace, charge) && !has_room(charge, machine_.room(), false));
+         (!needs_no_room(source.pace, charge) && !has_room(source, charge, machine_.room(), false));
 }
 
 // An account takes one more call of any size for as long as it is not full, so the largest value
 // gets through with any budget. A long queue makes small calls wait here, but does not turn them
 // away: only the rank knows which of them are repeats, and go ahead.
-bool Loop::has_room(size_t charge, uint64_t room, bool is_last_chance) const {
+bool Loop::has_room(const CallSource& source, size_t charge, uint64_t room,
+                    bool is_last_chance) const {
   const PendingCalls::Account account = PendingCalls::account_of(charge);
   // Ending more small calls than this at once would hold up the rank.
   if (account == PendingCalls::kSmall) room = std::min(room, kMaxValueBytes);
   const Intake intake = machine_.intake();
-  const bool is_wanted =
-      account == PendingCalls::kSmall ? intake.takes_small || is_last_chance : intake.takes_large;
-  if (!is_wanted) return false;
+  // With retry_for the caller would wait here for as long as an outage lasts.
+  const bool takes_small = intake.takes_small || is_last_chance ||
+                           (intake.is_unanswered && is_patient(source.retry_for));
+  if (!(account == PendingCalls::kSmall ? takes_small : intake.takes_large)) return false;
   return machine_.calls.charged(account) < room;
 }
 
@@ -187,7 +189,7 @@ bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
   const auto is_served = [&] {
     const auto first = std::ranges::find(line, false, &Place::is_away);
     return first != line.end() && *first == &place && may_start(source) &&
-           has_room(charge, machine_.room(), reactor_.now() >= latest);
+           has_room(source, charge, machine_.room(), reactor_.now() >= latest);
   };
   return await_for(visit, source, {is_served, latest}, place);
 }
@@ -214,8 +216,9 @@ Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& grou
   Turn turn{first};
   for (; turn.end < last && turn.bytes < kBytesPerTurn; ++turn.end) {
     const size_t charge = source.charge(turn.end);
-    const bool goes = turn.end == first || needs_no_room(source.pace, charge) ||
-                      (!has_enough(source.pace, group) && has_room(charge, room, is_last_chance));
+    const bool goes =
+        turn.end == first || needs_no_room(source.pace, charge) ||
+        (!has_enough(source.pace, group) && has_room(source, charge, room, is_last_chance));
     if (!goes) break;
     machine_.calls.charge(group, charge);
     turn.bytes += charge;

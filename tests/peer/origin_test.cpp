@@ -25,8 +25,8 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   }
 
   void submit(Call call) { origin_.submit(++last_call_, std::move(call), context_.now); }
-  std::string remote_key() {
-    for (std::string key = "own";; key += 'x') {
+  std::string remote_key(std::string key = "own") {
+    for (;; key += 'x') {
       if (context_.view->primary(context_.layout().range_of(key)) != context_.self) return key;
     }
   }
@@ -83,6 +83,9 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
     origin_.tick();
   }
   void run_late(Duration late) { context_.lateness.note(late, context_.now); }
+  void hear_slow_answer(Duration took) { context_.congestion.note(took, context_.now); }
+  void hear_packets(uint32_t count) { context_.congestion.note_arrival(count, context_.now); }
+  [[nodiscard]] Intake intake() const { return origin_.intake(); }
   [[nodiscard]] CallId last_call() const { return last_call_; }
   std::vector<Request> take_sent() { return std::exchange(sent_, {}); }
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
@@ -159,6 +162,48 @@ TEST_F(Unanswered, ARepeatedCallPassesAWindowThatOverdueCallsHaveClosed) {
   submit({Op::kPut, remote_key()});
   pass(1ms);
   EXPECT_TRUE(was_sent());
+}
+
+// After the first, it is the turn of the other calls, which find no room.
+TEST_F(Unanswered, SoDoesTheNextRepeatedCall) {
+  start(Op::kPut, 3000);
+  submit({Op::kPut, remote_key("a")});
+  submit({Op::kPut, remote_key("b")});
+  pass(kCallDeadline);
+  take_sent();
+  start(Op::kPut, 300);
+  pass(1ms);
+  submit({Op::kPut, remote_key("a")});
+  submit({Op::kPut, remote_key("b")});
+  hear_slow_answer(1s);
+  hear_slow_answer(1s);
+  pass(kCallDeadline / 4 + 1ms);
+  EXPECT_EQ(std::ranges::count(take_sent(), remote_key("b"), &Request::key), 1);
+}
+
+TEST_F(Unanswered, AWaitForAProcessorDoesNotHideThatACallIsRepeated) {
+  submit({Op::kGet, remote_key()});
+  pass(kCallDeadline + 500ms);
+  take_sent();
+  run_late(500ms);
+  submit({Op::kGet, remote_key()});
+  EXPECT_EQ(take_sent().at(0).age, 2 * kCallDeadline);  // Its first try, and for going ahead.
+}
+
+TEST_F(Unanswered, ARankThatHearsManyPacketsDoesNotHoldBackAFewTinyCalls) {
+  hear_packets(2000);
+  start(Op::kPut, 100);
+  pass(1ms);
+  EXPECT_EQ(take_sent().size(), 20);
+}
+
+TEST_F(Unanswered, AQueueBehindAnOutageIsToldFromOneThatMoves) {
+  start(Op::kGet, 5000);
+  for (int step = 0; step < 10; ++step) pass(100ms);
+  ASSERT_FALSE(intake().takes_small);
+  EXPECT_TRUE(intake().is_unanswered);
+  answer(take_sent());
+  EXPECT_FALSE(intake().is_unanswered);
 }
 
 TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {

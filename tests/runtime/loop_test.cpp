@@ -298,8 +298,9 @@ class Room : public testing::Test {
       ++all_copied;
       return Call{.op = charge > 0 ? Op::kPut : Op::kWait};
     };
-    loop.start({count, charge_of, copy, pace, {}, this, patience},
-               [&](size_t, Outcome&& outcome) { ++ended[outcome.status]; });
+    CallSource source{count, charge_of, copy, pace, {}, this, patience};
+    source.retry_for = retry_for;
+    loop.start(source, [&](size_t, Outcome&& outcome) { ++ended[outcome.status]; });
     return copied;
   }
   void end_all() {
@@ -308,6 +309,7 @@ class Room : public testing::Test {
   }
 
   Duration patience = kCallDeadline;
+  Duration retry_for{};
   std::map<Status, size_t> ended;
   std::atomic<size_t> all_copied = 0;
   Reactor reactor;
@@ -332,6 +334,15 @@ TEST_F(Room, ALongQueueMakesSmallCallsWaitAndThenLeavesThemToTheRank) {
   const Time began = read_clock();
   EXPECT_EQ(start(3, 100), 3);
   EXPECT_GE(read_clock() - began, patience);
+  end_all();
+}
+
+TEST_F(Room, AQueueBehindAnOutageDoesNotHoldUpASubmitWithRetryFor) {
+  patience = retry_for = 30s;
+  loop.locked([&] { machine.taken = {.takes_small = false, .is_unanswered = true}; });
+  const Time began = read_clock();
+  EXPECT_EQ(start(3, 100), 3);
+  EXPECT_LT(read_clock() - began, patience);
   end_all();
 }
 
