@@ -230,6 +230,7 @@ And its waits for a processor counted as its caller's pauses, so a repeat's age 
 
 The last three rows excuse only the wait for the rank's lock or turn. The first rule alone takes two simulated weak machines from 3.3 and 3.4 s to 2.9 and 2.6 s.
 The rules of the fourth row are in the code ([bug 1541](bugs/1541-repeated-call-starves-on-a-busy-rank.md)), as the faster ones cost a tenth of the calls.
+As built, on a later version, the longest took 3.4, 3.4 and 4.3 s, and 13.0 to 13.4 thousand were served.
 
 ## Unknown writes: a cure that made it worse
 

@@ -24,3 +24,6 @@ Seeds 660012782, 660030857, 660031382 and 660033407 fail alike at e01a858, and w
 
 **With weak machines.** The search now gives some nodes half the others' speed. Of seeds 710001 to 712000, 7 fail: 1 by a suspension, and the rest by `Unknown` writes.
 In three traced suspensions the test of speed read a quarter of the peers' rate for a healthy node. It divides by the whole time between two readings, and the link was probably full for only a part of that.
+
+**With slow nodes held to one suspension, and to a return.** Of seeds 720001 to 723000, 12 fail: 8 by `Unknown` writes, 2 by a suspension (720387, 722877), and 2 as a node is still suspended 10 s after the calm (721420, 721675). None was traced.
+[flat-overload.md](../flat-overload.md#unknown-writes-a-cure-that-made-it-worse) has the causes of earlier seeds, and a cure that failed.

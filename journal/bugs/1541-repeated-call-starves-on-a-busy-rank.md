@@ -6,4 +6,4 @@ Rank: 3. Status: partly fixed. Tests: `peer.Unanswered.SoDoesTheNextRepeatedCall
 
 **Causes.** The rank's window closed for a delay that others' calls caused. Its waits for a processor faded a repeat's age. And a repeat that may pass the window was not looked at once another call had found no room.
 
-**What is left.** The longest such call takes 3.1 to 3.6 s (simulated). [flat-overload.md](../flat-overload.md#repeated-calls-where-processors-are-the-limit) has each rule's gain.
+**What is left.** The longest such call takes 3.4 to 4.3 s (simulated). [flat-overload.md](../flat-overload.md#repeated-calls-where-processors-are-the-limit) has each rule's gain.
