@@ -44,11 +44,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Freeing an overwritten table returned 170 of its 420 MB | It did not repeat, in one run. With three million small values, all overwritten, a rank had 413 MiB, and 59 once they were erased; with values of 8 KB, 487 and 59. It had begun with 22 |
 | A suspended rank's checks of waits always take its first hop | An unanswered check takes another, like any call. In 22 simulated jobs, 10 s after a rank was cut from all but one other, its wait woke within 50 ms of the put |
 
-## Seen once, at five runnable threads a core
-
-- With `retry_for`, `get_many_async` of 129,000 keys did not return while the job had no majority. By reading, a submit that lasts over 0.9 s finds a standing queue
-  and waits for room (`calls/many_pending_ignore_retry_for`).
-
 ## Seen once, in a whole test run
 
 `Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` did not end in 600 s under ASan, and printed nothing. It then passed 96 runs, 48 at a time.
