@@ -164,20 +164,22 @@ TEST_F(Unanswered, ARepeatedCallPassesAWindowThatOverdueCallsHaveClosed) {
   EXPECT_TRUE(was_sent());
 }
 
-// After the first, it is the turn of the other calls, which find no room.
+// After the first, it is the turn of the puts. Their ranges hold nothing back, but the gets have
+// taken all the room, and keep it as answers are slow.
 TEST_F(Unanswered, SoDoesTheNextRepeatedCall) {
-  start(Op::kPut, 3000);
-  submit({Op::kPut, remote_key("a")});
-  submit({Op::kPut, remote_key("b")});
+  submit({Op::kGet, remote_key("a")});
+  submit({Op::kGet, remote_key("b")});
   pass(kCallDeadline);
-  take_sent();
+  warm_up(1);
+  hear_slow_answer(1s);
+  hear_slow_answer(1s);
+  start(Op::kGet, 300);
   start(Op::kPut, 300);
-  pass(1ms);
-  submit({Op::kPut, remote_key("a")});
-  submit({Op::kPut, remote_key("b")});
-  hear_slow_answer(1s);
-  hear_slow_answer(1s);
-  pass(kCallDeadline / 4 + 1ms);
+  submit({Op::kGet, remote_key("a")});
+  submit({Op::kGet, remote_key("b")});
+  pass(kCallDeadline / 4 - 1ms);
+  ASSERT_EQ(std::ranges::count(take_sent(), remote_key("b"), &Request::key), 0);
+  pass(2ms);
   EXPECT_EQ(std::ranges::count(take_sent(), remote_key("b"), &Request::key), 1);
 }
 
