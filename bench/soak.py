@@ -15,6 +15,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -29,6 +30,8 @@ FAULTS = {
 }
 MOST_GROWTH = {"memory, MB": 1.1, "descriptors": 1.1, "p99, ms": 1.5}
 WORD_STEP = 0x9E3779B97F4A7C15  # Between the words of a value: see harness/load/workload.cpp.
+SAMPLES_PER_PERIOD = 12
+KINDS_BY_PREFIX = {"socket": "other sockets", "pipe": "pipes", "anon_inode": "events and timers"}
 
 
 def script(rounds: int, period: float) -> Iterator[str]:
@@ -40,10 +43,14 @@ def script(rounds: int, period: float) -> Iterator[str]:
     yield f"--seconds={rounds * len(FAULTS) * period}"
 
 
+def children_of(parent: int) -> list[str]:
+    return Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
+
+
 def usage_of_children(parent: int) -> tuple[float, int]:
     """Gives their private and shared memory in MB, and their open descriptors."""
     kib = descriptors = 0
-    for child in Path(f"/proc/{parent}/task/{parent}/children").read_text().split():
+    for child in children_of(parent):
         with contextlib.suppress(OSError):  # A fault may have killed it meanwhile.
             lines = Path(f"/proc/{child}/smaps_rollup").read_text().splitlines()
             kib += sum(int(s.split()[1]) for s in lines if s.startswith(("Pss_Anon", "Pss_Shmem")))
@@ -51,10 +58,38 @@ def usage_of_children(parent: int) -> tuple[float, int]:
     return kib * 1024 / 1e6, descriptors
 
 
+def connections_seen_by(pid: str) -> dict[str, tuple[str, str]]:
+    """Gives the local and remote address of each established TCP socket in its namespace."""
+    rows = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
+    return {f"socket:[{row[9]}]": (row[1], row[2]) for row in rows if row[3] == "01"}
+
+
+def descriptors_by_kind(parent: int) -> Counter[str]:
+    """Counts those of its children. A link is half open if none of them has its other end."""
+    kinds: Counter[str] = Counter()
+    links = set()
+    for child in children_of(parent):
+        with contextlib.suppress(OSError):  # A fault may have killed it meanwhile.
+            connections = connections_seen_by(child)
+            for descriptor in Path(f"/proc/{child}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):  # It was closed meanwhile.
+                    target = str(descriptor.readlink())
+                    if target in connections:
+                        links.add(connections[target])
+                    else:
+                        kinds[KINDS_BY_PREFIX.get(target.partition(":")[0], "files")] += 1
+    kinds.update("links" if link[::-1] in links else "half-open links" for link in links)
+    return kinds
+
+
+def medians_by_round(readings: Sequence[float], rounds: int) -> list[float]:
+    edges = [len(readings) * index // rounds for index in range(rounds + 1)]
+    return [statistics.median(readings[a:b]) for a, b in itertools.pairwise(edges)]
+
+
 def drifts(name: str, readings: Sequence[float], rounds: int) -> bool:
     """Prints the median of each round of faults. The first warms up, so the second is the base."""
-    edges = [len(readings) * index // rounds for index in range(rounds + 1)]
-    medians = [statistics.median(readings[a:b]) for a, b in itertools.pairwise(edges)]
+    medians = medians_by_round(readings, rounds)
     growth = medians[-1] / medians[1]
     print(f"{name}: {growth:.2f} times; by round:", *(f"{each:.6g}" for each in medians))
     return growth > MOST_GROWTH[name]
@@ -95,20 +130,27 @@ def soak(options: argparse.Namespace, folder: Path) -> int:
         *(f"--blocks={32 * options.megabytes}MB", *script(options.rounds, options.period)),
     ]
     usage = []
+    kinds = []
     with (
         (folder / "report.json").open("w") as out,
         subprocess.Popen(chaos, env={**os.environ, **saving}, stdout=out) as job,
     ):
         while job.poll() is None:
             usage.append(usage_of_children(job.pid))
+            if len(usage) % SAMPLES_PER_PERIOD == 0:  # This takes most of a second.
+                kinds.append(descriptors_by_kind(job.pid))
+                print("descriptors now:", json.dumps(kinds[-1], sort_keys=True), flush=True)
             with contextlib.suppress(subprocess.TimeoutExpired):
-                job.wait(options.period / 12)
+                job.wait(options.period / SAMPLES_PER_PERIOD)
     history = folder / "history.jsonl"
     failed = subprocess.run([holdfast, "check", folder / "records", "--export", history]).returncode
     ticks = json.loads((folder / "report.json").read_text())["ticks"]
     series = [*zip(*usage, strict=True), [tick["p99_ms"] for tick in ticks]]
     for name, readings in zip(MOST_GROWTH, series, strict=True):
         failed |= drifts(name, readings, options.rounds)
+    for kind in sorted({kind for each in kinds for kind in each}):
+        medians = medians_by_round([each[kind] for each in kinds], options.rounds)
+        print(f"descriptors of {kind}, by round:", *(f"{each:.6g}" for each in medians))
     sys.stdout.flush()
     restore = {
         "HOLDFAST_RESTORE": str(folder / "saved"),
