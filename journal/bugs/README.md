@@ -603,3 +603,4 @@ Numbers are not consecutive. All testers were models.
 | [1602](1602-caller-sleeps-through-due-work.md) | 3 | A caller that ran the loop slept through work that was due, so a coded put took 21 ms a MiB |
 | [1600](1600-cut-primary-cannot-gather.md) | 2 | Coded blocks stayed unreadable while their primary was cut off from many keepers |
 | [1640](1640-slow-node-returns-by-luck-of-controls.md) | 3 | A node that was still slow returned, if only one of its controls was fast |
+| [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |

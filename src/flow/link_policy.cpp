@@ -299,6 +299,7 @@ void LinkPolicy::on_ended(LinkId id, const Stream& stream, Ending ending) {
 }
 
 void LinkPolicy::on_view(const std::vector<Rank>& suspended, MemberOf member_of) {
+  close_replaced(member_of);
   const auto before = std::exchange(suspended_, {});
   for (const Rank rank : suspended) suspended_.emplace_back(rank, now_);
   for (const auto& [rank, since] : before) {
@@ -318,6 +319,24 @@ void LinkPolicy::on_view(const std::vector<Rank>& suspended, MemberOf member_of)
       count("all_links_renewed");
       for (const LinkId id : sorted_ids()) renew(id, links_.at(id), since);
     }
+  }
+}
+
+// A process that loses power closes nothing, and nothing is sent to it once it has been replaced,
+// so TCP would never find out.
+void LinkPolicy::close_replaced(MemberOf member_of) {
+  std::vector<LinkId> replaced;
+  for (const auto& [id, link] : links_) {
+    if (link.is_open() && id.peer.incarnation < member_of(id.peer.rank).incarnation) {
+      replaced.push_back(id);
+    }
+  }
+  std::ranges::sort(replaced);
+  for (const LinkId id : replaced) {
+    count("replaced_link_closed");
+    const Link& link = links_.at(id);
+    link.current->say_goodbye();
+    if (link.spare) link.spare->say_goodbye();
   }
 }
 

@@ -15,7 +15,8 @@
 namespace holdfast::core {
 
 // Decides what becomes of a rank's links to other ranks: one connection for each peer and lane,
-// opened when there is something to send and closed when the budget needs its place.
+// opened when there is something to send, and closed when the budget needs its place or a restart
+// has replaced the peer.
 //
 // It is a deterministic state machine. A driver repeats: set_time, any number of events, and
 // run_timers once next_due has come.
@@ -43,8 +44,8 @@ class LinkPolicy {
   void send(Member to, const Address& address, Envelope&& envelope);
   // As in Host.
   void expedite(Member peer);
-  // Replaces connections that a cut may have left half open, when their ranks return from a
-  // suspension. Call it for each new view, before sending in it. `suspended` is sorted.
+  // Ends connections that may be half open: to ranks that return from a suspension, and to replaced
+  // processes. Call it for each new view, before sending in it. `suspended` is sorted.
   void on_view(const std::vector<Rank>& suspended, MemberOf member_of);
   // As Congestion has it. Giving up connections that a full queue has stalled would replace each
   // by dials, which alone keep that queue full.
@@ -96,6 +97,7 @@ class LinkPolicy {
   void use_accepted(LinkId id, Link& link, StreamPtr stream);
   void dial(LinkId id, Link& link);
   void on_dial_answered();
+  void close_replaced(MemberOf member_of);
   void renew(LinkId id, Link& link, Time doubted_at);
   void shed();
   void report(LinkId id, LinkLoss loss);

@@ -341,6 +341,23 @@ TEST_F(Policy, AConnectionThatWasHeardOnDuringTheSuspensionIsKept) {
   EXPECT_FALSE(newer.is_leaving());
 }
 
+TEST_F(Policy, EveryConnectionToAReplacedProcessIsClosed) {
+  connect(kSelf + 1);
+  accept(kSelf + 1);
+  send(kSelf + 1, 1, kLargeValueBytes);
+  policy->on_opened(streams.back().link);
+  connect(1);
+  for (const uint32_t incarnation : {1, 2}) {  // The view does not have the second yet.
+    policy->send({{kSelf + 1}, {incarnation}}, {}, {{}, Request{}});
+    policy->on_opened(streams.back().link);
+  }
+  // This rank has missed the view that suspended the old process.
+  policy->on_view({}, [](Rank rank) { return Member{rank, {rank.value == kSelf + 1 ? 1U : 0U}}; });
+  std::vector<bool> closing;
+  for (const FakeStream& stream : streams) closing.push_back(stream.said_goodbye);
+  EXPECT_THAT(closing, ElementsAre(true, true, true, false, false, false));
+}
+
 TEST_F(Policy, OurOwnReturnRenewsEveryLinkOnlyAfterABreak) {
   const FakeStream& silent = connect(1);
   pass(2s);

@@ -62,5 +62,20 @@ TEST(Replaced, ASettleEndsAsClosedAndNotAsUnknownForEver) {
   EXPECT_EQ(job.finish(settle).status, Status::kClosed);
 }
 
+TEST(Replaced, ConnectionsDoNotPileUpOverManyPowerLosses) {
+  constexpr uint32_t kRanks = 5;
+  // A connection for each peer and lane, and a second while two dials cross.
+  constexpr uint32_t kMostSockets = (kRanks - 1) * 2 * 2;
+  Script job(Script::job(kRanks, 3));
+  for (uint32_t loss = 0; loss < kMostSockets; ++loss) {
+    ASSERT_EQ(job.put(std::string(kLargeValueBytes, 'x')).status, Status::kOk);
+    const Member old = job.view().member(job.client());
+    job.faults.apply(FaultKind::kPowerLoss, {old.rank}, 2s);
+    job.until([&] { return !job.view().is_current(old) && job.cluster.process(old.rank).live(); });
+    job.pass(1s);
+  }
+  EXPECT_LE(job.cluster.process(job.primary()).most_sockets(), kMostSockets);
+}
+
 }  // namespace
 }  // namespace holdfast::sim

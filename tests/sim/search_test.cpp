@@ -97,8 +97,8 @@ TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
        {"all_links_renewed", "busy_link_closed", "dial_backed_off", "dial_expired",
         "dial_overtaken", "dial_refused", "dial_renewed", "dial_unanswered",
         "dial_waited_for_budget", "dial_waited_for_socket", "dials_crossed", "idle_link_closed",
-        "peer_dialed_again", "redial_for_waiting_messages", "silent_link_renewed",
-        "spare_took_over", "stalled_link_given_up"}) {
+        "peer_dialed_again", "redial_for_waiting_messages", "replaced_link_closed",
+        "silent_link_renewed", "spare_took_over", "stalled_link_given_up"}) {
     EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
   }
 }
