@@ -1,14 +1,10 @@
+// How links over TCP open, keep their order, break and end.
 #include <linux/filter.h>
-#include <linux/tcp.h>
-#include <netinet/in.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
-#include <list>
-#include <numeric>
 #include <random>
 
-#include "link_end.h"
+#include "tests/runtime/link_pair.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,14 +12,6 @@ namespace {
 using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
-
-constexpr Member member(uint32_t rank) { return {{rank}, {}}; }
-
-std::vector<uint64_t> first_numbers(size_t count) {
-  std::vector<uint64_t> numbers(count);
-  std::iota(numbers.begin(), numbers.end(), 0);
-  return numbers;
-}
 
 // Makes this process's sockets at `port`, or connected to it, drop every packet as a cut cable
 // would.
@@ -51,27 +39,6 @@ void reset_accepted(uint16_t port) {
   }
 }
 
-class LinkPair : public testing::Test {
- protected:
-  bool run(const std::function<bool()>& holds) { return core::run({&a, &b}, holds); }
-  bool arrives(uint64_t number) {
-    a.send(b, number);
-    return run([&] { return !at_b.empty() && at_b.back() == number; });
-  }
-  Descriptor stranger_sends(std::string_view bytes) {
-    Descriptor socket = dial_socket(b.address, {});
-    EXPECT_TRUE(
-        run([&] { return ::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) >= 0; }));
-    return socket;
-  }
-
-  Secret secret = random_secret();
-  LinkEnd a{member(0), secret};
-  LinkEnd b{member(1), secret};
-  std::vector<uint64_t>& at_a = a.received[b.self()];
-  std::vector<uint64_t>& at_b = b.received[a.self()];
-};
-
 TEST_F(LinkPair, AViewPassesTheCallsThatWaitForItsConnection) {
   ASSERT_TRUE(arrives(0));
   constexpr uint64_t kCalls = 20'000;
@@ -88,95 +55,6 @@ TEST_F(LinkPair, BothDirectionsShareOneConnection) {
   b.send(a, 8);
   ASSERT_TRUE(run([&] { return !at_a.empty(); }));
   EXPECT_EQ(a.connections(), 1);
-}
-
-// The bare acknowledgements that have left this process's sockets at `port`.
-uint32_t bare_acks_from(uint16_t port) {
-  uint32_t count = 0;
-  for (int number = 0; number < 256; ++number) {
-    SocketAddress own;
-    if (getsockname(number, own.get(), &own.length) != 0) continue;
-    if (address_of(own.get()).port != port) continue;
-    tcp_info info{};
-    socklen_t length = sizeof info;
-    getsockopt(number, IPPROTO_TCP, TCP_INFO, &info, &length);
-    count += info.tcpi_segs_out - info.tcpi_data_segs_out;
-  }
-  return count;
-}
-
-// Each exchange ends with b hearing an answer, so its next request finds an idle connection whose
-// last acknowledgement went alone. A slow machine may miss the kernel's 40 ms, but not every time.
-TEST_F(LinkPair, AnAnswerCarriesTheAcknowledgementOfItsRequests) {
-  ASSERT_TRUE(arrives(0));
-  uint64_t number = 0;
-  EXPECT_TRUE(eventually([&] {
-    b.send(a, ++number);
-    run([&] { return !at_a.empty() && at_a.back() == number; });
-    arrives(number);
-    run_for({&a, &b}, 500ms);  // Longer than TCP's resend timeout, which is when it counts as idle.
-
-    const uint32_t before = bare_acks_from(b.address.port);
-    for (int request = 0; request < 2; ++request) {
-      a.send(b, ++number);
-      a.turn();
-    }
-    b.net.reactor.tick();
-    Reactor::Events events;
-    b.net.reactor.wait(events, false);
-    b.net.reactor.dispatch(events);
-    b.send(a, number);
-    b.turn();
-    return at_b.back() == number && bare_acks_from(b.address.port) == before;
-  }));
-}
-
-// A primary answers a get only after a round, which is several turns later.
-TEST_F(LinkPair, ALaterAnswerCarriesTheAcknowledgementToo) {
-  ASSERT_TRUE(arrives(0));
-  uint64_t number = 0;
-  EXPECT_TRUE(eventually([&] {
-    for (int exchange = 0; exchange < 20; ++exchange) {  // Past the kernel's first quick ones.
-      arrives(++number);
-      b.send(a, number);
-      run([&] { return !at_a.empty() && at_a.back() == number; });
-    }
-    const uint32_t before = bare_acks_from(b.address.port);
-    for (int request = 0; request < 3; ++request) arrives(++number);
-    b.send(a, number);
-    b.turn();
-    return bare_acks_from(b.address.port) == before;
-  }));
-}
-
-TEST_F(LinkPair, MessagesThatShareTheirSegmentsDrawNoEarlierAcknowledgement) {
-  ASSERT_TRUE(arrives(0));
-  uint64_t number = 0;
-  EXPECT_TRUE(eventually([&] {
-    const uint32_t before = bare_acks_from(b.address.port);
-    for (int segment = 0; segment < 2; ++segment) {
-      a.send(b, ++number);
-      a.send(b, ++number);
-      arrives(++number);
-    }
-    b.send(a, number);
-    run([&] { return !at_a.empty() && at_a.back() == number; });
-    return bare_acks_from(b.address.port) == before;
-  }));
-}
-
-// Otherwise the sender would stop at the end of its congestion window, until a timer went off.
-TEST_F(LinkPair, MessagesThatGetNoAnswerAreStillAcknowledged) {
-  ASSERT_TRUE(arrives(0));
-  uint64_t number = 0;
-  for (int exchange = 0; exchange < 20; ++exchange) {
-    ASSERT_TRUE(arrives(++number));
-    b.send(a, number);
-    ASSERT_TRUE(run([&] { return !at_a.empty() && at_a.back() == number; }));
-  }
-  const uint32_t before = bare_acks_from(b.address.port);
-  for (int message = 0; message < 8; ++message) ASSERT_TRUE(arrives(++number));
-  EXPECT_GT(bare_acks_from(b.address.port), before);
 }
 
 TEST(Links, EndsThatDialAtOnceKeepOneConnectionAndTheOrder) {
@@ -406,96 +284,6 @@ TEST_F(LinkPair, WindingDownDeliversWhatIsQueuedAndIsNoLoss) {
   EXPECT_THAT(at_b, testing::UnorderedElementsAre(1, 2));
   ASSERT_TRUE(run([&] { return b.connections() == 0; }));
   EXPECT_THAT(b.losses, IsEmpty());
-}
-
-class LinkStar : public testing::Test {
- protected:
-  void add_spokes(uint32_t count) {
-    for (uint32_t rank = 1; rank <= count; ++rank) {
-      ends.push_back(&spokes.emplace_back(member(rank), secret));
-    }
-  }
-
-  Secret secret = random_secret();
-  std::list<LinkEnd> spokes;
-  std::vector<LinkEnd*> ends;
-};
-
-TEST_F(LinkStar, IdleLinksBeyondTheBudgetCloseOldestFirst) {
-  add_spokes(5);
-  LinkEnd hub(member(0), secret, 2);
-  ends.push_back(&hub);
-  for (LinkEnd& spoke : spokes) {
-    hub.send(spoke, 0);
-    ASSERT_TRUE(run(ends, [&] { return !spoke.received.empty(); }));
-  }
-  ASSERT_TRUE(run(ends, [&] { return hub.connections() == 2; }));
-  EXPECT_EQ(ends[3]->connections() + ends[4]->connections(), 2);
-  for (const LinkEnd* end : ends) EXPECT_THAT(end->losses, IsEmpty());
-}
-
-TEST_F(LinkStar, MorePeersThanDescriptorsLoseNoMessage) {
-  constexpr uint64_t kRounds = 20;
-  add_spokes(60);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit low{48, limit.rlim_max};
-  // The hub sizes itself by the limit that it finds; the spokes in this process need more.
-  LinkEnd hub(member(0), secret);
-  setrlimit(RLIMIT_NOFILE, &low);
-  const size_t allowance = socket_allowance();
-  hub.links.emplace(hub.net.reactor, hub.net.identity, 384, hub);
-  setrlimit(RLIMIT_NOFILE, &limit);
-  ends.push_back(&hub);
-
-  size_t most = 0;
-  for (uint64_t round = 0; round < kRounds; ++round) {
-    for (LinkEnd& spoke : spokes) hub.send(spoke, round);
-    ASSERT_TRUE(run(ends, [&] {
-      most = std::max(most, hub.connections());
-      return std::ranges::all_of(
-          spokes, [&](LinkEnd& spoke) { return spoke.received[hub.self()].size() > round; });
-    }));
-  }
-  EXPECT_LE(most, allowance);
-  for (uint64_t round = 0; round < kRounds; ++round) {
-    for (LinkEnd& spoke : spokes) spoke.send(hub, round);
-    run_for(ends, 2ms);
-  }
-  for (LinkEnd& spoke : spokes) {
-    ASSERT_TRUE(run(ends, [&] { return hub.received[spoke.self()].size() == kRounds; }));
-    EXPECT_EQ(hub.received[spoke.self()], first_numbers(kRounds));
-    EXPECT_EQ(spoke.received[hub.self()], first_numbers(kRounds));
-  }
-  for (const LinkEnd* end : ends) EXPECT_THAT(end->losses, IsEmpty());
-}
-
-TEST_F(LinkStar, LinksMakeRoomWhenTheApplicationTakesTheLastDescriptor) {
-  add_spokes(31);
-  // Far above any budget, so that only the lack of descriptors can close a link.
-  LinkEnd hub(member(0), secret, 1000);
-  ends.push_back(&hub);
-  LinkEnd& late = spokes.back();
-  for (LinkEnd& spoke : spokes) {
-    if (&spoke != &late) hub.send(spoke, 0);
-  }
-  ASSERT_TRUE(run(ends, [&] {
-    return std::ranges::count_if(ends, [](LinkEnd* end) { return !end->received.empty(); }) == 30;
-  }));
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit low{512, limit.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &low);
-  std::vector<Descriptor> taken;
-  do {
-    taken.emplace_back([] { return dup(STDERR_FILENO); });
-  } while (taken.back());
-  EXPECT_TRUE(run(ends, [&] {
-    hub.send(late, 0);
-    return !late.received.empty();
-  }));
-  EXPECT_GE(hub.connections(), 8);
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace
