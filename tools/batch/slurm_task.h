@@ -1,0 +1,118 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <map>
+#include <set>
+
+#include "runtime/presence.h"
+#include "tools/batch/signal_relay.h"
+#include "tools/batch/supervisor.h"
+#include "tools/launcher/job_notes.h"
+#include "tools/launcher/respawn.h"
+#include "tools/launcher/stand_ins.h"
+
+namespace holdfast::tools {
+
+// What run_task runs; see task.h.
+class SlurmTask {
+ public:
+  SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders);
+
+  int run();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Child {
+    Ending ending;
+    std::unique_ptr<Process> process;
+    uint32_t restarts = 0;
+    RespawnBudget budget;
+    std::optional<int> restarted_for;  // An exit code, until the restart has opened the store.
+    // A stranded rank waits for the others to be ended too, or it would rejoin them.
+    std::optional<Clock::time_point> held_until;
+  };
+
+  static constexpr core::Duration kTaskTick = std::chrono::milliseconds(100);
+  static constexpr const char* kStrandedFolder = "/stranded";
+
+  // task.cpp: following the roster, and leading the node.
+  static uint32_t slurm_number(const char* name);
+  static std::vector<uint32_t> tasks_of_node();
+  [[nodiscard]] bool is_lead() const;
+  [[nodiscard]] bool is_over() const;
+  [[nodiscard]] std::string name_of(uint32_t seat) const;
+  [[nodiscard]] bool is_held(const std::string& name) const;
+  [[nodiscard]] bool wants_roster() const;
+  [[nodiscard]] core::Duration time_to_next_round() const;
+  void succeed_lead();
+  void watch_other_tasks();
+  void adopt(Ending rank);
+  void report();
+  void probe_store();
+  void run_round();
+
+  // task_children.cpp: starting, reaping and restarting ranks and members.
+  [[nodiscard]] std::vector<pid_t> running_ranks() const;
+  void take_slot();
+  void give_slot_up();
+  void follow_members();
+  [[nodiscard]] Launch launch_of(const Child& child) const;
+  [[nodiscard]] Descriptor output_of(const Child& child) const;
+  void start(Child& child);
+  void reap();
+  void restart(Child& child, int code);
+  void end_latecomers();
+  void end_stranded();
+  bool deserves_respawn(Child& child, int code);
+  [[nodiscard]] bool has_moved() const;
+
+  // task_ending.cpp: SIGTERM, and the end of the job.
+  [[nodiscard]] bool obeys_sigterm(int code) const;
+  void take_sigterm();
+  [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
+  void look_for_end();
+  bool await_loss_of_batch_node();
+  void end_job();
+
+  SignalRelay& signals_;
+  const Noticeboard board_;
+  const Orders orders_;
+  const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
+  StandIns stand_ins_{notes_, [this](std::string_view line) { board_.announce(line); }};
+  const std::string node_ = own_slurm_node();
+  const uint32_t seat_ = slurm_number("SLURM_LOCALID");
+  const uint32_t tasks_ = tasks_of_node().size();
+  const core::Presence presence_{name_of(seat_)};
+  std::optional<core::Presence> as_successor_;  // The name of a lead that was killed.
+  std::optional<core::Presence> as_respawner_;
+  std::optional<core::Presence> waiting_;
+  std::optional<core::Presence> evicted_;
+  std::optional<core::Presence> stranded_;
+  mutable std::map<std::string, core::PresenceWatch> watches_;
+  std::vector<uint32_t> nodes_ranks_;  // Of the slot that this node took last.
+  std::set<uint32_t> seen_seats_;
+  std::set<Ending> adopted_;
+  std::optional<Roster> roster_;
+  std::optional<Supervisor> supervisor_;
+  std::list<Child> children_;
+  std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
+  std::optional<Ending> last_member_;
+  Clock::time_point next_report_;
+  uint64_t beat_ = 0;
+  std::future<bool> probe_;
+  bool is_cut_off_ = false;  // As in NodeReport.
+  uint32_t stale_rounds_ = 0;
+  uint32_t highest_code_ = 0;
+  Clock::time_point next_look_for_latecomers_;
+  std::filesystem::file_time_type roster_touched_;
+  bool has_slot_ = false;
+  bool has_lead_ended_ = false;                    // With the launch.
+  uint32_t moves_ = 0;                             // That the slot had made when this node took it.
+  std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
+  Clock::time_point next_look_for_end_;
+  bool is_terminated_ = false;  // Slurm is ending the job.
+  std::string last_error_;
+};
+
+}  // namespace holdfast::tools

@@ -1,0 +1,113 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "tools/batch/earlier_runs.h"
+#include "tools/batch/slurm_task.h"
+
+namespace holdfast::tools {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
+// A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
+constexpr core::Duration kObeysSignalWithin = 300s;
+
+}  // namespace
+
+// A handler may end its process in any way, but for SIGKILL.
+bool SlurmTask::obeys_sigterm(int code) const {
+  return signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin &&
+         code != 128 + SIGKILL;
+}
+
+// SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
+// that one of them is there, and tell the others if the job is ending.
+void SlurmTask::take_sigterm() {
+  if (!roster_ || !signals_.take_sigterm()) return;
+  signalled_at_ = Clock::now();
+  if (is_terminated_ || !is_lead()) return;
+  const std::vector<Slot>& slots = roster_->slots;
+  if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
+      node_ != slots[slots.size() / 4].node) {
+    return;
+  }
+  const std::optional<JobStatus> status = ask_slurm();
+  if (!status || status->state == "RUNNING") return;
+  is_terminated_ = true;
+  // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
+  if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
+      board_.raise(Noticeboard::kRequeued)) {
+    signals_.prolong_hold();
+    requeue_and_save(board_, orders_, *roster_, "Slurm has ended the job with its batch script");
+    signals_.end_hold();
+    static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
+  }
+  static_cast<void>(board_.raise(Noticeboard::kEnding));
+}
+
+std::optional<JobStatus> SlurmTask::ask_slurm() const { return ask_status(orders_.job, 10s); }
+
+void SlurmTask::look_for_end() {
+  const bool is_holding = signals_.is_holding();
+  const bool is_in_doubt =
+      !is_terminated_ && signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin;
+  if ((!is_in_doubt && !is_holding) || Clock::now() < next_look_for_end_) return;
+  next_look_for_end_ = Clock::now() + orders_.period / (is_holding ? kLooksInHold : 1);
+  is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
+                   board_.is_raised(Noticeboard::kScriptEnded);
+  if (!is_holding) return;
+  if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
+    signals_.prolong_hold();
+  } else if (is_terminated_) {
+    signals_.end_hold();
+  }
+}
+
+// Slurm never hears the exit of a script whose node stays cut off. Returns false if the job ends
+// after all, or is in the hands of a later `launch`.
+bool SlurmTask::await_loss_of_batch_node() {
+  children_.clear();
+  for (core::Duration pause = 2s;; pause = std::min<core::Duration>(2 * pause, 60s)) {
+    const std::optional<JobStatus> status = ask_slurm();
+    if (status && status->state != "RUNNING") return false;
+    if (status && std::ranges::count(status->nodes, orders_.batch_node) == 0) {
+      const std::optional<uint32_t> last = ask_last_launch_step(orders_.job);
+      if (last) return *last <= slurm_number("SLURM_STEP_ID");
+    }
+    for (const auto next = Clock::now() + pause; Clock::now() < next && !signals_.take_sigterm();) {
+      std::this_thread::sleep_for(kTaskTick);
+    }
+  }
+}
+
+// If the script is alive after all, it sees the end too, and its exit ends this task.
+void SlurmTask::end_job() {
+  const auto deadline = Clock::now() + 2 * kRoundsToJudge * orders_.period;
+  while (Clock::now() < deadline && !board_.is_raised(Noticeboard::kScriptEnded)) {
+    std::this_thread::sleep_for(kTaskTick);
+  }
+  // If Slurm is ending the job already, it may be to requeue it.
+  take_sigterm();
+  if (is_terminated_) return;
+  if (board_.is_raised(Noticeboard::kScriptEnded)) {
+    if (roster_->cut_off.empty() || !await_loss_of_batch_node()) return;
+  } else if (signalled_at_ && ask_slurm().value_or(JobStatus{}).state != "RUNNING") {
+    return;
+  }
+  const std::string news =
+      fmt::format("all ranks have ended, with exit code {}{}", *roster_->exit_code,
+                  orders_.is_script ? "" : ", but the rest of the script may not have run");
+  const bool has_work_left = !orders_.is_script && *roster_->exit_code == 0;
+  if (has_work_left) note_success(orders_.stage_file);
+  if (has_work_left && orders_.requeues && orders_.restart_count < kMostRequeues &&
+      requeue(board_, orders_, news)) {
+    return;
+  }
+  board_.announce(news + "; cancelling the job, as its script is lost");
+  Errand(slurm_command({"scancel", ask_name_to_cancel(orders_.job)})).await();
+}
+
+}  // namespace holdfast::tools
