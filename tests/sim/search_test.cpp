@@ -25,7 +25,7 @@ TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
 }
 
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
-  const SearchResult result = search({.first = 1, .last = 1000, .jobs = 2});
+  const SearchResult result = search({.first = 1, .last = 1000, .jobs = 4});
   for (const auto& [seed, violation] : result.failures) {
     ADD_FAILURE() << "holdfast sim --seed " << seed << " --trace\n" << violation;
   }
