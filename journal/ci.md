@@ -58,3 +58,5 @@ Compiling the tests with `-O1` saved only a fifth to a third of their time, in t
 
 A run from a fresh clone then took 2,661 s, which left no room for more cases. Slurm's cases mostly sleep, but two on the same cores would disturb each other's timing. So each gets two cores of its own, not four.
 On two cores, all 99 ended as on four, in one run each.
+
+[test-pool.md](test-pool.md#where-34-minutes-go) continues this, with where the time goes now and the least that it could be.

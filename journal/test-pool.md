@@ -44,3 +44,40 @@ I could not tell how much of that was the host's doing. Both sanitized demos pin
 
 So tests of real processes now go first, with a quarter of the cores unreserved, and the sanitized demos run alone. The deterministic tests follow.
 No limit, workload or seed changed. This gives up the goal of 20 minutes, which one pool had missed too, at 25.
+
+## Where 34 minutes go
+
+**The goal of 20 minutes is missed.** These figures are from ctest's log of one run on 32 cores, just before e3115110, and from each test's reservation.
+Builds and linters took 8.5 minutes in one run, and 4.5 in a second in the same checkout. Neither began with an empty compiler cache.
+
+The pool of real processes took 18.7 minutes, with 24 cores to reserve:
+
+| Tests | Count | Minutes, summed | Core-minutes reserved | Core-minutes used, by `usage.txt` | Minutes of the pool |
+|---|---|---|---|---|---|
+| Those that run alone | 8 | 7.5 | 181 | Mostly unmeasured | 7.5 |
+| Measured | 792 | 173.7 | 167 | 78 | 7.0 |
+| Unmeasured, or under a second, with four or eight cores each | 985 | 16.9 | 77 | | 3.2 |
+| Gaps, and the tail, which is `users.install` | | | | | 1.0 |
+
+The three demos are 6.6 of the 7.5 minutes: 83 s in release, 99 s under ASan and 212 s under TSan. The sanitized ones use eight cores, and leave 24 idle.
+
+The deterministic pool took 8.9 minutes. Its 2,362 tests add up to 189 minutes, of which the simulator's under ASan are 139, against 17 in release.
+One test set the pool's length: the search of 1,000 seeds under ASan ran for 531 of its 532 s. It had two threads and had reserved one core.
+It now has four of each, with the same seeds. The next longest takes 408 s, so I expect the pool to take about 7 minutes. That is calculated, not measured.
+
+| Least possible time, calculated | Minutes |
+|---|---|
+| Every core always busy: linters 54 core-minutes, the release library 10, real processes 79, deterministic tests 189. The other builds and the unmeasured tests come on top | Over 10.4 |
+| Today's rules, with no gap: builds 4.5 to 8.5, alone 7.5, other real processes 10.2, deterministic 5.9 | 28 to 32 |
+
+So the miss comes from the cores that stay idle to keep timed tests calm, and better packing cannot mend it.
+
+| Option | Calculated gain, minutes | Why it was not done |
+|---|---|---|
+| The sanitized demos beside other tests, on eight cores that are theirs alone | 3.5 | Most tests are not pinned, so a reservation does not keep them off those cores |
+| Deterministic tests on the other 24 cores during those demos | 3.9 | Real processes missed deadlines beside simulations when there was one pool |
+| Measure the 985 unmeasured tests | Under 3.2 | A short test starts its whole job at once, so its mean use says little about its peak |
+| Fewer seeds under ASan | Under 4.3 | It drops checks |
+
+The first two use the same idle cores. Even with the better of them and both others, 17 to 21 minutes remain. Only a second machine for the deterministic pool
+shortens CI at no cost in checks or calm, and that leaves 23 to 27.
