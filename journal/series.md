@@ -136,3 +136,19 @@ The last two rows count each script's first difference only. Up to that point, n
 - Refusals across the upgrade are mostly of programs that name their own directory, or are wrapped. The changelog has that step.
 
 With the tests' Slurm, three new cases show the faults at b9d89b05, and passed ten runs each on a busy machine. No older case was changed.
+
+### Tried from outside
+
+A model that wrote none of this code played 30 ordinary batch scripts on the tests' Slurm, each with two requeues. They had stages, chains, `srun` steps, side stores, containers, respawns after all ranks died, and cleared folders.
+Each ran on b9d89b05, on this code, and with an upgrade at the first requeue.
+
+| Scripts | Result |
+|---|---|
+| 4 | A store that was opened before the job's took its snapshot, in both releases. That is [bug 1850](bugs/1850-first-store-prunes-jobs-snapshot.md), now fixed |
+| 1 | The same in a chain made `open` fail, in both releases. That is [bug 1851](bugs/1851-first-store-prunes-chains-snapshot.md), which is open |
+| 6 | Both releases refused them: an unnamed launch with new arguments or a new working directory, or two stores that save in one series at once |
+| 1 | Only this code refuses it: a scratch store and then the job's, both outside `HOLDFAST_DIR`. At b9d89b05 the job's store resumed, but the scratch store got its data too |
+| 4 | Refused only across the upgrade: two pass `dir` to `open`, and two remove `HOLDFAST_DIR`. The changelog had not named the second kind |
+| 14 | Resumed rightly in all three ways |
+
+So the aim that no requeue which resumed unaided is now refused was missed for five. Each refusal names the snapshot, and removes nothing.

@@ -37,6 +37,7 @@ Numbers are not consecutive. All testers were models.
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
+| [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 
 ## Fixed
 
@@ -604,3 +605,4 @@ Numbers are not consecutive. All testers were models.
 | [1600](1600-cut-primary-cannot-gather.md) | 2 | Coded blocks stayed unreadable while their primary was cut off from many keepers |
 | [1640](1640-slow-node-returns-by-luck-of-controls.md) | 3 | A node that was still slow returned, if only one of its controls was fast |
 | [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |
+| [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |

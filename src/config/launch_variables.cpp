@@ -13,9 +13,10 @@ bool is_same_place(const std::filesystem::path& one, const std::filesystem::path
 
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {
   std::map<std::string, std::string> changes;
-  for (const char* name : {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable,
-                           kUsersRestoreVariable, kEarlierLaunchVariable, kLaunchDirVariable,
-                           kLaunchTaskVariable, kLaunchStageVariable, kLaunchTurnVariable}) {
+  for (const char* name :
+       {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable, kUsersRestoreVariable,
+        kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchStageVariable,
+        kLaunchTurnVariable, kResumedDirVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);

@@ -16,6 +16,8 @@ inline constexpr const char* kLaunchSeriesVariable = "HOLDFAST_LAUNCH_SERIES";
 inline constexpr const char* kLaunchNotesVariable = "HOLDFAST_LAUNCH_NOTES";
 inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 inline constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
+// Set if that snapshot is of the store in `launch`'s own directory: which directory that was then.
+inline constexpr const char* kResumedDirVariable = "HOLDFAST_LAUNCH_RESUMED_DIR";
 // What snapshots record of their owner; see StoreOwner. `run` sets only the second.
 inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";

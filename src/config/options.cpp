@@ -150,6 +150,10 @@ std::filesystem::path final_target_of(std::filesystem::path path) {
   return path;
 }
 
+bool names_restore(const holdfast_options& options) {
+  return options.restore != nullptr && *options.restore != '\0';
+}
+
 // Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
 void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
                          const std::string& jobs_series) {
@@ -163,8 +167,7 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     read.series = {};
     read.config.restarts.reset();  // It has nothing to resume from when the job does.
   }
-  const bool is_inherited = options.restore == nullptr || *options.restore == '\0';
-  if (!is_inherited || is_same_place(read.restore, read.series.directory)) return;
+  if (names_restore(options) || is_same_place(read.restore, read.series.directory)) return;
   const auto is_in_jobs = [&](const std::filesystem::path& snapshot) {
     // Another series may be a folder in the job's.
     return is_jobs((snapshot / "..").lexically_normal()) && names_snapshot(snapshot);
@@ -173,6 +176,16 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
       is_in_jobs(final_target_of(read.restore))) {
     read.restore.clear();
   }
+}
+
+// Whether a requeued job's snapshot is known to be of a store in another directory than this one's.
+bool is_resume_for_another(const RankOptions& read, const Sources& sources) {
+  const auto is_in = [&](const char* variable) {
+    return is_same_place(read.config.dir, sources.variable(variable).text);
+  };
+  // A store that does not save itself records no directory, so a wrapper may have moved it.
+  return sources.variable(kResumedDirVariable).given() && !is_in(kResumedDirVariable) &&
+         !is_in(kLaunchDirVariable) && (read.series.saves_itself() || !is_in("HOLDFAST_DIR"));
 }
 
 // A series has one store at a time, or each would resume from what the other has saved.
@@ -184,7 +197,13 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
       others, [&](const OpenStore& other) { return other.is_jobs && is_elsewhere(other, dir); });
   const Setting series = sources.variable(kLaunchSeriesVariable);
   const Setting resume = sources.variable(kLaunchResumeVariable);
-  const bool is_jobs = jobs == others.end() && is_launchers_store(read.config.dir, sources);
+  // It starts as in the first run. If it loaded the job's snapshot, it would also prune it.
+  const bool is_side_store = is_resume_for_another(read, sources);
+  if (is_side_store && !names_restore(options) && read.restore == resume.text) {
+    read.restore = sources.variable(kUsersRestoreVariable).text;
+  }
+  const bool is_jobs =
+      !is_side_store && jobs == others.end() && is_launchers_store(read.config.dir, sources);
   if (jobs != others.end()) {
     leave_series_to_job(read, options, sources, jobs->series);
   } else if (series.given() && is_private_store(read.config, sources)) {

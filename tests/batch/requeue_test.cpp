@@ -31,6 +31,13 @@ class Requeue : public testing::Test {
     return variables;
   }
 
+  // As by a wrapper that sets another HOLDFAST_DIR.
+  [[nodiscard]] Variables moved(Variables variables) const {
+    create_directories(folder.path() / "moved");
+    variables["HOLDFAST_DIR"] = folder.path() / "moved";
+    return variables;
+  }
+
   static auto doubts(uint64_t number) {
     return testing::ThrowsMessage<std::runtime_error>(testing::AllOf(
         testing::HasSubstr(core::series_name(number)), testing::HasSubstr("HOLDFAST_RESTORE")));
@@ -100,6 +107,59 @@ TEST_F(Requeue, ASideStoreDoesNotCountOnceTheJobsDirectoryIsCleared) {
   remove_files(".saves");
   script.requeue();
   EXPECT_EQ(run(named("model")), 1);
+}
+
+TEST_F(Requeue, StoresBeforeAndAfterTheJobsStartAsInTheFirstRun) {
+  const Variables first = named("model");
+  run(first, "before");
+  run(first);
+  script.requeue();
+  const Variables second = named("model");
+  EXPECT_EQ(run(second, "before"), 0);
+  EXPECT_EQ(run(second), 2);
+  EXPECT_EQ(run(second, "after"), 0);
+}
+
+TEST_F(Requeue, ASideStoreStartsFromWhatTheScriptNames) {
+  run(named("seed"));
+  const Variables seeded{{"HOLDFAST_RESTORE", folder.path() / "saved" / core::series_name(1)}};
+  run(named("model", seeded));
+  script.requeue();
+  const Variables ranks = named("model", seeded);
+  EXPECT_EQ(run(ranks, "side"), 1);
+  EXPECT_EQ(run(ranks), 2);
+}
+
+TEST_F(Requeue, AnEarlierProgramOfTheLaunchDoesNotTakeTheJobsSnapshot) {
+  const Variables first = named("model");
+  run(moved(first));
+  run(first);
+  script.requeue();
+  const Variables second = named("model");
+  EXPECT_EQ(run(moved(second)), 0);
+  EXPECT_EQ(run(second), 2);
+}
+
+TEST_F(Requeue, ASideStoreStartsEmptyThoughOnlyLaunchSavesTheJob) {
+  run(named("model", {{"HOLDFAST_SNAPSHOT_DIR", ""}}));
+  script.requeue();
+  const Variables ranks = named("model", {{"HOLDFAST_SNAPSHOT_DIR", ""}});
+  EXPECT_EQ(script.open(ranks, "side").source(), 0);
+  EXPECT_EQ(run(ranks), 1);
+}
+
+TEST_F(Requeue, AStoreThatAWrapperAlwaysMovesResumes) {
+  run(moved(named("land", {{"HOLDFAST_SNAPSHOT_DIR", ""}})));
+  run(moved(named("sea")));
+  script.requeue();
+  EXPECT_EQ(run(moved(named("land", {{"HOLDFAST_SNAPSHOT_DIR", ""}}))), 1);
+  EXPECT_EQ(run(moved(named("sea"))), 1);
+}
+
+TEST_F(Requeue, AStoreThatStaysInTheFirstRunsDirectoryResumes) {
+  run(named("model", {{"HOLDFAST_DIR", ""}}), "holdfast-1");
+  script.requeue();
+  EXPECT_EQ(run(named("model", {{"HOLDFAST_DIR", ""}}), "holdfast-1"), 1);
 }
 
 TEST_F(Requeue, AStepBeforeALaunchIsNotThatStage) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/store_owner.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/batch/snapshot_owners.h"
@@ -216,6 +217,18 @@ std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
   const std::optional<core::SeriesEntry> newest =
       chained ? newest_of_job(own(), owners, log) : newest_of_stage(own(), owners, log);
   return newest ? std::optional(newest->path) : std::nullopt;
+}
+
+fs::path EarlierRuns::launch_directory_of(const fs::path& snapshot) const {
+  const std::optional<core::StoreOwner> owner = core::read_owner(snapshot);
+  const bool names_directory = core::read_tenant(snapshot).has_value();
+  for (const RunPlaces& run : own().runs) {
+    if (names_directory ? core::was_saved_from(snapshot, directory_of(run))
+                        : owner && owner->is_main && owner->turn == turn_name(run)) {
+      return directory_of(run);
+    }
+  }
+  return {};
 }
 
 }  // namespace holdfast::tools

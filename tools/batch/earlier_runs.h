@@ -42,6 +42,10 @@ class EarlierRuns {
 
   // Tells later runs that this launch was not killed. See LaunchExit.
   void note_exit(bool have_ranks_ended) const;
+  // The directory of this stage's launch in which the snapshot's store met. Empty if it met
+  // elsewhere.
+  [[nodiscard]] std::filesystem::path launch_directory_of(
+      const std::filesystem::path& snapshot) const;
 
  private:
   [[nodiscard]] const Stage& own() const { return stages_[index_]; }

@@ -132,6 +132,10 @@ void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& 
   if (const auto newest = runs.newest_snapshot(launch.is_chained, made.news)) {
     made.environment[core::kRestoreVariable] = *newest;
     made.environment[core::kLaunchResumeVariable] = *newest;
+    // In a chain, every store is meant to carry on from the one before.
+    if (!launch.is_chained) {
+      made.environment[core::kResumedDirVariable] = runs.launch_directory_of(*newest);
+    }
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
   } else {
     made.news.push_back(
@@ -193,6 +197,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
                       {core::kLaunchStageVariable, launch.stage},
                       {core::kLaunchTurnVariable, launch.turn},
                       {core::kLaunchResumeVariable, ""},
+                      {core::kResumedDirVariable, ""},
                       {core::kUsersRestoreVariable, restore}};
   made.environment.merge(core::changes_for_own_job(core::process_environment));
   try {

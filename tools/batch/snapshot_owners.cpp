@@ -18,10 +18,6 @@ bool lies_in(const core::SeriesEntry& snapshot, const std::string& series) {
   return equivalent(snapshot.path.parent_path(), series, ignored);
 }
 
-std::filesystem::path directory_of(const RunPlaces& run) {
-  return std::filesystem::path(run.notes).parent_path();
-}
-
 bool is_whole_script(const Invocation& invocation) {
   return invocation.name.empty() && invocation.command.empty();
 }

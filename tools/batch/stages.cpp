@@ -19,6 +19,10 @@ bool is_key_of_unnamed(std::string_view key) { return key.starts_with("call"); }
 
 std::string turn_name(const RunPlaces& run) { return std::filesystem::path(run.notes).stem(); }
 
+std::filesystem::path directory_of(const RunPlaces& run) {
+  return std::filesystem::path(run.notes).parent_path();
+}
+
 std::string run_name(const core::BatchJob& job) {
   return job.run > 1 ? fmt::format("{}.{}", job.id, job.run - 1) : job.id;
 }

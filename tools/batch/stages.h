@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <span>
 #include <string>
@@ -48,6 +49,8 @@ struct Stage {
 std::string key_of(const Invocation& invocation, const std::string& job);
 bool is_key_of_unnamed(std::string_view key);
 std::string turn_name(const RunPlaces& run);
+// The HOLDFAST_DIR that `launch` gave its ranks.
+std::filesystem::path directory_of(const RunPlaces& run);
 
 // JOBID, or JOBID.N after N requeues.
 std::string run_name(const core::BatchJob& job);

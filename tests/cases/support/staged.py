@@ -12,3 +12,10 @@ with holdfast.open(retry_for=30) as store:
         open(f"{name}-{run}", "w").close()
     while "lasts" in sys.argv and run == 0: time.sleep(0.05)
 """
+
+# A beginning for it, in which all ranks use another store.
+SCRATCH = """
+import holdfast, os
+with holdfast.open(dir="scratch", retry_for=30) as scratch:
+    if scratch.get("state"): os.write(1, b"SCRATCH has the job's data\\n")
+"""
