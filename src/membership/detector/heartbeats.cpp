@@ -69,7 +69,7 @@ void Heartbeats::on_heartbeat(Member from, const Heartbeat& heartbeat) {
 
 // A pacemaker wakes twice as often as the others, so the duty moves along the ring each second.
 bool Heartbeats::sets_pace() const {
-  if (period_ != kHeartbeatPeriod || watches_.empty()) return true;
+  if (is_busy_ || period_ != kHeartbeatPeriod || watches_.empty()) return true;
   const uint32_t spacing = std::min(kPacemakerSpacing, context_.layout().size());
   const auto turn = static_cast<uint32_t>((context_.now - opened_) / seconds(1));
   return context_.view->ring().position(context_.self.rank) % spacing == turn % spacing;
@@ -117,8 +117,10 @@ void Heartbeats::on_own_pause() {
 
 void Heartbeats::beat() {
   // On a full link of few packets, heartbeats at the usual rate would take a third of them.
-  const bool is_busy = context_.congestion.packets_a_second() >= kBusyMessages;
-  period_ = std::max(is_busy ? kFastPeriod : kHeartbeatPeriod, context_.restraint() / 2);
+  is_busy_ = context_.congestion.packets_a_second() >= kBusyMessages;
+  // Where answers meet queues, fast heartbeats lengthen those and gain little.
+  const Duration fast = std::min(kFastPeriod + context_.slack(), kHeartbeatPeriod);
+  period_ = std::max(is_busy_ ? fast : kHeartbeatPeriod, context_.restraint() / 2);
   for (const Member watcher : watchers_) send_heartbeat(watcher);
   last_beat_ = context_.now;
   next_beat_ = last_beat_ + period_ + (sets_pace() ? Duration::zero() : kSpareDelay);
@@ -139,7 +141,8 @@ Time Heartbeats::tick() {
     if (now >= next_review_) review();
     beat();
   }
-  Time next = next_beat_;
+  // A busy rank is soon woken by a message anyway.
+  Time next = next_beat_ + (is_busy_ ? kSpareDelay : Duration::zero());
   for (Watch& watch : watches_) {
     const Duration overdue = allowance(watch);
     if (now >= watch.expected + overdue) {

@@ -61,6 +61,7 @@ class Heartbeats {
   Time next_beat_;
   Time next_review_;
   Duration period_ = kHeartbeatPeriod;  // As in the last heartbeat.
+  bool is_busy_ = false;                // At that time.
   // As in Heartbeat::started.
   uint8_t started_ = 0;
 };
