@@ -606,3 +606,4 @@ Numbers are not consecutive. All testers were models.
 | [1640](1640-slow-node-returns-by-luck-of-controls.md) | 3 | A node that was still slow returned, if only one of its controls was fast |
 | [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
+| [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |

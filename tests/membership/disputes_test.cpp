@@ -56,5 +56,21 @@ TEST_F(CutPaths, ThoseThatComeOneAtATimeCostTheNodeThatTheyShare) {
   EXPECT_THAT(suspended(), ElementsAre(1));
 }
 
+class LossyPaths : public CutPaths {
+ protected:
+  void accuse(uint32_t suspect, const std::vector<uint32_t>& accusers) {
+    for (const uint32_t accuser : accusers) {
+      complaints.push_back({{{suspect}}, PathFault::kLoss, {{accuser}}, view->epoch()});
+    }
+  }
+};
+
+TEST_F(LossyPaths, TwoLossyNodesCannotHaveASoundOneSuspended) {
+  accuse(1, {20, 21});
+  EXPECT_THAT(suspended(), ElementsAre(1));
+  for (const uint32_t lossy : {20U, 21U}) accuse(lossy, {2, 40, 60});
+  EXPECT_THAT(suspended(), ElementsAre(20, 21));
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -218,18 +218,23 @@ class Disputes {
     for (const auto& [who, path] : change_.bad_paths) visit_if_slow(who.rank, path);
   }
 
+  [[nodiscard]] bool are_in_one_domain(const Reports::mapped_type& accusers) const {
+    return std::ranges::all_of(accusers, [&](const auto& each) {
+      return domain_of(each.first) == domain_of(accusers.begin()->first);
+    });
+  }
+
   // A slow path between two domains has each side accuse the other. Ranges survive the loss of one
   // side, so a node is spared if only one domain accuses it, and that has begun to go for the same.
   [[nodiscard]] bool is_on_the_side_that_stays(NodeId node,
                                                const Reports::mapped_type& accusers) const {
     const DomainId other = domain_of(accusers.begin()->first);
-    const auto is_there = [&](const auto& each) { return domain_of(each.first) == other; };
     bool has_begun = false;
     for_each_out_as_slow([&](Rank rank, BadPath path) {
       has_begun = has_begun || (layout_.domain_of(rank) == other &&
                                 layout_.domain_of(path.peer) == domain_of(node));
     });
-    return other != domain_of(node) && std::ranges::all_of(accusers, is_there) && has_begun;
+    return other != domain_of(node) && are_in_one_domain(accusers) && has_begun;
   }
 
   // Where half of the nodes are slow, that is the job's speed.
@@ -264,11 +269,26 @@ class Disputes {
     }
   }
 
-  void settle_slow_nodes() {
-    Reports reports;
+  // A node that several domains call slow has a bad port of its own, behind which any peer may seem
+  // slow. So its word does not count against a node with fewer accusers.
+  [[nodiscard]] Reports credible_reports() const {
+    Reports all;
     for (const Complaint& each : open_) {
-      if (!is_cut(each)) reports[node_of(each.suspect)][node_of(each.accuser)] = each;
+      if (!is_cut(each)) all[node_of(each.suspect)][node_of(each.accuser)] = each;
     }
+    Reports credible = all;
+    for (const auto& [node, accusers] : all) {
+      if (are_in_one_domain(accusers)) continue;
+      for (auto& [suspect, others] : credible) {
+        if (all.at(suspect).size() < accusers.size()) others.erase(node);
+      }
+    }
+    std::erase_if(credible, [](const auto& each) { return each.second.empty(); });
+    return credible;
+  }
+
+  void settle_slow_nodes() {
+    const Reports reports = credible_reports();
     for (const auto& [node, accusers] : reports) {
       const auto tells_of_loss = [](const auto& each) {
         return each.second.fault == PathFault::kLoss;
