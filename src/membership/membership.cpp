@@ -497,7 +497,9 @@ void Membership::doubt_path(Member follower, bool is_block) {
 void Membership::on_held_up(Member follower, Duration time, uint64_t block_bytes) {
   const bool is_block = block_bytes > 0;
   const auto us = static_cast<uint64_t>(time.count());
-  roles_->slow_nodes_.on_held_up({follower, is_block ? 0 : us, is_block ? us : 0, block_bytes});
+  roles_->slow_nodes_.on_held_up(
+      is_block ? HoldUp{.by = follower, .blocks_us = us, .block_bytes = block_bytes}
+               : HoldUp{.by = follower, .small_us = us, .longest_us = us});
 }
 
 void Membership::inform(Member peer, Epoch its_epoch) {

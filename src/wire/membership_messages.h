@@ -102,7 +102,8 @@ struct HoldUp {
   uint64_t small_us = 0;
   uint64_t blocks_us = 0;
   uint64_t block_bytes = 0;
-  HOLDFAST_FIELDS(by, small_us, blocks_us, block_bytes)
+  uint64_t longest_us = 0;  // Of the single waits in `small_us`.
+  HOLDFAST_FIELDS(by, small_us, blocks_us, block_bytes, longest_us)
 };
 
 // Asks a node's first rank to test the speed of these nodes.

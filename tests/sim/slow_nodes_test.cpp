@@ -125,6 +125,46 @@ TEST(SlowNodes, OneOf64RanksIsFoundWithNoMoreProbes) {
   EXPECT_LT(job.cluster.count("speed_tested"), 10U * 10);
 }
 
+// A job in which every chain is held up, as each message waits for a moment.
+class QueueingJob : public MixedJob {
+ public:
+  explicit QueueingJob(uint64_t seed) : MixedJob(4, 0, seed) {
+    faults.obstruct(faults.all_but({}), faults.all_but({}), 1500us, kForGood);
+    pass(5s + dice.up_to(3s));
+  }
+};
+
+TEST(SlowNodes, AHealthyJobWhoseWorkAlwaysWaitsSendsFewProbes) {
+  struct Probes : Observer {
+    void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+      const auto* control = std::get_if<MembershipMessage>(&envelope.message);
+      count += std::get_if<SpeedProbe>(control) != nullptr ? 1 : 0;
+    }
+    uint32_t count = 0;
+  } probes;
+  QueueingJob job(1);
+  job.cluster.watch(probes);
+  const Experience calm = job.experience_over(20s);
+  fmt::print("{} probes and answers for {} calls\n", probes.count, calm.calls);
+  EXPECT_LT(probes.count, calm.calls * 2 / 3);
+}
+
+using AmongQueues = testing::TestWithParam<std::tuple<Straggle, uint32_t /*seed*/>>;
+INSTANTIATE_TEST_SUITE_P(Kinds, AmongQueues,
+                         testing::Combine(testing::Values(Straggle::kDelay, Straggle::kLoss,
+                                                          Straggle::kStutter, Straggle::kStarved),
+                                          first_seeds(3)));
+
+TEST_P(AmongQueues, ASlowNodeIsOutWithinFiveSecondsThoughSurveysRest) {
+  const auto [kind, seed] = GetParam();
+  QueueingJob job(seed);
+  job.straggle(kind, job.node(3), 10s);
+  const Span until_out = job.time_until_out(job.node(3), 10s);
+  fmt::print("out after {:.2f} s\n", seconds_of(until_out));
+  EXPECT_LT(until_out, 5s);
+  EXPECT_EQ(job.healthy_suspended(), 0U);
+}
+
 using Speeds = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(Megabits, Speeds, testing::Values(400, 4000, 25'000));
 

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kSurveyPeriod = kPromisedBound / DelaySurvey::kPeriodsJudged;
 constexpr uint32_t kLeastRoundsInPeriod = 3;
 constexpr Duration kShortestSurveyGap = milliseconds(10);
+constexpr Duration kShortestSparseGap = milliseconds(70);
 constexpr int kRoundTripsPerProbe = 4;
 constexpr Duration kTcpTimeout = milliseconds(200);
 
@@ -65,6 +66,10 @@ void DelaySurvey::on_broken(Member peer) {
   subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
 }
 
+bool DelaySurvey::has_late_period() const {
+  return std::ranges::any_of(subjects_, [](const Subject& each) { return each.late_periods != 0; });
+}
+
 const DelaySurvey::Subject* DelaySurvey::often_late() const {
   uint32_t all = 0;
   for (const Subject& each : subjects_) all += each.late_answers;
@@ -101,7 +106,7 @@ void DelaySurvey::end_period() {
   period_began_ = context_.now;
 }
 
-Time DelaySurvey::tick() {
+Time DelaySurvey::tick(bool is_sparse) {
   const Time now = context_.now;
   std::erase_if(subjects_, [&](const Subject& each) {
     return context_.view->state(each.who.rank).since > epoch_;
@@ -127,7 +132,8 @@ Time DelaySurvey::tick() {
       restraint_of_inquiry(context_.congestion.restraint(std::ranges::max(waits)));
   const Duration gap = std::max(kRoundTripsPerProbe * std::ssize(subjects_) * usual_wait_,
                                 others * others * restraint / 4);
-  return round_at_ = now + std::clamp(gap, kShortestSurveyGap, longest_gap_);
+  const Duration shortest = is_sparse ? kShortestSparseGap : kShortestSurveyGap;
+  return round_at_ = now + std::clamp(gap, shortest, longest_gap_);
 }
 
 }  // namespace holdfast::core

@@ -52,10 +52,12 @@ class DelaySurvey {
   void on_answer(Member from, const SpeedProbe& answer);
   void on_broken(Member peer);
   // Sends what is due, and returns when to call again. Drops the ranks that have changed standing.
-  Time tick();
+  // A sparse survey leaves a longer gap after this round, if the network is quick.
+  Time tick(bool is_sparse = false);
 
   [[nodiscard]] uint32_t periods() const { return periods_; }
   [[nodiscard]] const std::vector<Subject>& subjects() const { return subjects_; }
+  [[nodiscard]] bool has_late_period() const;
   // The one that gave nearly all of the late answers, if there were more than a hiccup's.
   [[nodiscard]] const Subject* often_late() const;
   // Those that `who` is compared with: the others that are as far from this rank.

@@ -15,6 +15,9 @@ constexpr size_t kPeersInPanel = 4;
 constexpr size_t kOpinionsAsked = 3;
 constexpr size_t kMostReturnTests = 4;
 constexpr Duration kHoldUpsGather = milliseconds(500);
+// A slow node that does not even double the hold-ups is found a second later.
+constexpr Duration kRoutineHoldUpsGather = kHoldUpsGather + seconds(1);
+constexpr Duration kHarmlessHolds = seconds(10);
 // Until the next inquiry has confirmed it.
 constexpr Duration kComplaintHolds = 2 * kPromisedBound;
 constexpr Duration kReturnResultHolds = seconds(1);
@@ -35,12 +38,13 @@ void SlowNodes::on_held_up(const HoldUp& hold_up) {
   if (!is_verdict(hold_up)) work_waited_at_ = context_.now;
   HoldUp& sum = hold_ups_[node_of(hold_up.by)];
   sum = {hold_up.by, sum.small_us + hold_up.small_us, sum.blocks_us + hold_up.blocks_us,
-         sum.block_bytes + hold_up.block_bytes};
+         sum.block_bytes + hold_up.block_bytes, std::max(sum.longest_us, hold_up.longest_us)};
 }
 
 void SlowNodes::on_hold_ups(Member from, const HoldUps& told) {
   for (const HoldUp& each : told.worst) on_held_up(each);
   if (node_of(from) == node_of(context_.self)) return;
+  harmless_ = {};  // Another node wants an opinion.
   const bool is_resting = pass_on_at_ > context_.now + kHoldUpsGather;
   if (!is_resting || std::ranges::any_of(told.worst, is_verdict)) pass_on_at_ = context_.now;
 }
@@ -148,8 +152,22 @@ bool SlowNodes::is_trying() const {
          });
 }
 
+bool SlowNodes::are_hold_ups_routine() const {
+  return context_.now < harmless_.at + kHarmlessHolds &&
+         std::ranges::all_of(hold_ups_ | std::views::values, [&](const HoldUp& each) {
+           return each.blocks_us == 0 && each.small_us <= 2 * harmless_.small_us &&
+                  each.longest_us <= 2 * harmless_.longest_us;
+         });
+}
+
+bool SlowNodes::are_hold_ups_due() const {
+  if (hold_ups_.empty() || context_.now < pass_on_at_) return false;
+  return context_.now >= harmless_.at + kRoutineHoldUpsGather || !are_hold_ups_routine();
+}
+
 void SlowNodes::pass_on_hold_ups() {
   const View& view = *context_.view;
+  const bool is_routine = are_hold_ups_routine();
   std::vector<HoldUp> worst;
   for (const auto& [node, hold_up] : std::exchange(hold_ups_, {})) {
     if (view.is_up(hold_up.by)) worst.push_back(hold_up);
@@ -161,17 +179,18 @@ void SlowNodes::pass_on_hold_ups() {
   pass_on_at_ = context_.now + kHoldUpsGather;
   const Member examiner = *spokesman_of(view, node_of(context_.self));
   if (examiner != context_.self) return context_.send(examiner, HoldUps{std::move(worst)});
-  begin_inquiry(worst);
+  begin_inquiry(worst, is_routine);
 }
 
-void SlowNodes::begin_inquiry(const std::vector<HoldUp>& worst) {
+void SlowNodes::begin_inquiry(const std::vector<HoldUp>& worst, bool is_routine) {
+  longest_inquired_us_ = std::ranges::max(worst, {}, &HoldUp::longest_us).longest_us;
   // A slow chain charges all its followers alike, so equals take turns.
   inquired_ = worst;
   std::ranges::rotate(inquired_, inquired_.begin() + context_.random() % inquired_.size());
   std::ranges::stable_sort(inquired_, std::greater{},
                            [](const HoldUp& each) { return each.small_us + each.blocks_us; });
   inquired_.resize(std::min(inquired_.size(), kMostSuspects));
-  SpeedTest::Plan plan;
+  SpeedTest::Plan plan{.is_routine = is_routine};
   for (HoldUp& each : inquired_) {
     each.by = reachable_on_node_of(each.by);
     plan.panel.push_back(each.by);
@@ -234,6 +253,10 @@ void SlowNodes::end_inquiry() {
     }
   }
   pass_on_at_ = context_.now + kHoldUpsGather;
+  harmless_ = {};
+  if (inquiry_->found_all_prompt() && !is_verdict(inquired_.front())) {
+    harmless_ = {inquired_.front().small_us, longest_inquired_us_, context_.now};
+  }
   // A late node that two trials have cleared is the bottleneck, where a probe takes a call's place.
   if (inquiry_->slow().empty() && !opinions_asked_.empty() && peer_speed_.repeats > 0) {
     pass_on_at_ += std::min(kRestPerSlack * context_.slack(), kExpectedBack / 2);
@@ -249,7 +272,13 @@ Time SlowNodes::tick_inquiry() {
     inquiry_.reset();
     hold_ups_.clear();
   }
-  if (!inquiry_ && !hold_ups_.empty() && context_.now >= pass_on_at_) pass_on_hold_ups();
+  // A routine survey gives way to one of the nodes that have begun to cost more.
+  if (inquiry_ && inquiry_->plan().is_routine && inquiry_->found_all_prompt() &&
+      !are_hold_ups_routine()) {
+    inquiry_.reset();
+    pass_on_at_ = context_.now;
+  }
+  if (!inquiry_ && are_hold_ups_due()) pass_on_hold_ups();
   if (!inquiry_) return kNever;
   const Time next = inquiry_->tick(!is_trying());
   for (const Member who : inquiry_->likely_slow()) {

@@ -17,6 +17,9 @@ class CouncilClient;
 // examiner. That tests the nodes that have cost most, and complains of those that fail. So a job in
 // which nothing waits sends no probe, and a node's probes do not grow with its ranks.
 //
+// In a busy job some work always waits. Once a survey has found all nodes prompt, hold-ups of the
+// same size earn only a routine survey, which comes later and sends fewer probes.
+//
 // Lost packets need no survey, as TCP counts them: see LossyNodes.
 class SlowNodes {
  public:
@@ -45,12 +48,21 @@ class SlowNodes {
     Time until;
   };
 
+  // The worst hold-ups before a survey that found all nodes prompt, and when that ended.
+  struct Harmless {
+    uint64_t small_us = 0;
+    uint64_t longest_us = 0;
+    Time at = Time::min();
+  };
+
   [[nodiscard]] NodeId node_of(Member who) const { return context_.layout().node_of(who.rank); }
   [[nodiscard]] Member reachable_on_node_of(Member who) const;
   [[nodiscard]] Members with_peers(Members panel) const;
   [[nodiscard]] bool is_trying() const;
+  [[nodiscard]] bool are_hold_ups_routine() const;
+  [[nodiscard]] bool are_hold_ups_due() const;
   void pass_on_hold_ups();
-  void begin_inquiry(const std::vector<HoldUp>& worst);
+  void begin_inquiry(const std::vector<HoldUp>& worst, bool is_routine);
   void ask_for_opinions(const HoldUp& hold_up);
   void complain(Member who, PathFault fault);
   void end_inquiry();
@@ -62,6 +74,7 @@ class SlowNodes {
   CouncilClient& council_client_;
   std::map<NodeId, HoldUp> hold_ups_;  // Since they were last passed on.
   Time pass_on_at_;
+  Harmless harmless_;
   Time work_waited_at_ = Time::min();
   PacketLoss loss_{context_};
   LossyNodes lossy_nodes_{context_, loss_};
@@ -69,7 +82,8 @@ class SlowNodes {
   std::map<NodeId, double> failing_rates_;  // At which nodes were last found slow.
   std::optional<SpeedTest> inquiry_;
   std::vector<HoldUp> inquired_;  // What began it.
-  Members opinions_asked_;        // About these, in this inquiry.
+  uint64_t longest_inquired_us_ = 0;
+  Members opinions_asked_;  // About these, in this inquiry.
   std::map<std::pair<Member, PathFault>, Filed> complaints_;
   std::map<NodeId, Return> returns_;
 };

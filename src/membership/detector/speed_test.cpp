@@ -80,7 +80,7 @@ bool SpeedTest::is_survey_over() const {
     return tried == subjects.end() || tried->late_periods != 0 || periods >= plan_.prompt_periods;
   }
   if (std::ranges::all_of(subjects, &Subject::is_prompt))
-    return periods >= (plan_.tried ? 1 : kLeastSurveyPeriods);
+    return periods >= (plan_.tried || plan_.is_routine ? 1 : kLeastSurveyPeriods);
   const bool found_one = std::ranges::any_of(subjects, &Subject::is_late);
   return periods >= (found_one ? DelaySurvey::kPeriodsJudged : kMostSurveyPeriods);
 }
@@ -239,7 +239,7 @@ void SpeedTest::on_trial_over(const Effort& effort) {
 
 Time SpeedTest::tick(bool may_try) {
   if (step_ == Step::kSurvey) {
-    const Time next = survey_.tick();
+    const Time next = survey_.tick(plan_.is_routine && !survey_.has_late_period());
     if (!is_survey_over()) return next;
     end_survey();
   }

@@ -36,6 +36,7 @@ class SpeedTest {
     std::optional<HoldUp> tried;  // The one that gets step 2.
     uint32_t prompt_periods = 0;  // For a return: `tried` must be prompt in so many. Else zero.
     double failing_rate = 0;      // For a return: its bytes a second when this rank found it slow.
+    bool is_routine = false;      // The survey is short and sparse, unless it finds a node late.
   };
 
   SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed, Plan plan);
@@ -48,6 +49,10 @@ class SpeedTest {
 
   [[nodiscard]] const Plan& plan() const { return plan_; }
   [[nodiscard]] bool is_trying() const { return trial_.has_value(); }
+  // Whether the survey has given no reason to doubt any node.
+  [[nodiscard]] bool found_all_prompt() const {
+    return !survey_.has_late_period() && survey_.often_late() == nullptr;
+  }
   // Those that have been late for long enough to be worth another node's opinion.
   [[nodiscard]] Members likely_slow() const;
 
