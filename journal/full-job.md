@@ -130,3 +130,8 @@ so ranks now draw most blocks from counters, as in the audit.
 
 The questions are those of the last section, and one more: do machines of 4 cores carry as much for each core as those of 2? Those of 8 did not.
 But 1,000 machines take 11 minutes to start, which is over a third of all the machine time there is, and 500 take 6. So the first run has 32 machines of 4 cores.
+
+**All five promises were kept, but a small call stalled for 2.15 s,** when the chassis returned, and one for 2.13 s beside the starved machine.
+These machines carried more for each core, not less: 128 GB were stored in 73 s, and the bursts took 4.2 and 6.8 s. Their processors may also have been faster.
+
+The next question is where a call waits when a chassis returns. A run of one minute on the same shape prints the state of each slow call.

@@ -14,6 +14,7 @@ using core::Op;
 
 constexpr size_t kMostInFlight = 4096;
 constexpr Duration kRetryPause = 10ms;
+constexpr Duration kNotableStall = 1500ms;
 constexpr Duration kSettlePatience = 30s;
 
 Call to_public(const core::Call& call) {
@@ -183,7 +184,13 @@ void Caller::measure(const Pending& pending, const Response& response) {
   if (call.op == Op::kWait) return;
   tick.stall = std::max(tick.stall, response.end - pending.first_begin);
   if (is_small) {
-    tick.small_stall = std::max(tick.small_stall, response.end - pending.first_begin);
+    const Duration stall = response.end - pending.first_begin;
+    // A sampled history seldom holds the call that fails a run.
+    if (plan_.sample > 1 && stall > kNotableStall && tick.small_stall <= kNotableStall) {
+      fmt::print(stderr, "holdfast: {} stalled for {}: {}\n", call.key, to_text(stall),
+                 describe({{}, pending.request, response}));
+    }
+    tick.small_stall = std::max(tick.small_stall, stall);
     tick.latencies.add(response.end - pending.operation.due);
   } else {
     // A block's call is never dropped for being late, so the time before its first try counts.
