@@ -607,3 +607,5 @@ Numbers are not consecutive. All testers were models.
 | [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
 | [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |
+| [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
+| [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |

@@ -330,8 +330,8 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
       answer(asker, GuestOutcome{number, std::move(outcome)});
     }
   };
-  auto group =
-      std::make_shared<PendingCalls::Group>(PendingCalls::Group{.done = done, .is_machines = true});
+  auto group = std::make_shared<PendingCalls::Group>(
+      PendingCalls::Group{.done = done, .guest = guest.get(), .is_machines = true});
   if (asked.request.wants_not_yet) {
     group->on_timeout_foreseen = [this, number, weak = std::weak_ptr(guest)] {
       if (const ClientPtr asker = weak.lock()) answer(asker, GuestNotYet{number});

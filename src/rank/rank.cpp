@@ -123,6 +123,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
       const GuestPlace place = decode_value<GuestPlace>(call.value).value_or(GuestPlace{});
       return complete(id, {.value = encode_value(home_rank(peer_->view(), place))});
     }
+    call.is_alone = call.is_alone || calls.has_small_share(id);
     peer_->submit(id, std::move(call), waited);
   }
 

@@ -9,6 +9,7 @@
 
 #include "base/shrink.h"
 #include "flow/deadlines.h"
+#include "runtime/call_shares.h"
 #include "runtime/late_outcomes.h"
 #include "wire/answer_part.h"
 #include "wire/call.h"
@@ -36,6 +37,7 @@ class PendingCalls {
   struct Group {
     Done done;
     const void* owner = nullptr;
+    const void* guest = nullptr;  // If they are not this process's own.
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
     bool is_machines = false;  // Its `done` is part of the machine, and no caller's.
@@ -69,10 +71,20 @@ class PendingCalls {
              Time overdue = kNever) {
     const Busy busy(*this);
     const void* owner = group->owner;
+    const void* guest = group->guest;
     shrink_if_sparse(calls_);
     calls_.emplace(++last_id_, Entry{std::move(group), index, charge, overdue, op});
     if (op == Op::kWait) waits_.emplace(owner, last_id_);
+    if (op != Op::kWait) shares_.add(guest);
     return last_id_;
+  }
+
+  // Whether the call's process has far fewer under way than the others that this one serves.
+  [[nodiscard]] bool has_small_share(CallId id) const {
+    if (!shares_.has_guests()) return false;
+    const auto found = calls_.find(id);
+    return found != calls_.end() && found->second.group &&
+           shares_.is_small(found->second.group->guest);
   }
 
   // Does nothing for a call that has ended.
@@ -158,6 +170,7 @@ class PendingCalls {
 
   void tell(CallId id, const Entry& entry, Outcome&& outcome) {
     if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
+    if (entry.op != Op::kWait) shares_.remove(entry.group->guest);
     refund(*entry.group, entry.charge);
     const Busy busy(*this, !entry.group->is_machines);
     entry.group->done(entry.index, std::move(outcome));
@@ -183,6 +196,7 @@ class PendingCalls {
   absl::flat_hash_map<CallId, Entry> calls_;
   absl::btree_set<std::pair<const void*, CallId>> waits_;  // By owner.
   std::array<uint64_t, kAccounts> accounts_{};
+  CallShares shares_;
   LateOutcomes late_;
 };
 
