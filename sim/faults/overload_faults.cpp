@@ -11,6 +11,7 @@ namespace {
 constexpr Span kPromisedCalm = 2s;
 constexpr Span kVerdictInFlight = 1s;
 constexpr Span kLongestReturn = 10s;  // Of a slow node, once the job is calm.
+constexpr Span kProbation = 20s;      // Of one that was mended before it could be tested again.
 constexpr double kLightCallsPerSecond = 50;
 // These keep a seed cheap, and its data few enough to be repaired over narrow links.
 constexpr double kMostCalls = 2000;
@@ -103,6 +104,7 @@ void OverloadFaults::plan_slow_links() {
 // A node with under half the speed of most others is not healthy, for as long as that lasts.
 void OverloadFaults::allow_one_suspension(const Ranks& slow, Span length) {
   slow_ = slow;
+  probation_ends_ = cluster_.now() + length + kVerdictInFlight + kProbation;
   cluster_.agenda().after(length + kVerdictInFlight, [this, before = survey_.suspensions()] {
     allowed_suspensions_ = std::ranges::count_if(
         slow_, [&](Rank rank) { return survey_.suspensions()[rank.value] > before[rank.value]; });
@@ -136,7 +138,8 @@ void OverloadFaults::demand_no_harm() {
   }
   const bool calm = light_.await_calm(cluster_.now(), kPromisedCalm).has_value();
   const auto are_all_up = [this] { return cluster_.view().suspended().empty(); };
-  cluster_.agenda().run_until(are_all_up, kLongestReturn);
+  cluster_.agenda().run_until(are_all_up,
+                              std::max(kLongestReturn, probation_ends_ - cluster_.now()));
   light_.set_rate(0);
 
   const std::vector<uint32_t>& suspensions = survey_.suspensions();

@@ -39,7 +39,8 @@ class OverloadFaults {
   std::deque<harness::Workload> workloads_;
   std::deque<Flood> floods_;
   uint64_t writes_ = 0;
-  Ranks slow_;  // Their nodes were given under half the speed of another.
+  Ranks slow_;                // Their nodes were given under half the speed of another.
+  Instant probation_ends_{};  // Theirs, at the latest.
   int64_t allowed_suspensions_ = 0;
   bool stopped_ = false;
 };
