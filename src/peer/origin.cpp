@@ -26,6 +26,13 @@ size_t most_pending(const Call& call) {
   return call.op != Op::kWait && is_patient(call.retry_for) ? SIZE_MAX : kMaxPending;
 }
 
+// How much sooner than its origin a primary gives up on a write, for that to be heard in time. The
+// request and its cancellation may each meet a queue. A large block needs the time for its bytes.
+Duration way_back_of(const Call& call, bool has_grace, const Context& context) {
+  const int queues = call.value.size() <= kMostLoggedBytes ? 2 : 0;
+  return (has_grace ? kWriteGrace : kWayBack) + slack_for(queues, context.slack());
+}
+
 // A parting rank still takes a guest's write, which can be settled through another.
 bool is_too_late(const Call& call, const Context& context) {
   return context.closed() || (context.is_parting && is_write(call.op) && !call.author);
@@ -265,7 +272,7 @@ void Origin::send(uint64_t number, Pending& pending) {
     request.epoch = view.epoch();
     request.released = open_writes_.lower_bound({pending.range, 0})->second;
     if (request.expires != kNever) {
-      request.expires -= std::min(pending.has_grace() ? kWriteGrace : kWayBack,
+      request.expires -= std::min(way_back_of(call, pending.has_grace(), context_),
                                   (request.expires - context_.now) / 2);
     }
   }

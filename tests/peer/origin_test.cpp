@@ -94,7 +94,9 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
 
  private:
   void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
-    sent_.push_back(std::get<Request>(envelope.message));
+    const auto* transfer = std::get_if<TransferMessage>(&envelope.message);
+    sent_.push_back(transfer != nullptr ? std::get<Request>(std::get<Offer>(*transfer).carrier)
+                                        : std::get<Request>(envelope.message));
   }
   void complete(CallId /*call*/, Outcome&& outcome) override {
     ends_.push_back(outcome.status);
@@ -206,6 +208,31 @@ TEST_F(Unanswered, AQueueBehindAnOutageIsToldFromOneThatMoves) {
   EXPECT_TRUE(intake().is_unanswered);
   answer(take_sent());
   EXPECT_FALSE(intake().is_unanswered);
+}
+
+TEST_F(Unanswered, SlowAnswersMakeAPrimaryGiveUpSoonerOnAllButLargeBlocks) {
+  const auto time_given = [&](std::string key, size_t bytes) {
+    submit({Op::kPut, remote_key(std::move(key)), Value::hollow("", bytes)});
+    const std::vector<Request> sent = take_sent();
+    answer(sent);
+    return sent.at(0).time_left.span;
+  };
+  EXPECT_EQ(time_given("a", 100), kCallDeadline);
+  hear_slow_answer(120ms);  // Of which 20 are ordinary.
+  EXPECT_EQ(time_given("b", 100), kCallDeadline - 200ms);
+  EXPECT_EQ(time_given("c", 1'000'000), kCallDeadline);
+}
+
+TEST_F(Unanswered, SlowAnswersKeepAMediumValueOutOfTheLogThoughTheWindowHasRoom) {
+  const auto goes_as_block = [&] {
+    submit({Op::kPut, remote_key(), Value::hollow("", 40'000)});
+    const std::vector<Request> sent = take_sent();
+    answer(sent);
+    return sent.at(0).path.credit == 0;
+  };
+  EXPECT_FALSE(goes_as_block());
+  hear_slow_answer(120ms);
+  EXPECT_TRUE(goes_as_block());
 }
 
 TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {
