@@ -17,6 +17,7 @@ NEW_USERS = 0x10000000
 RESET = "tcp flags & rst == 0 reject with tcp reset"
 SOME_RESET = "numgen random mod 100 < 2 " + RESET
 SOME_LOST = "numgen random mod 100 < 10 drop"
+MANY_LOST = "numgen random mod 100 < 30 drop"
 LARGE_LOST = "meta length > 20000 numgen random mod 100 < 40 drop"
 # One bucket serves all the nodes of a rule, as a switch that is short of capacity would.
 CONGESTED = "limit rate over 4000/second burst 100 packets drop"
@@ -27,15 +28,17 @@ class NoNamespace(Exception):
     """This machine does not let us cut cables."""
 
 
-def _run(program: str, *arguments: str, text: str = "") -> None:
+def _run(program: str, *arguments: str, text: str = "", prefix: Iterable[str] = ()) -> None:
     path = shutil.which(program, path=SEARCH_PATH)
     if path is None:
         raise NoNamespace(f"{program} is missing; install iproute2 and nftables")
-    subprocess.run([path, *arguments], input=text, text=True, check=True)
+    subprocess.run([*prefix, path, *arguments], input=text, text=True, check=True)
 
 
 class Cables:
     """Making one moves this process, and the ranks that it starts later, to a new namespace."""
+
+    _hook = "input"
 
     def __init__(self) -> None:
         user, group = os.geteuid(), os.getegid()
@@ -47,13 +50,18 @@ class Cables:
             Path("/proc/self/gid_map").write_text(f"0 {group} 1")
         _run("ip", "link", "set", "lo", "up")
         self._nft("add table ip cuts")
-        self._nft("add chain ip cuts arriving { type filter hook input priority 0; }")
+        self._nft(f"add chain ip cuts arriving {{ type filter hook {self._hook} priority 0; }}")
+
+    def _address_of(self, node: int) -> str:
+        return address_of(node)
 
     def _nft(self, *rules: str) -> None:
         _run("nft", "-f", "-", text="\n".join(rules) + "\n")
 
     def _rule(self, senders: Iterable[int], receivers: Iterable[int], fate: str = "drop") -> str:
-        sources, targets = (", ".join(map(address_of, nodes)) for nodes in (senders, receivers))
+        sources, targets = (
+            ", ".join(map(self._address_of, nodes)) for nodes in (senders, receivers)
+        )
         return f"add rule ip cuts arriving ip saddr {{ {sources} }} ip daddr {{ {targets} }} {fate}"
 
     def cut_one_way(self, senders: list[int], receivers: list[int], fate: str = "drop") -> None:
@@ -94,3 +102,54 @@ class Cables:
 
     def unshape(self) -> None:
         _run("tc", "qdisc", "delete", "dev", "lo", "root")
+
+
+class Ports(Cables):
+    """Gives each node a network card, on a router. The store judges a node's speed by the counters
+    of its card, which on the loopback would count the whole job."""
+
+    _hook = "forward"
+
+    def __init__(self, nodes: int, megabits: int) -> None:
+        super().__init__()
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        self.hosts: list[tuple[str, list[str]]] = []
+        for node in range(nodes):
+            space, address = _new_namespace(), self._address_of(node)
+            self.hosts.append((address, ["nsenter", f"--net={space}"]))
+            # Each packet is then lost or kept by itself.
+            card = "mtu 9000 gso_max_segs 1"
+            here = [
+                f"link add port{node} {card} up type veth peer name eth0 {card} netns {space}",
+                f"address add 10.77.{node}.1/24 dev port{node}",
+            ]
+            there = [
+                "link set lo up",
+                "link set eth0 up",
+                f"address add {address}/24 dev eth0",
+                f"route add default via 10.77.{node}.1",
+            ]
+            _run("ip", "-batch", "-", text="\n".join(here) + "\n")
+            _run("ip", "-batch", "-", text="\n".join(there) + "\n", prefix=self.hosts[node][1])
+            self.narrow(node, megabits)
+
+    def _address_of(self, node: int) -> str:
+        return f"10.77.{node}.2"
+
+    def narrow(self, node: int, megabits: float, queue_ms: int = 20) -> None:
+        """Sets the node's rate, each way."""
+        limit = f"root tbf rate {int(megabits * 1000)}kbit burst 64k latency {queue_ms}ms".split()
+        _run("tc", "qdisc", "replace", "dev", f"port{node}", *limit)
+        _run("tc", "qdisc", "replace", "dev", "eth0", *limit, prefix=self.hosts[node][1])
+
+
+def _new_namespace() -> str:
+    """Its path. It lasts as long as this process."""
+    libc, own = ctypes.CDLL(None, use_errno=True), "/proc/thread-self/ns/net"
+    home = os.open(own, os.O_RDONLY)
+    failed = libc.unshare(NEW_NETWORK)
+    space = os.open(own, os.O_RDONLY)
+    if failed or libc.setns(home, NEW_NETWORK):
+        raise NoNamespace(f"no network namespace: {os.strerror(ctypes.get_errno())}")
+    os.close(home)
+    return f"/proc/{os.getpid()}/fd/{space}"

@@ -37,6 +37,8 @@ class Shape:
     # Further HOLDFAST_* variables, without the prefix.
     settings: dict[str, str] = field(default_factory=dict)
     more_in_first_domain: int = 0
+    # Each node's address, and the words that run a command there. Otherwise all share the loopback.
+    hosts: list[tuple[str, list[str]]] = field(default_factory=list)
 
     def domain_of(self, node: int) -> int:
         return max(0, node - self.more_in_first_domain) // self.nodes_per_domain
@@ -85,13 +87,14 @@ class Job:
         for rank in ranks:
             node = rank // self.shape.ranks_per_node if spare is None else spare
             name = f"{self.folder.name[0]}{rank}-{len(self._lives)}"
+            address, prefix = self.shape.hosts[node] if self.shape.hosts else (address_of(node), [])
             settings = {
                 "DIR": self.folder / "meeting",
                 "RANK": rank,
                 "SIZE": self.size,
                 "NODE": f"node{node}",
                 "DOMAIN": f"chassis{self.shape.domain_of(node)}",
-                "ADDRESS": address_of(node),
+                "ADDRESS": address,
                 "MEMORY": f"{self.shape.memory_mib}MiB",
                 **self.shape.settings,
             }
@@ -104,7 +107,7 @@ class Job:
             program = [sys.executable, "-B", str(Path(__file__).with_name("rank.py"))]
             with open(f"{base}.out", "wb") as out, open(f"{base}.err", "wb") as err:
                 child = subprocess.Popen(
-                    [*program, f"{base}.calls", name, str(theirs)],
+                    [*prefix, *program, f"{base}.calls", name, str(theirs)],
                     stdin=subprocess.PIPE,
                     stdout=out,
                     stderr=err,

@@ -85,6 +85,10 @@ class Trial:
         if not holds:
             self.breaches.append(otherwise)
 
+    def note_longest(self, what: str, began: float) -> None:
+        name = f"ms of the longest {what}"
+        self.reached[name] = max(self.reached[name], int(1000 * (time.monotonic() - began)))
+
     def others(self, nodes: Iterable[int]) -> list[int]:
         return sorted(set(range(self.job.shape.nodes)) - set(nodes))
 

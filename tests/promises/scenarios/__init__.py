@@ -25,7 +25,9 @@ from . import (
     rounds,
     series,
     snapshots,
+    turns,
     walks,
+    weak_nodes,
 )
 
 __all__ = [
@@ -52,5 +54,7 @@ __all__ = [
     "rounds",
     "series",
     "snapshots",
+    "turns",
     "walks",
+    "weak_nodes",
 ]
