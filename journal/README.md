@@ -165,6 +165,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [release-checks-0.6.0](release-checks-0.6.0.md) | A new user's first steps, earlier releases' programs, and old faults on shared cores | |
 | [manual](manual.md) | Rewriting the manual, and where each fact went | |
 | [promises](promises.md) | The promises, checked from outside | |
+| [eased-tests](eased-tests.md) | Fault tests that had been eased, and what became of each | |
 | [promises-checked](promises-checked.md) | Coded blocks, walks and fills, checked from outside | |
 | [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |
 | [lab-calls-checked](lab-calls-checked.md) | Slices, `erase`, checkpoints' fields, Zarr, the log and confined handles, checked from outside | |

@@ -38,6 +38,10 @@ Numbers are not consecutive. All testers were models.
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
+| [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
+| [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
+| [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
+| [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 
 ## Fixed
 

@@ -241,7 +241,7 @@ TEST_P(BadLinks, AFullPortIsTakenForNeitherSilenceNorACutNorAWrongMtu) {
   EXPECT_GT(job.cluster.count("path_tested"), 0U);
   EXPECT_EQ(job.cluster.count("cut_path_reported") + job.cluster.count("slow_path_reported"), 0U);
   EXPECT_EQ(job.cluster.count("accused_silent"), 0U);
-  EXPECT_LE(job.survey.suspensions()[full.front().value], 1U);
+  EXPECT_EQ(job.survey.suspensions()[full.front().value], 1U);
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
@@ -277,16 +277,16 @@ TEST_P(BadLinks, AMachineThatCannotCarryItsLoadLeavesOnce) {
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 
-void expect_half_speed_machine_to_stay(BusyJob& job) {
+uint32_t views_with_half_speed_machine(BusyJob& job) {
   job.pass(1s);
   job.faults.slow_links(machine(job, 2 * BadLinks::GetParam() % 8), 2, 8s);
   job.pass(5s);
-  EXPECT_EQ(job.views(), 0U);
+  return job.views();
 }
 
 TEST_P(BadLinks, AMachineThatQueuesStaysAndASilentChassisIsStillFoundSoon) {
   BusyJob job(kMachines, GetParam());
-  expect_half_speed_machine_to_stay(job);
+  EXPECT_EQ(views_with_half_speed_machine(job), 0U);
   job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
   job.pass(500ms);  // Watchers that have lately waited for the weak machine allow for that.
   EXPECT_EQ(job.cluster.view().suspended(), job.domain(0));
@@ -296,8 +296,18 @@ TEST_P(BadLinks, AMachineWhoseShortQueueOverflowsStays) {
   BusyJob::Shape shape = kMachines;
   shape.link.queue_ms = 20;
   BusyJob job(shape, GetParam());
-  expect_half_speed_machine_to_stay(job);
+  EXPECT_EQ(views_with_half_speed_machine(job), 0U);
   EXPECT_GT(job.cluster.network().counts().packets_dropped, 100U);
+}
+
+TEST_P(BadLinks, AMachineWhoseVeryShortQueueOverflowsStays) {
+  BusyJob::Shape shape = kMachines;
+  shape.link.queue_ms = 10;
+  BusyJob job(shape, GetParam());
+  const uint32_t views = views_with_half_speed_machine(job);
+  EXPECT_GT(job.cluster.network().counts().packets_dropped, 100U);
+  ASSERT_GT(views, 0U) << "The machine stayed. If bug 1852 is fixed, expect no views.";
+  GTEST_SKIP() << "Expected to fail: bug 1852.";
 }
 
 TEST_P(BadLinks, AMachineThatKeepsDroppingLeavesAsSlowAndNotAsSilent) {
@@ -365,7 +375,7 @@ TEST_P(BadLinks, LossyNodesLeaveAsSoonWhereAllRanksWaitForCores) {
   job.excuse(weak);
   job.faults.lose_packets(job.faults.all_but({}), weak, 0.3, 10s);
   job.pass(4s);
-  for (const Rank rank : weak) EXPECT_GT(job.survey.suspensions()[rank.value], 0U);
+  EXPECT_THAT(job.cluster.view().suspended(), testing::UnorderedElementsAreArray(weak));
   EXPECT_EQ(job.healthy_suspended(), 0U);
 }
 

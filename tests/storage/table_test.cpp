@@ -264,7 +264,8 @@ TEST(Table, TakesLittleMoreMemoryThanItCountsWhenErasedValuesLeaveGapsThatNoneFi
         table.store(key_of(rows), 1, Value::copy_of(std::string(size, static_cast<char>(rows))));
       }
     }
-    EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 9) << first_size;
+    EXPECT_LE(resident_bytes(), before + kBudget + kBudget / 8 - (size_t{1600} << 10))
+        << first_size;
     table.walk(0, [](uint64_t, const Row& row) {
       EXPECT_TRUE(row.value().intact()) << row.key();
       return true;

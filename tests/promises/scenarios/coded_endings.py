@@ -20,6 +20,7 @@ from .coded import (
     stocked_job,
     with_settings,
 )
+from .exits import fail_in_trouble
 
 
 def _send_away(trial: Trial, nodes: list[int], way: str) -> None:
@@ -74,27 +75,35 @@ def coded_dwindling(trial: Trial) -> None:
     end_without_leaks(trial)
 
 
-@scenario
-def coded_errors_in_trouble(trial: Trial) -> None:
-    """10 of 16 ranks exit with an error, while the others are paused, cut off or slow."""
+def _exit_in_trouble(trial: Trial, troubles: list[str]) -> None:
     cables = Cables()
     job = stocked_job(trial, Shape(16, 4), steps_a_second=20)
     leavers = trial.dice.sample(range(16), 10)
-    stayers, trouble = trial.others(leavers), trial.dice.choice(["pause", "drop", RESET, "slow"])
+    stayers, trouble = trial.others(leavers), trial.dice.choice(troubles)
     job.ask(leavers, "rest", seconds=5)
-    cables.shape(16, 10 if trouble == "slow" else 100)
-    job.pause(stayers if trouble == "pause" else [])
-    if trouble in ("drop", RESET):
-        cables.cut(stayers, leavers, trouble)
-    trial.nap(0, 0.6)
-    job.order_exit(leavers, code=3)
-    trial.nap(8)
-    cables.mend()
-    job.resume(stayers if trouble == "pause" else [])
-    cables.unshape()
+    cables.shape(16, 10 if trouble in ("slow", "slow for good") else 100)
+    fail_in_trouble(trial, cables, leavers, stayers, trouble)
+    if trouble == "slow":
+        for node in range(16):
+            cables.narrow(node, 100)
+    began = time.monotonic()
     job.dismiss(leavers, seconds=60)
+    trial.note_longest("rest of the hand-over", began)
+    cables.unshape()
     trial.demand_recovery()
     end_without_leaks(trial)
+
+
+@scenario
+def coded_errors_in_trouble(trial: Trial) -> None:
+    """10 of 16 ranks exit with an error, while the others are paused, cut off or slow."""
+    _exit_in_trouble(trial, ["pause", "drop", RESET, "slow"])
+
+
+@scenario
+def slow_hand_over(trial: Trial) -> None:
+    """10 of 16 ranks exit with an error, on links that stay at 10 Mbit/s."""
+    _exit_in_trouble(trial, ["slow for good"])
 
 
 @scenario
@@ -164,16 +173,14 @@ def coded_snapshots(trial: Trial) -> None:
     restore(trial, job, paths[-1], trial.dice.choice(SHAPES[:5]))
 
 
-@scenario
-def coded_last_snapshot(trial: Trial) -> None:
-    """Ranks leave, fail or crash as the job closes. Its last snapshot has every write."""
+def _close_in_trouble(trial: Trial, megabits: list[int], speeds_up: bool) -> None:
     cables = Cables()
     shape, saves = trial.dice.choice(SHAPES[:5]), trial.folder / "saves"
     job = stocked_job(trial, with_settings(shape, SNAPSHOT_DIR=str(saves)))
     start_burst(job)
     trial.nap(2)
     trial.audit(list(job.alive))
-    cables.shape(shape.nodes, trial.dice.choice([8, 100]))
+    cables.shape(shape.nodes, trial.dice.choice(megabits))
     began = time.monotonic()
     way = trial.dice.choice(["close", "leave", "error"])
     trial.reached[f"half the ranks {way}"] += 1
@@ -183,10 +190,26 @@ def coded_last_snapshot(trial: Trial) -> None:
     job.tell(set(job.alive) - set(half), "close")
     trial.nap(0, trial.dice.choice([0.02, 1]))
     crash(job, [] if way == "error" else promised_loss(trial))
-    trial.nap(8)  # Longer than a failed rank waits before it may go.
-    cables.unshape()
+    if speeds_up:
+        trial.nap(8)  # Longer than a failed rank waits before it may go.
+        for node in range(shape.nodes):
+            cables.narrow(node, 100)
     job.await_answers(set(job.alive) - set(half))
     job.dismiss(job.alive)
+    trial.note_longest("close", began)
+    cables.unshape()
     path = str(max(each for each in Path(saves).glob("snapshot-*") if not each.suffix))
     job.record.calls.append(Call("snapshot", path, began, time.monotonic(), "ok"))
     restore(trial, job, path, shape)
+
+
+@scenario
+def coded_last_snapshot(trial: Trial) -> None:
+    """Ranks leave, fail or crash as the job closes. Its last snapshot has every write."""
+    _close_in_trouble(trial, [8, 100], speeds_up=True)
+
+
+@scenario
+def slow_last_snapshot(trial: Trial) -> None:
+    """Ranks leave, fail or crash as the job closes, on links that stay at 8 Mbit/s."""
+    _close_in_trouble(trial, [8], speeds_up=False)

@@ -9,6 +9,22 @@ from trial import EVERYTHING, Trial, scenario
 SMALL_CALLS: dict[str, float] = {**EVERYTHING, "block": 0}
 
 
+def fail_in_trouble(
+    trial: Trial, cables: Cables, leavers: list[int], stayers: list[int], trouble: str
+) -> None:
+    """The leavers exit with an error, while `trouble` may pause the stayers or cut them off."""
+    job = trial.job
+    if trouble == "pause":
+        job.pause(stayers)
+    elif trouble in ("drop", RESET):
+        cables.cut(stayers, leavers, trouble)
+    trial.nap(0, 0.6)
+    job.order_exit(leavers, code=3)
+    trial.nap(8)
+    cables.mend()
+    job.resume(stayers if trouble == "pause" else [])
+
+
 def _exit_in_trouble(trial: Trial, trouble: str) -> None:
     cables = Cables()
     job = trial.launch(Shape(nodes=12, nodes_per_domain=3, settings={"COPIES": "3"}))
@@ -18,15 +34,7 @@ def _exit_in_trouble(trial: Trial, trouble: str) -> None:
     leavers = trial.others(stayers)
     trial.nap(1)
     job.ask(leavers, "rest", seconds=5)
-    if trouble == "pause":
-        job.pause(stayers)
-    else:
-        cables.cut(stayers, leavers, trouble)
-    trial.nap(0, 0.6)
-    job.order_exit(leavers, code=3)
-    trial.nap(8)
-    cables.mend()
-    job.resume(stayers if trouble == "pause" else [])
+    fail_in_trouble(trial, cables, leavers, stayers, trouble)
     job.dismiss(leavers)
     trial.demand_recovery()
     trial.end()

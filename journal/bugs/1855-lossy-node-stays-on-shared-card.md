@@ -1,0 +1,8 @@
+# A lossy node can stay in if it shares its network card with healthy ones
+
+Rank: 3. Status: open. Test: the scenario `lossy_on_one_card`, which is too long for ctest.
+
+**How it shows.** All nodes use one loopback device, and one or two lose 30% of their packets beside a load of blocks. In five runs, the longest wait for a suspension was 4, 14, 28 and twice over 30 s.
+In the run that was read, about 8% of the job's calls failed meanwhile. No answer was wrong. A node of 10 Mbit/s also stayed, in two of two runs.
+
+**Cause.** Probably that a node's rate is read from its card's counters, which here count the whole job. With a card for each node, the same faults were found within 4.2 s.
