@@ -63,7 +63,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [slow-or-silent](slow-or-silent.md) | Telling a slow node from a silent one, and the brake on suspensions | [heard-by-nobody](heard-by-nobody.md): the brake |
 | [heard-by-nobody](heard-by-nobody.md) | Starved machines without a job-wide brake, and where a silent chassis's stall goes | |
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
-| [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | |
+| [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | [starved-machines](starved-machines.md): processors |
+| [starved-machines](starved-machines.md) | Telling a machine that other programs starve from one that the job fills | |
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |

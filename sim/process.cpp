@@ -65,7 +65,13 @@ Activity Process::activity(const Address& /*address*/) {
   Activity activity = network().activity_of(node_);
   activity.clock_us = stamp_of(now_);
   activity.ran_us = traffic_.busy / 1us;
+  if (is_starved_) activity.queued_us = time_paused_ / 1us;
   return activity;
+}
+
+ProcessorUse Process::processor_use() {
+  return {
+      .scope = 1, .all = stamp_of(now_), .programs = static_cast<uint64_t>(taken_by_others_ / 1us)};
 }
 
 bool Process::is_kept_waiting(Member mate) const {
@@ -362,6 +368,7 @@ void Process::resume() {
   rebase_clock();
   clock_stopped_ = false;
   time_paused_ += agenda_.now() - paused_at_;
+  taken_by_others_ += std::chrono::floor<Span>((agenda_.now() - paused_at_) * starved_by_others_);
   interleave_inbox();
   wake_by(agenda_.now());
 }

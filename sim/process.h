@@ -46,8 +46,12 @@ class Process final : Host, Transport, Sleeper {
   void power_on();  // The node is back, so connections to this dead process are refused.
   void pause(bool clock_stops);
   void resume();  // Pauses may overlap; each needs its own resume.
-  // Its pauses are waits for a processor, and its node's kernel says so.
-  void starve() { is_starved_ = true; }
+  // Its pauses are waits for a processor, and its node's kernel says so. Programs outside the job
+  // run for `by_others` of that time, and the job's other ranks for the rest.
+  void starve(double by_others = 0) {
+    is_starved_ = true;
+    starved_by_others_ = by_others;
+  }
   void set_clock_rate(double rate);
   void jump_clock(Span forward);
   [[nodiscard]] SystemMemory& memory() { return memory_; }
@@ -101,6 +105,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override;
+  ProcessorUse processor_use() override;
   [[nodiscard]] const Board* board_of(Member mate) const override;
   [[nodiscard]] bool is_kept_waiting(Member mate) const override;
   void complete(CallId call, Outcome&& outcome) override;
@@ -149,6 +154,8 @@ class Process final : Host, Transport, Sleeper {
   std::vector<std::byte> board_memory_;  // Its mates can still read it once it has ended.
   std::optional<Board> board_;
   bool is_starved_ = false;
+  double starved_by_others_ = 0;
+  Span taken_by_others_{};
   std::unique_ptr<Peer> peer_;
   std::unique_ptr<LinkPolicy> links_;
   Epoch epoch_;                    // The last that the cluster was told of,

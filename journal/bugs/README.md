@@ -613,3 +613,4 @@ Numbers are not consecutive. All testers were models.
 | [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
+| [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |

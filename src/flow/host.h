@@ -30,6 +30,8 @@ class Host {
   virtual SentByPeer take_sent_packets() { return {}; }
   // Of this rank, whose own address this is. It takes some microseconds.
   virtual Activity activity(const Address& /*address*/) { return {}; }
+  // Of this rank's machine, or empty if it cannot be told. It takes up to a millisecond or so.
+  virtual ProcessorUse processor_use() { return {}; }
   // This rank's, which outlives the protocol, and that of a rank of its node. Either may be null.
   virtual Board* own_board() { return nullptr; }
   [[nodiscard]] virtual const Board* board_of(Member /*mate*/) const { return nullptr; }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include "kademlia/walk_routes.h"
 #include "runtime/local_socket.h"
@@ -57,6 +58,27 @@ const Board* NodeBoards::of(Member mate) const {
 pid_t NodeBoards::process_of(Member mate) const {
   const auto found = boards_.find(mate);
   return found != boards_.end() && found->second.board.is_alive() ? found->second.process : 0;
+}
+
+std::vector<pid_t> NodeBoards::processes_on_machine(const View& view) {
+  const Layout& layout = view.layout();
+  const Rank self = identity_.self.rank;
+  auto known = std::exchange(on_machine_, {});
+  known[identity_.self] = getpid();
+  std::vector<pid_t> processes;
+  bool is_whole = true;
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    const bool is_here = layout.node_of(rank) == layout.node_of(self) ||
+                         view.state(rank).address.ip == view.state(self).address.ip;
+    if (!is_here) continue;
+    const Member member = view.member(rank);
+    pid_t process = std::max(known[member], process_of(member));
+    if (process == 0) process = process_at(connect_locally(name_of(member)));
+    on_machine_[member] = process;
+    if (process != 0) processes.push_back(process);
+    is_whole = is_whole && (process != 0 || !view.is_up(rank));
+  }
+  return is_whole ? processes : std::vector<pid_t>{};
 }
 
 void NodeBoards::review(const View& view) {

@@ -36,6 +36,9 @@ class NodeBoards : Watcher {
   [[nodiscard]] Board* own() { return own_ ? &own_->board : nullptr; }
   [[nodiscard]] const Board* of(Member mate) const;
   [[nodiscard]] pid_t process_of(Member mate) const;  // 0 if its board is missing or dead.
+  // The processes of the job's ranks on this machine, which may hold several nodes. Empty if that
+  // of a rank that is up cannot be told.
+  std::vector<pid_t> processes_on_machine(const View& view);
 
  private:
   struct Mapped {
@@ -61,6 +64,7 @@ class NodeBoards : Watcher {
   std::optional<LifeMark> life_;
   Descriptor listener_;
   absl::flat_hash_map<Member, Mapped> boards_;
+  absl::flat_hash_map<Member, pid_t> on_machine_;  // As last listed.
   std::vector<Member> mates_;
   size_t next_mate_ = 0;  // The earlier ones have been tried.
   std::vector<Fetch> fetches_;

@@ -26,6 +26,7 @@
 #include "runtime/links.h"
 #include "runtime/loop_endpoint.h"
 #include "runtime/process_state.h"
+#include "runtime/processor_gauge.h"
 #include "runtime/socket.h"
 #include "wire/codec.h"
 
@@ -203,6 +204,9 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   [[nodiscard]] Time last_heard(Member peer) const override { return links_->last_heard(peer); }
   SentByPeer take_sent_packets() override { return links_->take_sent_packets(); }
   Activity activity(const Address& address) override { return activity_.read(address); }
+  ProcessorUse processor_use() override {
+    return processors_.read([this] { return boards_->processes_on_machine(peer_->view()); });
+  }
   Board* own_board() override { return boards_->own(); }
   [[nodiscard]] const Board* board_of(Member mate) const override { return boards_->of(mate); }
   [[nodiscard]] bool is_kept_waiting(Member mate) const override {
@@ -313,6 +317,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   BlockPool::Drain drain_{BlockPool::shared(BlockPool::Use::kDense)};
   Time next_drain_;
   ActivityGauge activity_;
+  ProcessorGauge processors_;
   std::shared_ptr<LastRecord> record_ = std::make_shared<LastRecord>();
   bool stopping_ = false;
   std::atomic<Time> stop_by_ = kNever;

@@ -25,4 +25,14 @@ struct Activity {
   HOLDFAST_FIELDS(clock_us, in, out, mtu, ran_us, queued_us, sent, resent)
 };
 
+// Running totals, in the kernel's ticks, for the processors that the job may use on one machine.
+// Time that a virtual machine loses to its host is in none of them.
+struct ProcessorUse {
+  uint64_t scope = 0;  // Readings can be compared only if this is equal: it names what was counted.
+  uint64_t all = 0;
+  uint64_t programs = 0;  // In user mode. What the kernel does may be for the job.
+  uint64_t job = 0;       // The part of that in the processes of its ranks.
+  HOLDFAST_FIELDS(scope, all, programs, job)
+};
+
 }  // namespace holdfast::core

@@ -93,7 +93,8 @@ struct SpeedProbe {
   uint64_t stamp = 0;
   Value padding;
   std::optional<Activity> activity;
-  HOLDFAST_FIELDS(stamp, padding, activity)
+  std::optional<ProcessorUse> processors;  // An empty one in the probe asks for it.
+  HOLDFAST_FIELDS(stamp, padding, activity, processors)
 };
 
 // For how long a rank, or another of its node, has kept rounds and blocks waiting.

@@ -1,11 +1,13 @@
 #include "runtime/process_state.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "runtime/processor_gauge.h"
 #include "tests/support/checks.h"
 
 namespace holdfast::core {
@@ -36,6 +38,31 @@ TEST(ProcessState, OneThatSleepsOrIsUnknownIsNotRunnable) {
     EXPECT_TRUE(eventually([&] { return !has_runnable_thread(child); }));
   });
   EXPECT_FALSE(has_runnable_thread(0));
+}
+
+ProcessorUse use_by(const std::vector<pid_t>& job) {
+  return ProcessorGauge().read([&] { return job; });
+}
+
+TEST(ProcessorGauge, CountsEachOfTheJobsProcessesOnceAndNoOther) {
+  with_child_that_repeats(sched_getcpu, [](pid_t busy) {
+    with_child_that_repeats(pause, [&](pid_t idle) {
+      constexpr uint64_t kTicks = 5;
+      const ProcessorUse before = use_by({idle});
+      EXPECT_TRUE(eventually([&] {
+        return use_by({busy}).job >= kTicks && use_by({idle}).programs >= before.programs + kTicks;
+      }));
+      kill(busy, SIGSTOP);
+      waitpid(busy, nullptr, WUNTRACED);
+      EXPECT_EQ(use_by({busy, busy}).job, use_by({busy}).job);
+      const ProcessorUse after = use_by({idle});
+      EXPECT_LT(after.job, kTicks);
+      EXPECT_GT(after.all, before.all);
+      EXPECT_EQ(after.scope, before.scope);
+      EXPECT_NE(after.scope, use_by({idle, busy}).scope);
+    });
+  });
+  EXPECT_EQ(use_by({}).all, 0U);
 }
 
 }  // namespace

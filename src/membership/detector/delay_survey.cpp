@@ -19,11 +19,14 @@ Duration lower_median(std::vector<Duration> all) {
   return all[(all.size() - 1) / 2];
 }
 
+bool are_mostly_set(uint32_t periods) {
+  constexpr uint32_t kJudged = DelaySurvey::kPeriodsJudged;
+  return std::popcount(periods % (1U << kJudged)) + 1U >= kJudged;
+}
+
 }  // namespace
 
-bool DelaySurvey::Subject::was_mostly_late() const {
-  return std::popcount(late_periods % (1U << kPeriodsJudged)) + 1U >= kPeriodsJudged;
-}
+bool DelaySurvey::Subject::was_mostly_late() const { return are_mostly_set(late_periods); }
 
 DelaySurvey::DelaySurvey(const Context& context, const Members& panel, Duration longest_gap)
     : context_(context),
@@ -42,6 +45,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   if (had_timeout && subject->round_trip < kMostQueueDelay) ++subject->stalls;
   const Activity& latest = *answer.activity;
   const std::optional<Activity> previous = std::exchange(subject->reading, latest);
+  subject->processors.note(latest, answer.processors);
   // A late probe waited either before its reading or after it, and so made that span the longer.
   if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
     if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
@@ -93,13 +97,51 @@ std::vector<const DelaySurvey::Subject*> DelaySurvey::peers_of(Member who) const
   return peers;
 }
 
+bool DelaySurvey::holds_against_half_of_peers(
+    const Subject& subject, absl::FunctionRef<bool(const Subject& peer)> holds) const {
+  const auto peers = peers_of(subject.who);
+  const auto count =
+      std::ranges::count_if(peers, [&](const Subject* peer) { return holds(*peer); });
+  return count > 0 && 2 * count >= std::ssize(peers);
+}
+
+bool DelaySurvey::is_crowded_out(const Subject& subject) const {
+  return holds_against_half_of_peers(subject, [&](const Subject& peer) {
+    return subject.processors.is_offered_far_less_than(peer.processors) &&
+           subject.processors.is_left_less_than(peer.processors) &&
+           subject.summed_mean_waits > 2 * peer.summed_mean_waits;
+  });
+}
+
+bool DelaySurvey::is_starved(const Subject& subject) const {
+  return are_mostly_set(subject.short_periods) && is_crowded_out(subject);
+}
+
+bool DelaySurvey::would_be_starved(const Subject& subject) const {
+  return holds_against_half_of_peers(subject, [&](const Subject& peer) {
+    return subject.processors.is_offered_under_half_of(peer.processors) &&
+           subject.processors.is_left_less_than(peer.processors);
+  });
+}
+
 void DelaySurvey::end_period() {
-  for (Subject& each : subjects_) each.mean_wait = std::exchange(each.waited, {}) / rounds_;
+  for (Subject& each : subjects_) {
+    each.mean_wait = std::exchange(each.waited, {}) / rounds_;
+    each.summed_mean_waits += each.mean_wait;
+    each.processors.end_period();
+  }
   for (Subject& each : subjects_) {
     std::vector<Duration> waits;
     for (const Subject* peer : peers_of(each.who)) waits.push_back(peer->mean_wait);
     const bool was_late = !waits.empty() && is_far_later(each.mean_wait, lower_median(waits));
     each.late_periods = 2 * each.late_periods + (was_late ? 1 : 0);
+    const auto gets_less = [&](const Subject& peer) {
+      return each.processors.is_offered_far_less_than(peer.processors);
+    };
+    const bool was_short =
+        each.processors.is_bound() && holds_against_half_of_peers(each, gets_less);
+    each.short_periods = 2 * each.short_periods + (was_short ? 1 : 0);
+    if (was_short) watch_processors();
   }
   ++periods_;
   rounds_ = 0;
@@ -120,7 +162,9 @@ Time DelaySurvey::tick(bool is_sparse) {
     each.waited += waits.back();
     if (each.asked != kNever) continue;
     each.asked = now;
-    context_.send(each.who, SpeedProbe{stamp_of(now)});
+    SpeedProbe probe{stamp_of(now)};
+    if (watches_processors_) probe.processors.emplace();
+    context_.send(each.who, std::move(probe));
   }
   usual_wait_ = lower_median(waits);
   if (++rounds_ >= kLeastRoundsInPeriod && now >= period_began_ + kSurveyPeriod) end_period();

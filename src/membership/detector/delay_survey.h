@@ -1,10 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <vector>
 
 #include "membership/context.h"
-#include "membership/detector/effort.h"
+#include "membership/detector/processor_share.h"
 
 namespace holdfast::core {
 
@@ -26,6 +28,10 @@ class DelaySurvey {
     uint32_t stalls = 0;   // Answers that took one of TCP's timeouts, before one that met no queue.
     Duration mean_wait{};  // In the last period.
     Effort while_late;     // What it did while probes waited for it.
+    ProcessorShare processors;
+    // One bit for each period in which it mostly wanted a processor, and got far less than peers.
+    uint32_t short_periods = 0;
+    Duration summed_mean_waits{};
 
     bool has_dropped_onset = false;
     Time asked = kNever;  // Each has one probe under way at most.
@@ -55,6 +61,10 @@ class DelaySurvey {
   // A sparse survey leaves a longer gap after this round, if the network is quick.
   Time tick(bool is_sparse = false);
 
+  // Asks for the use of processors from now on. A survey begins that by itself once a node is
+  // short of processor time.
+  void watch_processors() { watches_processors_ = true; }
+
   [[nodiscard]] uint32_t periods() const { return periods_; }
   [[nodiscard]] const std::vector<Subject>& subjects() const { return subjects_; }
   [[nodiscard]] bool has_late_period() const;
@@ -62,8 +72,17 @@ class DelaySurvey {
   [[nodiscard]] const Subject* often_late() const;
   // Those that `who` is compared with: the others that are as far from this rank.
   [[nodiscard]] std::vector<const Subject*> peers_of(Member who) const;
+  // Whether programs outside the job keep it from a processor, and its answers show it.
+  [[nodiscard]] bool is_crowded_out(const Subject& subject) const;
+  // Whether that has lasted while it had work. It need not be late: the kernel lets a thread that
+  // has slept run soon, so a probe waits far less than work does.
+  [[nodiscard]] bool is_starved(const Subject& subject) const;
+  // The same for a suspended rank, which waits less as it has no work.
+  [[nodiscard]] bool would_be_starved(const Subject& subject) const;
 
  private:
+  [[nodiscard]] bool holds_against_half_of_peers(
+      const Subject& subject, absl::FunctionRef<bool(const Subject& peer)> holds) const;
   void end_period();
 
   const Context& context_;
@@ -75,6 +94,7 @@ class DelaySurvey {
   Time period_began_;
   uint32_t rounds_ = 0;  // In this period.
   uint32_t periods_ = 0;
+  bool watches_processors_ = false;
 };
 
 }  // namespace holdfast::core

@@ -90,6 +90,7 @@ void SlowNodes::on_probe(Member from, SpeedProbe&& probe) {
     if (probe.activity->clock_us == 0) probe.activity->clock_us = stamp_of(context_.now);
     probe.activity->sent = packets.all;
     probe.activity->resent = packets.lost;
+    if (probe.processors) probe.processors = context_.host.processor_use();
     return context_.send(from, std::move(probe));
   }
   lossy_nodes_.on_answer(from, probe);
@@ -229,6 +230,12 @@ void SlowNodes::complain(Member who, PathFault fault) {
   filed->second = {view.epoch(), context_.now + kComplaintHolds};
 }
 
+// A verdict has other nodes test, and they pass on their own. That must end once no work waits, or
+// the two ends of a slow path would have each other tested for ever.
+bool SlowNodes::shares_verdicts() const {
+  return context_.now < work_waited_at_ + 2 * kComplaintHolds;
+}
+
 void SlowNodes::end_inquiry() {
   for (const SpeedTest::Suspect& slow : inquiry_->slow()) {
     const auto cause = std::ranges::find(inquired_, slow.who, &HoldUp::by);
@@ -236,9 +243,7 @@ void SlowNodes::end_inquiry() {
         slow.wait == Duration::zero() || (cause != inquired_.end() && cause->blocks_us > 0);
     complain(slow.who, fault_of(slow, held_blocks));
     failing_rates_[node_of(slow.who)] = slow.effort.busier_way(0);
-    // A verdict has other nodes test, and they pass on their own. That must end once no work waits,
-    // or the two ends of a slow path would have each other tested for ever.
-    if (context_.now >= work_waited_at_ + 2 * kComplaintHolds) continue;
+    if (!shares_verdicts()) continue;
     HoldUp verdict{slow.who, kVerdictUs};
     if (held_blocks) {
       verdict.blocks_us = kVerdictUs;
@@ -288,6 +293,11 @@ Time SlowNodes::tick_inquiry() {
     opinions_asked_.push_back(who);
     ask_for_opinions({who, hold_ups_[node_of(who)].small_us, 0});
   }
+  for (const Member who : inquiry_->take_starved()) {
+    context_.count("starved_node_found");
+    complain(who, PathFault::kLate);
+    if (shares_verdicts()) ask_for_opinions({who, kVerdictUs});
+  }
   if (next == kNever) end_inquiry();
   return next;
 }
@@ -301,7 +311,7 @@ Time SlowNodes::tick_returns() {
     const Time due = asked.test->tick(!is_trying());
     next = std::min(next, due);
     if (due != kNever) continue;
-    asked.has_passed = asked.test->slow().empty();
+    asked.has_passed = asked.test->slow().empty() && asked.test->take_starved().empty();
     asked.test.reset();
     asked.holds_until = context_.now + (asked.has_passed ? kReturnResultHolds : Duration::zero());
     for (const Member who : asked.waiting) context_.send(who, SpeedReport{asked.has_passed});

@@ -65,6 +65,7 @@ class SlowNodes {
   void begin_inquiry(const std::vector<HoldUp>& worst, bool is_routine);
   void ask_for_opinions(const HoldUp& hold_up);
   void complain(Member who, PathFault fault);
+  [[nodiscard]] bool shares_verdicts() const;
   void end_inquiry();
   Time tick_inquiry();
   Time tick_returns();

@@ -47,7 +47,9 @@ SpeedTest::SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& 
       loss_(loss),
       peer_speed_(peer_speed),
       plan_(std::move(plan)),
-      survey_(context, plan_.panel, is_for_return() ? kLongestGapToReturn : kLongestGapToSuspend) {}
+      survey_(context, plan_.panel, is_for_return() ? kLongestGapToReturn : kLongestGapToSuspend) {
+  if (is_out_as_slow()) survey_.watch_processors();
+}
 
 void SpeedTest::on_answer(Member from, const SpeedProbe& answer) {
   if (answer.padding.size() == 0) {
@@ -60,6 +62,12 @@ void SpeedTest::on_answer(Member from, const SpeedProbe& answer) {
 void SpeedTest::on_broken(Member peer) {
   (recheck_ ? *recheck_ : survey_).on_broken(peer);
   if (trial_) trial_->on_broken(peer);
+}
+
+bool SpeedTest::found_all_prompt() const {
+  return !survey_.has_late_period() && survey_.often_late() == nullptr &&
+         std::ranges::none_of(survey_.subjects(),
+                              [&](const auto& each) { return is_starved(each); });
 }
 
 Members SpeedTest::likely_slow() const {
@@ -79,9 +87,15 @@ bool SpeedTest::is_survey_over() const {
     const auto tried = std::ranges::find(subjects, plan_.tried->by, &Subject::who);
     return tried == subjects.end() || tried->late_periods != 0 || periods >= plan_.prompt_periods;
   }
-  if (std::ranges::all_of(subjects, &Subject::is_prompt))
+  // The cause of a shortage is known one period after its first.
+  const auto may_be_starved = [&](const Subject& each) {
+    return each.short_periods == 1 || (each.short_periods % 4 != 0 && survey_.is_crowded_out(each));
+  };
+  if (std::ranges::all_of(subjects, &Subject::is_prompt) &&
+      std::ranges::none_of(subjects, may_be_starved))
     return periods >= (plan_.tried || plan_.is_routine ? 1 : kLeastSurveyPeriods);
-  const bool found_one = std::ranges::any_of(subjects, &Subject::is_late);
+  const bool found_one = std::ranges::any_of(
+      subjects, [&](const Subject& each) { return each.is_late() || is_starved(each); });
   return periods >= (found_one ? DelaySurvey::kPeriodsJudged : kMostSurveyPeriods);
 }
 
@@ -94,15 +108,26 @@ bool SpeedTest::is_worth_trying(const HoldUp& cause) const {
          kSlowByFactor * rate < peer_speed_.effort.quieter_way(0);
 }
 
-void SpeedTest::end_survey() {
-  if (!is_for_return()) {
-    if (const DelaySurvey::Subject* late = survey_.often_late()) {
-      plan_.tried = {late->who, 0, late->while_late.time_us(), late->while_late.bytes()};
-    }
-    if (plan_.tried && !is_worth_trying(*plan_.tried)) plan_.tried.reset();
+bool SpeedTest::is_starved(const DelaySurvey::Subject& subject) const {
+  if (!is_for_return()) return survey_.is_starved(subject);
+  return is_out_as_slow() && subject.who == plan_.tried->by && survey_.would_be_starved(subject);
+}
+
+void SpeedTest::choose_tried() {
+  if (const DelaySurvey::Subject* late = survey_.often_late()) {
+    plan_.tried = {late->who, 0, late->while_late.time_us(), late->while_late.bytes()};
   }
+  if (plan_.tried && !is_worth_trying(*plan_.tried)) plan_.tried.reset();
+}
+
+void SpeedTest::end_survey() {
+  if (!is_for_return()) choose_tried();
   bool wants_trial = false;
   for (const DelaySurvey::Subject& each : survey_.subjects()) {
+    if (is_starved(each)) {
+      starved_.push_back(each.who);
+      continue;
+    }
     const bool is_tried = plan_.tried && each.who == plan_.tried->by;
     const bool is_unlucky = 2 * each.late_answers < each.answers && loss_.is_widespread();
     if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late())) {

@@ -28,6 +28,8 @@ struct PeerSpeed {
 // 4. A late node must still be so, as all links may have recovered between the survey and the
 // trial.
 //
+// A late node whose processors other programs have taken is slow after step 1: see ProcessorShare.
+//
 // A suspended node takes the same test in order to return, but the doubt then counts against it.
 class SpeedTest {
  public:
@@ -50,9 +52,7 @@ class SpeedTest {
   [[nodiscard]] const Plan& plan() const { return plan_; }
   [[nodiscard]] bool is_trying() const { return trial_.has_value(); }
   // Whether the survey has given no reason to doubt any node.
-  [[nodiscard]] bool found_all_prompt() const {
-    return !survey_.has_late_period() && survey_.often_late() == nullptr;
-  }
+  [[nodiscard]] bool found_all_prompt() const;
   // Those that have been late for long enough to be worth another node's opinion.
   [[nodiscard]] Members likely_slow() const;
 
@@ -63,15 +63,22 @@ class SpeedTest {
     bool keeps_stalling = false;
     bool is_still_late = false;
   };
-  // Once the test is over, the slow nodes.
+  // Returns each starved node once, as soon as the survey is over.
+  Members take_starved() { return std::exchange(starved_, {}); }
+  // Once the test is over, the other slow nodes.
   [[nodiscard]] const std::vector<Suspect>& slow() const { return suspects_; }
 
  private:
   enum class Step : uint8_t { kSurvey, kSuspect, kControls, kRecheck, kOver };
 
   [[nodiscard]] bool is_for_return() const { return plan_.prompt_periods > 0; }
+  [[nodiscard]] bool is_out_as_slow() const {
+    return plan_.prompt_periods == DelaySurvey::kPeriodsJudged;
+  }
   [[nodiscard]] bool is_survey_over() const;
   [[nodiscard]] bool is_worth_trying(const HoldUp& cause) const;
+  [[nodiscard]] bool is_starved(const DelaySurvey::Subject& subject) const;
+  void choose_tried();
   void end_survey();
   void choose_controls(Member suspect);
   [[nodiscard]] bool knows_peer_speed() const;
@@ -90,6 +97,7 @@ class SpeedTest {
   DelaySurvey survey_;
   std::optional<DelaySurvey> recheck_;
   std::optional<RateTrial> trial_;
+  Members starved_;
   std::vector<Suspect> suspects_;
   Members controls_;            // Those yet to be tried, the next one last.
   size_t faster_controls_ = 0;  // Of those tried for a return: far faster than the suspect,

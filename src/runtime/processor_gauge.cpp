@@ -1,0 +1,68 @@
+#include "runtime/processor_gauge.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <array>
+#include <numeric>
+#include <optional>
+#include <set>
+
+#include "runtime/clock.h"
+#include "runtime/process_state.h"
+
+namespace holdfast::core {
+namespace {
+
+// A reading opens a file for each process, and many nodes may be asking.
+constexpr Duration kProcessorUseStaysFresh = std::chrono::milliseconds(250);
+
+std::optional<uint64_t> user_ticks_of(pid_t process) {
+  constexpr int kFieldsBeforeUserTime = 11;  // After the name, which may contain spaces.
+  const std::string stat = proc_file(fmt::format("/proc/{}/stat", process).c_str()).str();
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int field = 0; field < kFieldsBeforeUserTime; ++field) fields >> skipped;
+  uint64_t ticks = 0;
+  return fields >> ticks ? std::optional(ticks) : std::nullopt;
+}
+
+void add_ticks_of(const cpu_set_t& processors, ProcessorUse& use) {
+  std::istringstream lines = proc_file("/proc/stat");
+  std::string line;
+  std::getline(lines, line);  // The sum for all processors.
+  while (std::getline(lines, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    size_t processor = 0;
+    std::array<uint64_t, 7> ticks{};  // User, nice, system, idle, iowait, irq and softirq.
+    fields >> processor;
+    for (uint64_t& each : ticks) fields >> each;
+    if (!fields || !CPU_ISSET(processor, &processors)) continue;
+    use.all += std::reduce(ticks.begin(), ticks.end());
+    use.programs += ticks[0] + ticks[1];
+  }
+}
+
+}  // namespace
+
+ProcessorUse ProcessorGauge::read(absl::FunctionRef<std::vector<pid_t>()> job) {
+  if (read_clock() < read_at_ + kProcessorUseStaysFresh) return last_;
+  last_ = {};
+  cpu_set_t processors{};
+  const std::vector<pid_t> listed = job();
+  // One process may run several ranks.
+  for (const pid_t process : std::set(listed.begin(), listed.end())) {
+    cpu_set_t allowed{};
+    const std::optional<uint64_t> ticks = user_ticks_of(process);
+    if (!ticks || sched_getaffinity(process, sizeof allowed, &allowed) != 0) continue;
+    CPU_OR(&processors, &processors, &allowed);
+    last_.job += *ticks;
+    last_.scope += static_cast<uint64_t>(process) * CPU_SETSIZE;
+  }
+  last_.scope += CPU_COUNT(&processors);
+  add_ticks_of(processors, last_);
+  read_at_ = read_clock();
+  return last_;
+}
+
+}  // namespace holdfast::core
