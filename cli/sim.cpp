@@ -62,7 +62,7 @@ void print_json(const sim::SearchResult& result) {
       {"seeds", result.seeds},         {"simulated_seconds", result.total.seconds},
       {"faults", result.total.faults}, {"calls", result.total.calls},
       {"errors", result.total.errors}, {"rare_paths", result.total.rare_paths},
-      {"failures", result.failures}};
+      {"failures", result.failures},   {"seeds_reaching", result.seeds_reaching}};
   fmt::print("{}\n", report.dump(2));
 }
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kCallsOfSecondLife = 200;
 
-// One seed's run. It watches the cluster only to take the digest.
+// One seed's run. It watches the cluster only to take the digest and to count.
 class Trial final : Observer {
  public:
   Trial(uint64_t seed, bool overload_alone)
@@ -55,6 +55,7 @@ class Trial final : Observer {
     for (const Process& process : cluster_.processes()) {
       const Stats stats = process.stats();
       result_.errors += stats.errors;
+      if (stats.walks > 0) result_.rare_paths["(get answered by a walk)"] += stats.walks;
       for (const auto& [name, count] : stats.events) result_.rare_paths[name] += count;
     }
     return result_;
@@ -66,6 +67,21 @@ class Trial final : Observer {
          {static_cast<uint64_t>(cluster_.now().count()), from.traffic().bytes_sent,
           uint64_t{to.rank.value}, uint64_t{envelope.message.index()}}) {
       result_.digest = harness::Random::mix(result_.digest + word);
+    }
+  }
+
+  // Counts the faults that a search must be able to say it has made.
+  void on_fault(std::string_view text) override {
+    if (history_.incidents.empty() || history_.incidents.back().label != text) return;
+    if (text.starts_with(kStoppedClockLabel)) ++result_.rare_paths["(stopped clock)"];
+    const auto is_victim = [&](Member member) {
+      return std::ranges::count(history_.incidents.back().victims, member.rank) > 0 &&
+             cluster_.view().is_up(member);
+    };
+    for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
+      const RangeState& range = cluster_.view().range(id);
+      if (!range.fillers.empty() && std::ranges::any_of(range.list(), is_victim))
+        ++result_.rare_paths["(fault in a fill)"];
     }
   }
 

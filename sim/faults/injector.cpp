@@ -51,7 +51,7 @@ void Injector::apply(FaultKind kind, const Ranks& victims, Span length) {
 }
 
 void Injector::pause_with_clock_stopped(const Ranks& victims, Span length) {
-  begin("pause with the clock stopped", victims, length, pause(victims, true));
+  begin(kStoppedClockLabel, victims, length, pause(victims, true));
 }
 
 void Injector::obstruct(const Ranks& from, const Ranks& to, Span delay, Span length) {

@@ -10,6 +10,8 @@
 
 namespace holdfast::sim {
 
+inline constexpr std::string_view kStoppedClockLabel = "pause with the clock stopped";
+
 using harness::FaultKind;
 using Ranks = std::vector<Rank>;
 

@@ -118,7 +118,7 @@ void Nemesis::strike_a_fill() {
                             ? ranks_in(range.holders)
                             : some_of(ranks_in(range.list()));
   const Span latency = cluster_.model().latency;
-  cluster_.agenda().after(dice_.magnitude(latency / 2, 300 * latency),
+  cluster_.agenda().after(dice_.magnitude(latency / 2, plan_.fill_strike_latencies * latency),
                           [this, victims] { strike(victims); });
 }
 

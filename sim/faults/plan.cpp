@@ -135,6 +135,33 @@ void draw_coding(Plan& plan, uint64_t seed) {
   plan.job.settings.repair_rate *= plan.workload.max_value_bytes / 200'000;
 }
 
+// A small job, to keep the seed cheap, in which coding, walks and fills all occur. Walks need nodes
+// of several ranks, routes with hops, a short round trip and small values. With three copies, each
+// holder that fails starts a fill.
+void draw_combined(Plan& plan, Dice dice) {
+  const uint32_t nodes = dice.between(6, 8);
+  const uint32_t domains = dice.one_of({1U, 3U, 4U, nodes});
+  plan.job.sites.clear();
+  for (uint32_t node = 0; node < nodes; ++node) {
+    plan.job.sites.insert(plan.job.sites.end(), node == 0 ? 2 : dice.one_of({1, 1, 2, 2, 2, 3}),
+                          {fmt::format("n{}", node), fmt::format("d{}", node % domains)});
+  }
+  plan.other_sites = draw_other_sites(plan.job.sites, dice);
+  plan.job.copies = 3;
+  plan.job.leasing.clear();
+  plan.job.settings.link_budget = 1;
+  plan.job.model.latency = dice.magnitude(10us, 500us);
+  plan.job.model.jitter = dice.magnitude(plan.job.model.latency / 10, plan.job.model.latency * 3);
+  plan.workload.min_value_bytes = harness::kStampBytes;
+  plan.workload.mix.get = 80;
+  plan.calls_per_second = 1000 / seconds_of(plan.storm);
+  plan.troubles.insert(plan.troubles.end(), 1 + plan.troubles.size() / 2, Trouble::kStoppedClock);
+  plan.troubles.push_back(Trouble::kKill);
+  plan.fault_gap = std::min(plan.fault_gap, plan.storm / 12);
+  plan.fill_strike_chance = 0.6;
+  plan.fill_strike_latencies = 30;
+}
+
 // A request that strikes a minute late would take a rank out of the final checks.
 double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
 
@@ -206,7 +233,8 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.programs_fail = endings.chance(0.5);
   plan.job.model.one_machine = endings.chance(0.5);
   plan.drains = endings.chance(drain_chance(plan.job.model));
-  overload_alone = overload_alone || seed % kOneSeedWithOverloadAloneIn == 7;
+  const bool is_combined = seed >= kFirstCombinedSeed && !overload_alone;
+  overload_alone = overload_alone || (!is_combined && seed % kOneSeedWithOverloadAloneIn == 7);
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   Dice retrying(seed ^ hash_of("retry_for"));
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
@@ -214,6 +242,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
   plan.job.codes_blocks = is_coded;
   draw_coding(plan, seed);
+  if (is_combined) draw_combined(plan, Dice(seed ^ hash_of("combined")));
   return plan;
 }
 

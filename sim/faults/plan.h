@@ -11,6 +11,8 @@ namespace holdfast::sim {
 
 // From this seed on, jobs erasure-code their blocks.
 inline constexpr uint64_t kFirstCodedSeed = 1'000'000'000'000'000;
+// From this one on, they also read by walks, stop clocks, and have faults aimed at their fills.
+inline constexpr uint64_t kFirstCombinedSeed = 2 * kFirstCodedSeed;
 
 // The kinds of trouble that the nemesis draws from.
 enum class Trouble : uint8_t {
@@ -63,6 +65,7 @@ struct Plan {
   double ambush_chance = 0;
   // The chance that a view with fillers draws a fault on the members of such a range.
   double fill_strike_chance = 0;
+  int fill_strike_latencies = 300;  // That fault comes at most so many latencies later.
   std::vector<Site> other_sites;  // Where ranks may be restarted: spares, and the job's own nodes.
   double move_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
