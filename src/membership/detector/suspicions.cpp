@@ -281,6 +281,10 @@ Members Suspicions::witnesses_for(Rank suspect, uint32_t round) const {
       const Rank rank = view.ring().after(self, (skip + steps) % size);
       if (rank != self && rank != suspect && view.is_up(rank)) any.push_back(view.member(rank));
     }
+    // Suspended ranks may be the only other survivors, and those wait for their dead examiners.
+    const std::vector<Rank>& suspended = view.suspended();
+    if (!any.empty() && !suspended.empty())
+      any.push_back(view.member(suspended[skip % suspended.size()]));
     return any;
   }
   std::vector<Rank> linked = router_.neighbours();

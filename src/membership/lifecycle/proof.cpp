@@ -149,13 +149,15 @@ bool Proof::is_fast_enough() const {
 }
 
 void Proof::on_speed_tested(Member examiner, bool has_passed) {
+  const uint32_t turn = speed_asks_ / kAsksOfOneSpeedExaminer;
   if (has_passed) {
+    last_turn_with_pass_ = turn;
     if (!contains(speed_passed_by_, examiner)) speed_passed_by_.push_back(examiner);
     return;
   }
   was_found_slow_ = true;
   // While none passes it, the fault is this node's, and other examiners would find the same.
-  if (speed_passed_by_.empty()) speed_asks_ -= speed_asks_ % kAsksOfOneSpeedExaminer;
+  if (last_turn_with_pass_ != turn) speed_asks_ = turn * kAsksOfOneSpeedExaminer;
   speed_passed_by_.clear();
 }
 
