@@ -214,7 +214,7 @@ So the plan was wrong: it drew values 15 times the usual size, and not the repai
 |---|---|---|
 | 1 | An unsafe put | [1464](bugs/1464-filler-acknowledges-unsafe-block.md), fixed |
 | 2 | A block was still lost after a reset | In the one traced, the check went on while the block's holders were a view behind. It now waits for them |
-| 2 | A range did not serve | [1465](bugs/1465-restarts-wait-for-a-filler.md), open |
+| 2 | A range did not serve | [1465](bugs/1465-restarts-wait-for-a-filler.md), fixed |
 | 1 | A rank stayed suspended | Tests of its speed did not end. Seeds without coding fail this check too |
 
 Three seeds of other searches left over 1% of a flood's writes `Unknown`. The one traced had no block in it. One ordinary seed in seven now codes, so a plain search covers both.

@@ -36,7 +36,6 @@ Numbers are not consecutive. All testers were models.
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
-| [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
@@ -447,6 +446,9 @@ Numbers are not consecutive. All testers were models.
 | [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
 | [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
+| [1465](1465-restarts-wait-for-a-filler.md) | 2 | Restarts in a coded job waited for `recover`, though no key was lost |
+| [1740](1740-no-witness-among-the-ranks-that-are-up.md) | 2 | A small job stayed down after two crashes, as its other survivors were suspended |
+| [1742](1742-recovery-revives-an-ended-job.md) | 2 | A recovery revived a job that had already ended on some ranks |
 | [1462](1462-full-keepers-stay-unsafe.md) | 2 | A full store that lost a domain stayed unsafe after the domain was back |
 | [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
 | [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
@@ -597,6 +599,7 @@ Numbers are not consecutive. All testers were models.
 | [1251](1251-keepers-fill-a-slow-coders-link.md) | 3 | A slow node that wrote coded blocks nearly doubled the time of everybody's checkpoint |
 | [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
+| [1741](1741-one-examiner-keeps-a-rank-out.md) | 3 | One examiner that always failed a healthy rank kept it suspended |
 | [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
 | [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |

@@ -239,7 +239,9 @@ bool Aftermath::restart_awaits_word() {
         joiner.has_exited(old, view.state(rank).address)) {
       return false;
     }
-    const auto may_need_fragment = [&](Rank mate) { return has_lost_keys({mate.value}); };
+    const auto may_need_fragment = [&](Rank mate) {
+      return has_lost_keys({mate.value}) || has_lost_committed_block(cluster_, {mate.value});
+    };
     return std::ranges::any_of(view.ranges_of(old), [&](RangeId id) { return is_lost(id); }) ||
            (view.codes_blocks() &&
             std::ranges::any_of(view.layout().crew_of({rank.value}), may_need_fragment));

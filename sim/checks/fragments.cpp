@@ -116,6 +116,19 @@ std::set<std::string> lost_blocks(Cluster& cluster, RangeId range) {
   return keys;
 }
 
+bool has_lost_committed_block(Cluster& cluster, RangeId range) {
+  const std::optional<Member> primary = cluster.view().primary(range);
+  const Process* process = primary ? cluster.find(*primary) : nullptr;
+  const Replica* replica = process != nullptr ? process->peer().replica(range) : nullptr;
+  if (replica == nullptr) return false;
+  const Sequence first = cluster.view().range(range).first_of(process->member());
+  return std::ranges::any_of(replica->table.heads().keys(), [&](const auto& each) {
+    const std::optional<Row> row = replica->table.find(each.second);
+    const std::optional<Head> head = row ? row->head() : std::nullopt;
+    return head && replica->knows(each.second, first) && !is_readable(cluster, *head);
+  });
+}
+
 size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows) {
   size_t most = 0;
   for (const auto& [key, head] : latest_heads(cluster, range)) {

@@ -21,6 +21,10 @@ bool is_coded_seed(uint64_t seed, bool overload_alone) {
          (!overload_alone && seed > kLastQuickSeed && seed % kOneCodedSeedIn == 2);
 }
 
+bool has_overload_alone(uint64_t seed) {
+  return seed < kFirstCombinedSeed && seed % kOneSeedWithOverloadAloneIn == 7;
+}
+
 std::vector<Site> draw_sites(Dice& dice, bool full_nodes, bool is_coded) {
   const uint32_t size_class = is_coded ? dice.between(68, 100) : dice.below(100);
   const uint32_t nodes = size_class < 12   ? dice.between(1, 4)
@@ -138,7 +142,9 @@ void draw_coding(Plan& plan, uint64_t seed) {
 // A small job, to keep the seed cheap, in which coding, walks and fills all occur. Walks need nodes
 // of several ranks, routes with hops, a short round trip and small values. With three copies, each
 // holder that fails starts a fill.
-void draw_combined(Plan& plan, Dice dice) {
+void draw_combined(Plan& plan, uint64_t seed) {
+  if (seed < kFirstCombinedSeed || plan.overload == Overload::kAlone) return;
+  Dice dice(seed ^ hash_of("combined"));
   const uint32_t nodes = dice.between(6, 8);
   const uint32_t domains = dice.one_of({1U, 3U, 4U, nodes});
   plan.job.sites.clear();
@@ -233,8 +239,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.programs_fail = endings.chance(0.5);
   plan.job.model.one_machine = endings.chance(0.5);
   plan.drains = endings.chance(drain_chance(plan.job.model));
-  const bool is_combined = seed >= kFirstCombinedSeed && !overload_alone;
-  overload_alone = overload_alone || (!is_combined && seed % kOneSeedWithOverloadAloneIn == 7);
+  overload_alone = overload_alone || has_overload_alone(seed);
   draw_overload(plan, Dice(seed ^ hash_of("overload")), overload_alone && !plan.short_of_memory);
   Dice retrying(seed ^ hash_of("retry_for"));
   plan.retrying_share = retrying.one_of({0.0, 0.0, 0.2, 1.0});
@@ -242,7 +247,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
   plan.job.codes_blocks = is_coded;
   draw_coding(plan, seed);
-  if (is_combined) draw_combined(plan, Dice(seed ^ hash_of("combined")));
+  draw_combined(plan, seed);
   return plan;
 }
 

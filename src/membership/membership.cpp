@@ -225,6 +225,9 @@ class Membership::Roles {
     } else if (epoch < view.epoch()) {
       context_.count("ballot_for_decided_view");
       broadcast_.inform(from, epoch);
+    } else if (context_.told_of_end) {
+      // This rank is about to drop its copies, so no recovery may carry on with its vote.
+      closer_.tell_of_end(from);
     } else if (acceptor_.listens_to(from, view) &&
                acceptor_.listens_to(ask.ballot.proposer, view)) {
       if constexpr (std::same_as<Ask, Canvass>) {

@@ -47,7 +47,8 @@ Status status_without_memory(const Call& call) {
 // says that as kCancelled, and the write itself as kUnavailable.
 void restate_if_never_done(Op op, Outcome& outcome) {
   if (op == Op::kSettle && outcome.is_lost) outcome = {Status::kCancelled};
-  if (op != Op::kSettle && outcome.status == Status::kCancelled) outcome = {Status::kUnavailable};
+  if (op != Op::kSettle && outcome.status == Status::kCancelled)
+    outcome = {.status = Status::kUnavailable, .epoch = outcome.epoch};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "replication/block_census.h"
 
 #include "coding/policy.h"
+#include "replication/reserve_needs.h"
 
 namespace holdfast::core {
 namespace {
@@ -88,12 +89,21 @@ bool BlockCensus::count_some(Count& so_far) const {
   return next == keys.end();
 }
 
+bool BlockCensus::lacks_heads() const {
+  return services_.own_first(range_) != kWholeLog && !services_.missing_keys_are_lost(range_);
+}
+
+void BlockCensus::reply(Member to, const NeedQuery& query, KeeperNeed need) const {
+  if (lacks_heads() && need < KeeperNeed::kForReads)
+    return ask_reserves(services_, query, {to, services_.own_first(range_)});
+  services_.coding.send(to, NeedAnswer{query, need});
+}
+
 std::optional<KeeperNeed> BlockCensus::answer_to(Member from, const Question& question) const {
   const NeedQuery& query = question.query;
   if (!last_ || last_->epoch < query.since) return std::nullopt;
-  if (services_.own_first(range_) != kWholeLog && !services_.missing_keys_are_lost(range_)) {
-    return KeeperNeed::kUnknown;
-  }
+  // The fill is under way, and will bring the other heads.
+  if (lacks_heads() && services_.context.view->serves(range_)) return KeeperNeed::kUnknown;
   // Until a round, a follower's tail may have a head that this rank has never seen. A restart does
   // without that round, as the range may be unable to serve until the restart has joined.
   if (!services_.context.view->serves(range_)) {
@@ -117,7 +127,7 @@ Time BlockCensus::tick() {
   std::erase_if(questions_, [&](const auto& each) {
     const Member from = each.first.first;
     const std::optional<KeeperNeed> need = answer_to(from, each.second);
-    if (need) services_.coding.send(from, NeedAnswer{each.second.query, *need});
+    if (need) reply(from, each.second.query, *need);
     return need.has_value();
   });
   if (under_way_) return context.now + kCountStepPause;

@@ -46,6 +46,8 @@ class BlockCensus {
   void note_spare_rows(const Head& head, BlockStats& blocks) const;
   void count(const Head& head, Fingerprint row, Count& count) const;
   [[nodiscard]] bool count_some(Count& so_far) const;  // Returns whether that was all.
+  [[nodiscard]] bool lacks_heads() const;
+  void reply(Member to, const NeedQuery& query, KeeperNeed need) const;
   [[nodiscard]] std::optional<KeeperNeed> answer_to(Member from, const Question& question) const;
 
   const Services& services_;

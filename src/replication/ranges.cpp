@@ -1,5 +1,7 @@
 #include "replication/ranges.h"
 
+#include "replication/reserve_needs.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -102,6 +104,11 @@ bool Ranges::leave_at_origin(const Request& request, const BlockHandle& offer,
 }
 
 void Ranges::on(Member from, CodingMessage&& message) {
+  if (const auto* query = std::get_if<NeedQuery>(&message); query != nullptr && query->relay) {
+    if (const Range* range = find_current(query->term))
+      answer_as_reserve(services_, range->replica(), *query, *query->relay);
+    return;
+  }
   const auto deliver = [&](auto& each) {
     if constexpr (requires { services_.coding.on(from, std::move(each)); }) {
       services_.coding.on(from, std::move(each));

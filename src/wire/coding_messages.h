@@ -129,12 +129,20 @@ enum class KeeperNeed : uint8_t {
   kLast = kUnknown,
 };
 
+// Set while a filler's reserves are asked in turn about the older blocks.
+struct NeedRelay {
+  Member asker;
+  Sequence first = 0;  // Where the part of the log begins that the receiver has.
+  HOLDFAST_FIELDS(asker, first)
+};
+
 // To a primary, which answers by view `since` or a later one.
 struct NeedQuery {
   Term term;
   Member keeper;
   Epoch since;
-  HOLDFAST_FIELDS(term, keeper, since)
+  std::optional<NeedRelay> relay;
+  HOLDFAST_FIELDS(term, keeper, since, relay)
 };
 
 struct NeedAnswer {

@@ -91,6 +91,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   [[nodiscard]] size_t ended(Status status) const { return std::ranges::count(ends_, status); }
 
   uint64_t last_ticket = 0;
+  Epoch last_epoch;
 
  private:
   void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
@@ -101,6 +102,7 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
   void complete(CallId /*call*/, Outcome&& outcome) override {
     ends_.push_back(outcome.status);
     last_ticket = outcome.ticket;
+    last_epoch = outcome.epoch;
   }
   void log(std::string_view /*line*/) override {}
   Outcome snapshot(RangeId /*range*/, std::string_view /*description*/) override { return {}; }
@@ -487,8 +489,9 @@ TEST_F(Unanswered, AWriteThatItsPrimaryGaveUpOnIsUnavailable) {
   start(Op::kPut, 1);
   const Request request = take_sent().at(0);
   EXPECT_EQ(request.time_left.span, kCallDeadline);
-  reply({request.path, Verdict::kAnswered, {Status::kCancelled}});
+  reply({request.path, Verdict::kAnswered, {.status = Status::kCancelled, .epoch = {7}}});
   EXPECT_EQ(ended(Status::kUnavailable), 1);
+  EXPECT_EQ(last_epoch.value, 7);
 }
 
 TEST_F(Unanswered, AnAnswerBeyondItsCreditIsAskedForAgainWithEnough) {

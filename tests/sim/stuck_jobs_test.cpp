@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/sim/coded_job.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -33,6 +34,83 @@ TEST(StuckJob, OneExaminerThatAlwaysFailsARankDoesNotKeepItOut) {
   suspend_twice(job, {rank});
   job.faults.obstruct({first_examiner}, {rank}, 60ms, kForGood);
   EXPECT_TRUE(job.cluster.agenda().run_until([&] { return job.view().is_up(rank); }, 30s));
+}
+
+// The two survivors are too far apart on the ring for a farewell to reach the first.
+TEST(StuckJob, NoRecoveryRevivesAJobThatHasEndedOnOneRank) {
+  Job shape = Script::job(20, 3);
+  shape.model.one_machine = true;
+  Script job(shape);
+  const Rank any{0};
+  const Rank first = job.view().ring().before(any, job.view().ring().position(any));
+  const Rank last = job.view().ring().after(first, 10);
+  const Recovery recovery{.dead = job.faults.all_but({first, last}), .accept_old_values = true};
+  job.faults.apply(FaultKind::kKill, recovery.dead, kForGood);
+  for (const Rank rank : {first, last}) job.start(rank, {.op = Op::kClose, .timeout = 1min});
+  job.until([&] { return job.cluster.ended(); });
+  ASSERT_FALSE(job.cluster.process(first).peer().job_ended());
+  const auto answer = job.start(first, {.op = Op::kRecover, .value = encode_value(recovery)});
+  EXPECT_EQ(job.finish(answer).status, Status::kClosed);
+}
+
+// A job loses the smaller of its two domains, so no range serves until one of those ranks is back.
+// By then one range has only a filler left, and reserves that have the head of its block.
+class StrandedFiller : public testing::Test, public CodedScript {
+ public:
+  StrandedFiller() : CodedScript(shape()) {
+    put(block(1));
+    EXPECT_EQ(head().data_rows, 6);
+    Ranks reserves;
+    for (const Member holder : state().holders) {
+      if (holder.rank.value >= kSmallDomain) reserves.push_back(holder.rank);
+    }
+    faults.apply(FaultKind::kPause, reserves, 3s);
+    until([&] { return !state().fillers.empty(); });
+    faults.apply(FaultKind::kPause, first_ranks(kSmallDomain), 20s);
+    pass(5s);
+    const auto is_up = [&](Member who) { return view().is_up(who); };
+    EXPECT_EQ(state().first_among(is_up), kWholeLog);
+    EXPECT_TRUE(std::ranges::none_of(state().holders, is_up));
+  }
+
+  void restart_small_domain() {
+    for (const Rank rank : first_ranks(kSmallDomain)) cluster.restart(rank, {.patience = 8s});
+  }
+  bool reads_block() { return reads({kSmallDomain}, block(1)); }
+  [[nodiscard]] const RangeState& state() const { return view().range(range()); }
+
+ private:
+  static constexpr uint32_t kSmallDomain = 7;
+
+  static Job shape() {
+    Job shape = job();
+    shape.copies = 4;
+    for (uint32_t rank = 0; Site & site : shape.sites)
+      site.domain = rank++ < kSmallDomain ? "small" : "large";
+    return shape;
+  }
+};
+
+TEST_F(StrandedFiller, RestartsJoinIfTheReservesBlocksCanSpareTheOldProcesses) {
+  restart_small_domain();
+  pass(2s);
+  EXPECT_TRUE(view().suspended().empty());
+  EXPECT_TRUE(reads_block());
+}
+
+TEST_F(StrandedFiller, RestartsWaitIfTheReservesBlocksNeedTheOldProcesses) {
+  Ranks more;  // With these, only five of the six fragments that a read needs are left.
+  for (const Rank rank : first_ranks(cluster.layout().size())) {
+    const Member who = view().member(rank);
+    if (more.size() < 4 && view().is_up(who) && !state().counts_on(who)) more.push_back(rank);
+  }
+  faults.apply(FaultKind::kPause, more, 14s);
+  pass(2s);
+  restart_small_domain();
+  pass(20s);
+  EXPECT_EQ(count("join_granted"), 0);
+  EXPECT_GT(count("join_kept_from_last_fragments"), 0);
+  EXPECT_TRUE(reads_block());
 }
 
 }  // namespace

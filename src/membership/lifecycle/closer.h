@@ -33,6 +33,7 @@ class Closer {
     hearsay_.on_probe_answer(from, sent, answer);
   }
   void on_link_lost(Member peer) { farewells_.on_link_lost(peer); }
+  void tell_of_end(Member who) const { farewells_.send_to(who); }
   void end_all(Status status);
   Time tick();
 

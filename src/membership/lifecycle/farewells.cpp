@@ -39,9 +39,7 @@ void Farewells::advance(Walk& walk, bool forward) {
                                             : view.ring().before(self, walk.steps));
     // Tell the nearest suspended ranks too. A paused one reads this when it wakes, even if all
     // others have exited by then.
-    if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) {
-      context_.send(next, Farewell{grounds()});
-    }
+    if (view.is_up(next) || walk.steps <= kMaxSuspendedTold) send_to(next);
     if (!view.is_up(next)) continue;
     if (walk.tried++ > 0) context_.count("farewell_passed_on");
     walk.awaited = next;

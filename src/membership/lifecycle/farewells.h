@@ -17,6 +17,7 @@ class Farewells {
   void note_end(const Grounds& grounds) { grounds_ = grounds; }
   // Only once the job has ended.
   void on_farewell(Member from, const Farewell& farewell);
+  void send_to(Member who) const { context_.send(who, Farewell{grounds()}); }
   void on_link_lost(Member peer);
   // Only once the job has ended. Returns kNever when the process may exit.
   Time tick();

@@ -63,7 +63,7 @@ class Proof {
   bool carries_large_ = false;
   bool of_speed_;
   uint32_t speed_asks_ = 0;
-  Members speed_passed_by_;  // Since it last failed.
+  Members speed_passed_by_;                      // Since it last failed.
   std::optional<uint32_t> last_turn_with_pass_;  // A turn is the time of one pair of examiners.
   bool was_found_slow_ = false;
 };
