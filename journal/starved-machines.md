@@ -63,6 +63,8 @@ Three of them had 32 ranks on each core, beside the compilers, and broke the bou
 A probe and its answer are one byte longer. The machine's figure is asked for only in a survey that has seen a rank short of processor time, and a rank reads it at most four times a second.
 A reading opens one file for each rank of the machine. With 32 ranks on each overloaded core, all opening and reading of `/proc`, the older gauges included, took under 2% of the job's processor time.
 
+The extra byte once tipped `BlockBursts.GetsCrossEachLinkOnceAndKeepItBusy` over its limit, at 7.02 s against 6.92, or so we infer. It passes again since surveys became sparser. Its spread was not traced.
+
 ## Left open
 
 - Until the nodes are out, calls wait for them as before. The cluster's stall of 2.13 s came within 4 s of the start, so it may recur.

@@ -90,6 +90,8 @@ TEST_P(StarvedMachine, StaysIfTheJobItselfFillsItsProcessors) {
   job.pass(10s);
   EXPECT_GT(job.cluster.count("rate_tried"), 0U);
   EXPECT_EQ(job.cluster.count("starved_node_found"), 0U);
+  job.excuse(job.domain(5));
+  EXPECT_EQ(job.healthy_suspended(), 0U);
   // Two ranks cannot keep each other waiting so long. Such a node does little, and may go for that.
   if (get<0>(GetParam()) == 1) return;
   EXPECT_EQ(job.views(), 0U);
