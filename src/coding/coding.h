@@ -15,7 +15,7 @@ class Coding {
 
  public:
   Coding(const Context& context, BlockSender& sender, BlockReceiver& receiver)
-      : parts_{context, receiver}, scatters(parts_, sender) {}
+      : parts_{context, receiver}, scatters(parts_, keeper, sender) {}
 
   Keeper keeper{parts_};
   Scatters scatters;
@@ -36,7 +36,10 @@ class Coding {
   [[nodiscard]] std::vector<CodingMessage> take_own() { return std::exchange(parts_.own, {}); }
 
   void on(Member from, Keep&& keep) { keeper.on(from, std::move(keep)); }
-  void on(Member /*from*/, const Drop& drop) { keeper.on(drop); }
+  void on(Member /*from*/, const Drop& drop) {
+    keeper.on(drop);
+    scatters.on(drop);
+  }
   void on(Member /*from*/, const NeedAnswer& answer) { polls.on(answer); }
   void on(Member from, const Kept& kept) { scatters.on(from, kept); }
   void on(Member from, ScatterOrder&& order) { scatters.on(from, std::move(order)); }

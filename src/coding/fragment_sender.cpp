@@ -12,7 +12,7 @@ FragmentSender::FragmentSender(const Context& context)
 void FragmentSender::take_ticket(Member keeper, FragmentName name, uint64_t bytes) {
   const Window::Ticket ticket =
       window_.take({.bulk = bytes}, keeper.rank.value, context_.now, context_.path_to(keeper.rank));
-  flights_.emplace(name, Flight{keeper, ticket, context_.now});
+  flights_.emplace(name, Flight{keeper, ticket, context_.now, bytes});
 }
 
 // Many coders that each sent one fragment to a slow keeper would fill its link. So only a keeper
@@ -40,11 +40,11 @@ bool FragmentSender::owes(FragmentName name) const {
   });
 }
 
-void FragmentSender::on_answer(FragmentName name) {
+uint64_t FragmentSender::on_answer(FragmentName name) {
   const auto oldest = flights_.lower_bound(name);
-  if (oldest == flights_.end() || oldest->first != name) return;
+  if (oldest == flights_.end() || oldest->first != name) return 0;
   window_.on_answer(oldest->second.ticket, context_.now);
-  flights_.erase(oldest);
+  return flights_.extract(oldest).mapped().bytes;
 }
 
 void FragmentSender::on_kept(Member keeper, Duration took) {

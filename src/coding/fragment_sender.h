@@ -20,7 +20,8 @@ class FragmentSender {
   // Whether a piece of the fragment only waits for its turn here.
   [[nodiscard]] bool owes(FragmentName name) const;
 
-  void on_answer(FragmentName name);           // A keeper answers each piece and each push.
+  // A keeper answers each piece and each push. Returns the bytes that it had.
+  uint64_t on_answer(FragmentName name);
   void on_kept(Member keeper, Duration took);  // So long after it was sent or offered.
   void forget(FragmentName name);              // Its keeper will pull again what it lacks.
   void on_link_lost(Member peer);
@@ -36,6 +37,7 @@ class FragmentSender {
     Member keeper;
     Window::Ticket ticket = Window::kNoTicket;
     Time sent;
+    uint64_t bytes = 0;
   };
 
   void take_ticket(Member keeper, FragmentName name, uint64_t bytes);

@@ -32,6 +32,17 @@ bool Keeper::has_any_of(RangeId range) const {
          !(shelf->second.stored.empty() && shelf->second.doubtful.empty());
 }
 
+uint64_t Keeper::bytes_put_by_other(const Arrival& arrival) const {
+  const bool counts = arrival.coder != parts_.context.self && !arrival.keep.terms.is_rewrite;
+  return counts ? arrival.keep.size : 0;
+}
+
+uint64_t Keeper::bytes_put_by_others() const {
+  uint64_t bytes = put_by_others_.at(parts_.context.now);
+  for (const auto& [name, arrival] : arrivals_) bytes += bytes_put_by_other(arrival);
+  return bytes;
+}
+
 void Keeper::on(Member from, Keep&& keep) {
   const Context& context = parts_.context;
   if (keep.terms.range.value >= context.layout().size() || keep.size == 0 ||
@@ -119,6 +130,7 @@ void Keeper::end(Arrivals::iterator arrival, std::optional<KeepResult> result) {
     bytes_ -= memory_of_fragment(keep.size);
     expect_less_freed(shelf_of(keep.terms.range), memory_of_fragment(credit_for(keep)));
   }
+  put_by_others_.add(bytes_put_by_other(arrival->second), parts_.context.now);
   arrivals_.erase(arrival);
 }
 

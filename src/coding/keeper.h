@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "coding/pace.h"
 #include "coding/parts.h"
 
 namespace holdfast::core {
@@ -29,6 +30,8 @@ class Keeper {
   [[nodiscard]] bool has_any_of(RangeId range) const;
   // What the fragments will take once the writes under way have replaced older ones.
   [[nodiscard]] uint64_t memory_bytes() const { return bytes_ - std::min(bytes_, replaced_bytes_); }
+  // Of the fragments that other ranks' puts have lately sent here, or are still sending.
+  [[nodiscard]] uint64_t bytes_put_by_others() const;
 
   void on(Member from, Keep&& keep);
   void on(const Drop& drop);  // Only once this rank has its sender's view.
@@ -62,6 +65,7 @@ class Keeper {
   };
   using Arrivals = std::map<StripeName, Arrival>;
 
+  [[nodiscard]] uint64_t bytes_put_by_other(const Arrival& arrival) const;
   [[nodiscard]] bool fits(const Keep& keep) const;
   void take(Arrivals::iterator arrival);
   void on_pulled(StripeName name, const Value& bytes, BlockReceiver::Arrival how);
@@ -84,6 +88,7 @@ class Keeper {
   Arrivals arrivals_;
   uint64_t bytes_ = 0;           // With the arrivals that have room.
   uint64_t replaced_bytes_ = 0;  // Of all shelves.
+  RecentBytes put_by_others_;    // Without the arrivals.
   uint64_t last_inventory_ = 0;
   Epoch up_since_;
   Time may_ask_at_ = Time::min();

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
 // It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
+// A coder counts as the only one while it sends so many times what its node gets from all others.
+constexpr uint64_t kOwnBytesPerByteOfOthers = 4;
 
 }  // namespace
 
@@ -18,6 +20,25 @@ Scatter::Scatter(CodingParts& parts, FragmentSender& sender, Task task)
 bool Scatter::serves_stragglers() const {
   return result_ == ScatterResult::kSafe && task_.head.sure.size() < rows_.size() &&
          parts_.context.now < ended_ + kPromisedBound;
+}
+
+bool Scatter::is_slower_than_copies(const Keeper& own_keeper) const {
+  const std::optional<uint64_t> carried = pace_.bytes_in(kAmpleTime);
+  if (!carried || result_ || task_.terms.is_rewrite) return false;
+  const Head& head = task_.head;
+  const uint64_t all = (head.rows.size() - 1) * head.fragment_bytes();  // One may be left out.
+  return all > pace_.bytes() + std::max<uint64_t>(*carried, head.size) &&
+         own_keeper.bytes_put_by_others() * parts_.context.ranks_per_node() <
+             *carried / kOwnBytesPerByteOfOthers;
+}
+
+void Scatter::withdraw() {
+  for (uint32_t row = 0; row < rows_.size(); ++row) {
+    if (task_.head.sure.has(row)) continue;
+    sender_.forget(name_of(row));
+    parts_.context.send(keeper_of(row), Ready{block_of(name_of(row)), 0, Supply::kGone});
+  }
+  end(ScatterResult::kFailed);
 }
 
 void Scatter::encode(int64_t& work) {
@@ -37,6 +58,7 @@ void Scatter::encode(int64_t& work) {
   }
   encoder_.reset();
   task_.block = {};
+  pace_ = ScatterPace(parts_.context.now);
 }
 
 void Scatter::note_word(Row& row) {

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "coding/fragment_sender.h"
+#include "coding/keeper.h"
+#include "coding/pace.h"
 #include "coding/parts.h"
 #include "coding/policy.h"
 
@@ -29,8 +31,13 @@ class Scatter {
   [[nodiscard]] const Head& head() const { return task_.head; }
   // Whether it has ended well, and a keeper that it left out may yet get its fragment.
   [[nodiscard]] bool serves_stragglers() const;
+  // Whether the block would be stored much sooner in whole copies, which cross the coder's link
+  // only once. They load the other links more, so that never holds while many ranks put blocks.
+  [[nodiscard]] bool is_slower_than_copies(const Keeper& own_keeper) const;
 
   void on(Member from, const Kept& kept);
+  void on_delivered(uint64_t bytes) { pace_.on_delivered(bytes, parts_.context.now); }
+  void withdraw();  // Tells the keepers to wait for no more pieces.
   // The fragment that a keeper is pulling, or null.
   const Value* on_pull(Member from, uint32_t row, bool wants_bytes);
   void on_view() { due_ = parts_.context.now; }
@@ -66,6 +73,7 @@ class Scatter {
   std::optional<FragmentEncoder> encoder_;
   std::vector<Row> rows_;  // None until the block has been coded.
   std::optional<ScatterResult> result_;
+  ScatterPace pace_;
   Time last_kept_;
   Time ended_;
   Duration slowest_word_{};  // From a fragment's sending to its keeper's first answer.

@@ -36,8 +36,20 @@ void Scatters::on(Member from, ScatterOrder&& order) {
 }
 
 void Scatters::on(Member from, const Kept& kept) {
-  sender_.on_answer(kept.name);
-  if (Scatter* scatter = find(kept.name.stripe)) scatter->on(from, kept);
+  const uint64_t delivered = sender_.on_answer(kept.name);
+  Scatter* scatter = find(kept.name.stripe);
+  if (scatter == nullptr) return;
+  if (delivered > 0) scatter->on_delivered(delivered);
+  scatter->on(from, kept);
+}
+
+void Scatters::on(const Drop& drop) {
+  for (const StripeName name : drop.names) {
+    Scatter* scatter = find(name);
+    if (scatter == nullptr || scatter->result()) continue;
+    scatter->withdraw();
+    std::erase_if(orders_, [&](const auto& each) { return each.second.scatter.get() == scatter; });
+  }
 }
 
 const Value* Scatters::on(Member from, const Pull& pull) {
@@ -62,10 +74,15 @@ void Scatters::on_link_lost(Member peer) {
 
 // Returns whether the order is over. A write cannot be ordered without this report. So an origin
 // that has withdrawn its block, and told its caller that the write did not happen, sends none.
-bool Scatters::report(WriteId id, const Order& order) {
+bool Scatters::report(WriteId id, Order& order) {
   const Time now = parts_.context.now;
   if (now >= order.deadline) return true;
   const std::optional<ScatterResult> result = order.scatter->result();
+  if (!order.has_advised && order.scatter->is_slower_than_copies(keeper_)) {
+    order.has_advised = true;
+    parts_.send(order.primary,
+                Scattered{order.term, id, order.scatter->head(), ScatterResult::kSlow});
+  }
   if (!result) return false;
   if (blocks_.find_whole(order.block).size() == 0) return true;
   if (result == ScatterResult::kSafe) blocks_.note_left(order.block);
@@ -101,7 +118,9 @@ Time Scatters::tick() {
     next = std::min(next, scatter->tick(work));
     if (!scatter->result()) ++under_way;
   }
-  std::erase_if(orders_, [&](const auto& each) { return report(each.first, each.second); });
+  for (auto each = orders_.begin(); each != orders_.end();) {
+    each = report(each->first, each->second) ? orders_.erase(each) : std::next(each);
+  }
   // Owners drop their scatters without a word, so look again even if nothing is due.
   return std::min(next, parts_.context.now + kSetbackPause);
 }

@@ -11,13 +11,15 @@ namespace holdfast::core {
 // have ordered for the blocks that this rank is writing.
 class Scatters {
  public:
-  Scatters(CodingParts& parts, BlockSender& blocks) : parts_(parts), blocks_(blocks) {}
+  Scatters(CodingParts& parts, const Keeper& keeper, BlockSender& blocks)
+      : parts_(parts), keeper_(keeper), blocks_(blocks) {}
 
   // It is given up when the result is dropped, which must not outlive this object.
   [[nodiscard]] std::shared_ptr<const Scatter> begin(Scatter::Task task);
 
   void on(Member from, ScatterOrder&& order);
   void on(Member from, const Kept& kept);
+  void on(const Drop& drop);
   // The fragment that is pulled, or null. Its pieces go by `send`.
   const Value* on(Member from, const Pull& pull);
   void send(Member keeper, Piece&& piece) { sender_.send(keeper, std::move(piece)); }
@@ -32,13 +34,15 @@ class Scatters {
     BlockId block;
     Time deadline;
     std::shared_ptr<const Scatter> scatter;
+    bool has_advised = false;  // That it is slow.
   };
 
   [[nodiscard]] Scatter* find(StripeName name) const;
-  bool report(WriteId id, const Order& order);
+  bool report(WriteId id, Order& order);
   void forget_unwanted();
 
   CodingParts& parts_;
+  const Keeper& keeper_;
   BlockSender& blocks_;
   FragmentSender sender_{parts_.context};
   std::vector<std::shared_ptr<Scatter>> line_;

@@ -63,13 +63,14 @@ bool BlockRoom::forget_ended() {
     return true;
   };
   if (std::erase_if(granted_, has_ended) == 0) return false;
-  std::erase_if(waiting_, kHasEnded);
   std::erase_if(slow_until_, [&](const auto& each) { return now >= each.second; });
   return true;
 }
 
 bool BlockRoom::review(uint64_t limit) {
-  if (!forget_ended()) return false;
+  const bool has_grown = std::exchange(reviewed_limit_, limit) < limit;
+  if (!forget_ended() && !has_grown) return false;
+  std::erase_if(waiting_, kHasEnded);
   std::vector<std::pair<Time, WriteId>> line;
   line.reserve(waiting_.size());
   for (const auto& [id, entry] : waiting_) line.emplace_back(entry.place.lock()->began, id);

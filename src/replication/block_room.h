@@ -50,6 +50,7 @@ class BlockRoom {
   const Context& context_;
   Entries granted_;
   Entries waiting_;
+  uint64_t reviewed_limit_ = 0;
   std::map<NodeId, Time> slow_until_;
 };
 

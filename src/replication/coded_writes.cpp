@@ -30,6 +30,12 @@ const CodeChoice* CodedWrites::code() {
   return choice_ && services_.context.now >= whole_until_ ? &*choice_ : nullptr;
 }
 
+bool CodedWrites::was_too_slow(std::string_view key, uint32_t checksum) const {
+  return std::ranges::any_of(slow_, [&](const SlowTry& each) {
+    return each.checksum == checksum && each.key == key && services_.context.now < each.until;
+  });
+}
+
 // A later attempt at the same write takes the place of the earlier one, and keeps its stripe.
 void CodedWrites::add(Write&& write) {
   const auto [entry, is_new] = pending_.try_emplace(write.request.write_id());
@@ -50,6 +56,10 @@ void CodedWrites::on(Member from, Scattered&& scattered) {
   Pending& pending = found->second;
   if (!pending.offer || pending.offer->source != from || !pending.stripe.hold ||
       pending.stripe.head.name != scattered.head.name || !scattered.head.is_well_formed()) {
+    return;
+  }
+  if (scattered.result == ScatterResult::kSlow) {
+    pending.is_slow = true;
     return;
   }
   pending.stripe.head = std::move(scattered.head);
@@ -154,6 +164,28 @@ void CodedWrites::trim_failed_tries() {
   }
 }
 
+// Whole copies must not fill a store that has room for coded blocks.
+bool CodedWrites::is_better_whole(const Pending& pending) const {
+  const bool is_slow = pending.scatter
+                           ? pending.scatter->is_slower_than_copies(services_.coding.keeper)
+                           : pending.is_slow && pending.stripe.hold;
+  return is_slow &&
+         pipeline_.room().now >= services_.memory_bytes() + uint64_t{2} * pending.stripe.head.size;
+}
+
+// The stripe was never ordered. Its Drop stops the coder, whose link the whole block needs now.
+void CodedWrites::turn_to_copies(Pending& pending, std::vector<Request>& ready) {
+  const Context& context = services_.context;
+  const Head& head = pending.stripe.head;
+  context.count("slow_scatter_given_up");
+  while (!slow_.empty() && context.now >= slow_.front().until) slow_.pop_front();
+  slow_.push_back({pending.request.key, head.checksum, context.now + kExpectedBack});
+  services_.coding.send(pending.offer ? pending.offer->source : context.self,
+                        Drop{.range = term_.range, .names = {head.name}});
+  if (pending.offer) return pulls_.push_back(std::move(pending.pull));
+  ready.emplace_back(std::move(pending.request)).room = pending.room;
+}
+
 // These two return whether the write has come to an end here.
 bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& ready) {
   const Context& context = services_.context;
@@ -196,6 +228,10 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
     if (!pending.result && pending.offer && pending.began != kNever) {
       if (now >= pending.began + kOriginSilence) pending.result = ScatterResult::kFailed;
       due_ = std::min(due_, pending.began + kOriginSilence);
+    }
+    if (!pending.result && is_better_whole(pending)) {
+      turn_to_copies(pending, ready);
+      return true;
     }
     if (!pending.result) {
       due_ = std::min(due_, request.expires);

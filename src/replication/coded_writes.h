@@ -13,7 +13,8 @@ namespace holdfast::core {
 // stripe and chooses its keepers, and has the origin scatter the block or does so here.
 //
 // If the origin cannot reach enough keepers, the block is pulled and scattered from here. If this
-// rank cannot either, it is stored in whole copies.
+// rank cannot either, it is stored in whole copies. So is the block of a lone writer whose link is
+// slow for its fragments. Rewrites codes those blocks later.
 class CodedWrites {
  public:
   struct Write {
@@ -25,12 +26,19 @@ class CodedWrites {
     bool is_optional = false;  // A rewrite of a block that is safe as it is.
   };
 
-  CodedWrites(const Services& services, const Replica& replica, Stripes& stripes, Term term)
-      : services_(services), replica_(replica), stripes_(stripes), term_(term) {}
+  CodedWrites(const Services& services, const Replica& replica, const Pipeline& pipeline,
+              Stripes& stripes, Term term)
+      : services_(services),
+        replica_(replica),
+        pipeline_(pipeline),
+        stripes_(stripes),
+        term_(term) {}
 
   // How blocks are coded now. Null if they are stored whole.
   [[nodiscard]] const CodeChoice* code();
   [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
+  // Whether a try to scatter this block has lately been given up for whole copies.
+  [[nodiscard]] bool was_too_slow(std::string_view key, uint32_t checksum) const;
   void add(Write&& write);
   void on(Member from, Scattered&& scattered);
   void on_link_lost(Member peer);
@@ -52,11 +60,17 @@ class CodedWrites {
     Time began = kNever;                     // When the scatter did, or was last ordered.
     std::shared_ptr<const Scatter> scatter;  // If it runs here.
     std::optional<ScatterResult> result;
+    bool is_slow = false;  // Its origin has said so.
   };
   // The stripe of a write that was never ordered. A repeat of the write goes on with it.
   struct FailedTry {
     std::string key;
     Stripe stripe;
+    Time until;
+  };
+  struct SlowTry {
+    std::string key;
+    uint32_t checksum = 0;
     Time until;
   };
 
@@ -66,11 +80,14 @@ class CodedWrites {
   void begin(WriteId id, Pending& pending);
   void keep_for_repeat(Pending& pending);
   void trim_failed_tries();
+  [[nodiscard]] bool is_better_whole(const Pending& pending) const;
+  void turn_to_copies(Pending& pending, std::vector<Request>& ready);
   bool advance(WriteId id, Pending& pending, std::vector<Request>& ready);
   bool on_failed(WriteId id, Pending& pending, std::vector<Request>& ready);
 
   const Services& services_;
   const Replica& replica_;
+  const Pipeline& pipeline_;
   Stripes& stripes_;
   Term term_;
   std::optional<Epoch> chosen_in_;
@@ -78,6 +95,7 @@ class CodedWrites {
   Time whole_until_ = Time::min();  // This rank has failed to reach enough keepers.
   std::map<WriteId, Pending> pending_;
   std::deque<FailedTry> failed_;  // Oldest first.
+  std::deque<SlowTry> slow_;      // Likewise.
   std::vector<std::function<void()>> pulls_;
   Time due_ = kNever;
 };

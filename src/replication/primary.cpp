@@ -23,7 +23,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       pipeline_(services, replica, term),
       stripes_(services, replica, pipeline_, term),
       census_(services, replica, pipeline_, stripes_, term.range),
-      coded_writes_(services, replica, stripes_, term),
+      coded_writes_(services, replica, pipeline_, stripes_, term),
       rewrites_(services, replica, stripes_, coded_writes_, term,
                 [this](const Request& each) { return ask_for_room(each, each.value.size()); }),
       held_answers_(services, replica, stripes_, rewrites_),
@@ -72,7 +72,7 @@ void Primary::on(Request&& request) {
     add_to_backlog(std::move(request));
   } else if (request.is_block() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
-    const bool is_coded = codes(id, request.value.size());
+    const bool is_coded = codes(request, request.value.size(), request.value.checksum());
     take_block(std::move(request), is_coded);
   } else {
     if (request.is_block()) staging_.on_missed(id);
@@ -81,9 +81,11 @@ void Primary::on(Request&& request) {
 }
 
 // A write that has begun in one way goes on in that way.
-bool Primary::codes(WriteId id, size_t bytes) {
+bool Primary::codes(const Request& request, size_t bytes, uint32_t checksum) {
+  const WriteId id = request.write_id();
   return coded_writes_.has(id) ||
-         (bytes > kMostLoggedBytes && !staging_.has(id) && coded_writes_.code() != nullptr);
+         (bytes > kMostLoggedBytes && !staging_.has(id) && coded_writes_.code() != nullptr &&
+          !coded_writes_.was_too_slow(request.key, checksum));
 }
 
 void Primary::take_block(Request&& request, bool is_coded) {
@@ -95,7 +97,8 @@ void Primary::take_block(Request&& request, bool is_coded) {
 bool Primary::leave_at_origin(const Request& request, const BlockHandle& offer,
                               const std::function<void()>& pull) {
   const CodeChoice* choice = coded_writes_.code();
-  if (choice == nullptr || offer.size > kMaxValueBytes || !codes(request.write_id(), offer.size) ||
+  if (choice == nullptr || offer.size > kMaxValueBytes ||
+      !codes(request, offer.size, offer.checksum) ||
       !services_.coding.suits(offer.source, fragment_size(offer.size, choice->code.data)) ||
       !writes_.is_new(request) || writes_.would_conflict(request)) {
     return false;
@@ -126,7 +129,7 @@ void Primary::on(Member from, const Inventory& inventory) {
 }
 
 void Primary::on_filling(Request&& request) {
-  if (codes(request.write_id(), request.value.size())) return;
+  if (codes(request, request.value.size(), request.value.checksum())) return;
   if (is_write(request.op) && !pipeline_.links().empty() && writes_.is_new(request) &&
       !writes_.lacks_memory_for(request) && !writes_.would_conflict(request)) {
     const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
@@ -259,6 +262,8 @@ Time Primary::flush(Time leases_end) {
   if (services_.context.now < leases_end) return std::min(leases_end, pipeline_.flush());
   if (services_.context.now >= retry_at_) retry_postponed();
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
+  // Followers count as full until they have answered a round.
+  if (pipeline_.round() == 0 && !block_room_.is_idle()) pipeline_.want_round();
   Time repair_at = std::min({repair_.tick(), rewrites_.tick()});
   take_coded_writes();
   for (Request& request : staging_.take_ready()) {

@@ -55,7 +55,7 @@ class Primary {
   };
 
   void charge(Request& request);
-  [[nodiscard]] bool codes(WriteId id, size_t bytes);
+  [[nodiscard]] bool codes(const Request& request, size_t bytes, uint32_t checksum);
   void take_block(Request&& request, bool is_coded);
   void take_coded_writes();
   void cancel_if_unsafe(Request& request) const;

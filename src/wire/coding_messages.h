@@ -67,7 +67,9 @@ struct ScatterOrder {
   HOLDFAST_FIELDS(term, id, block, head, terms, is_repeat, time_left)
 };
 
-enum class ScatterResult : uint8_t { kSafe, kFull, kFailed, kLast = kFailed };
+// kSlow is only advice, as in Scatter::is_slower_than_copies. The scatter goes on until its stripe
+// is dropped.
+enum class ScatterResult : uint8_t { kSafe, kFull, kFailed, kSlow, kLast = kSlow };
 
 struct Scattered {
   Term term;

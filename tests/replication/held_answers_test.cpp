@@ -14,7 +14,7 @@ TEST_F(HeldAnswer, WaitsForAnUnsafeHeadAtAPrimaryThatIsNotYetAHolder) {
   while (services.own_first(term.range) == kWholeLog) term.range = term.range.next();
   Pipeline pipeline(services, replica, term);
   Stripes stripes(services, replica, pipeline, term);
-  CodedWrites writes(services, replica, stripes, term);
+  CodedWrites writes(services, replica, pipeline, stripes, term);
   Rewrites rewrites(services, replica, stripes, writes, term, nullptr);
   HeldAnswers answers(services, replica, stripes, rewrites);
 

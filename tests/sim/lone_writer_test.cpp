@@ -1,0 +1,98 @@
+// A lone writer's large blocks, on links that are too slow for their fragments.
+#include "tests/sim/burst.h"
+#include "tests/sim/coded_job.h"
+
+namespace holdfast::sim {
+namespace {
+
+constexpr const char* kGivenUp = "slow_scatter_given_up";
+
+// Eight nodes code as 4+4, so fragments take 1.75 times as long as the block.
+class SlowLinks : public CodedScript {
+ public:
+  static Job job(double megabits) {
+    Job job = CodedScript::job();
+    job.sites = uniform_sites(8, 1, 2);
+    job.model.through_codec = false;
+    job.model.node_bytes_per_second = megabits * 1e6 / 8;
+    return job;
+  }
+  explicit SlowLinks(const Job& launched) : CodedScript(launched) {}
+
+  Outcome call(Rank rank, Call call) {
+    std::optional<Outcome> outcome;
+    cluster.process(rank).call(std::move(call), [&](const auto& ended) { outcome = ended; });
+    until([&] { return outcome.has_value(); });
+    return outcome.value_or(Outcome{Status::kUnknown});
+  }
+  Status put_mib(Rank rank, size_t mib) {
+    Value value = Value::hollow("block", mib << 20);
+    value.set_digest(value.checksum());
+    return call(rank, {Op::kPut, kKey, value}).status;
+  }
+  size_t stored_mib() {
+    return call(outsider(), {.op = Op::kGet, .key = kKey, .retry_for = 10s}).value.size() >> 20;
+  }
+};
+
+TEST(LoneWriter, APutThatIsInTimeAsWholeCopiesIsInTimeAndIsCodedLater) {
+  for (const auto& [megabits, mib] : {std::pair(50, 7), std::pair(500, 64)}) {
+    for (const size_t place : {0, 1, 2}) {
+      SCOPED_TRACE(fmt::format("{} MiB, writer {}", mib, place));
+      SlowLinks job(SlowLinks::job(megabits));
+      EXPECT_EQ(job.put_mib(place < 2 ? job.holder(place) : job.client(), mib), Status::kOk);
+      job.pass(3s);
+      EXPECT_TRUE(job.stripes().empty());
+      job.pass(35s);
+      EXPECT_EQ(job.head().code(), (Code{4, 4}));
+      EXPECT_TRUE(job.keeps_only_the_key());
+      EXPECT_EQ(job.stored_mib(), mib);
+    }
+  }
+}
+
+// The block needs 3.5 s of its writer's link, and its fragments 6.1 s.
+TEST(LoneWriter, ARepeatGoesOnWithTheWholeCopies) {
+  SlowLinks job(SlowLinks::job(2000));
+  job.cluster.network().set_slowdown(job.cluster.layout().node_of(job.client()), 100);
+  EXPECT_EQ(job.put_mib(job.client(), 8), Status::kUnavailable);
+  EXPECT_EQ(job.put_mib(job.client(), 8), Status::kUnavailable);
+  EXPECT_EQ(job.put_mib(job.client(), 8), Status::kOk);
+  EXPECT_EQ(job.count(kGivenUp), 1);
+}
+
+TEST(LoneWriter, ABlockThatIsQuickEnoughIsCodedAtOnce) {
+  SlowLinks job(SlowLinks::job(50));
+  EXPECT_EQ(job.put_mib(job.client(), 3), Status::kOk);
+  EXPECT_EQ(job.head().code(), (Code{4, 4}));
+}
+
+TEST(LoneWriter, AStoreWithLittleRoomTakesNoWholeCopies) {
+  Job small = SlowLinks::job(50);
+  small.settings.memory_budget = 8 << 20;
+  SlowLinks job(small);
+  EXPECT_EQ(job.put_mib(job.client(), 7), Status::kUnavailable);
+  EXPECT_EQ(job.put_mib(job.client(), 7), Status::kOk);
+  EXPECT_EQ(job.count(kGivenUp), 0);
+}
+
+TEST(LoneWriter, NoWriterOfABurstTakesItselfForOne) {
+  SlowLinks job(SlowLinks::job(50));
+  BlockBurst burst(job, {.blocks = 2, .block_bytes = 7 << 20});
+  EXPECT_EQ(burst.run(Op::kPut, 60s).left, 0);
+  EXPECT_EQ(job.count(kGivenUp), 0);
+}
+
+TEST(FirstBlocks, DoNotWaitForEachOtherBeforeTheFollowersHaveToldTheirRoom) {
+  SlowLinks job(SlowLinks::job(200));
+  for (const Rank rank : first_ranks(8)) {
+    job.cluster.process(rank).call({Op::kPut, Script::kKey, Value::hollow("block", 8 << 20)},
+                                   [](const auto&) {});
+  }
+  job.pass(200ms);
+  EXPECT_EQ(job.count("scatter_by_origin") + job.count("scatter_by_primary"), 8);
+  job.pass(3s);
+}
+
+}  // namespace
+}  // namespace holdfast::sim
