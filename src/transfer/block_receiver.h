@@ -72,9 +72,9 @@ class BlockReceiver {
   void review(BlockId id);
   // For how long the block's source has owed a piece. Nothing if it owes none.
   [[nodiscard]] std::optional<Duration> awaited_for(BlockId id) const;
-  // How long pieces have lately taken, from this source and those that share its window.
+  // How long pieces have lately taken, from sources that are as far away and are not slow.
   [[nodiscard]] Duration usual_wait(Member source) const {
-    return windows_.of(source)->window.delay();
+    return windows_.of_peers(source)->window.delay();
   }
 
   void on(Member from, const Ready& ready);

@@ -27,6 +27,10 @@ void PullWindows::for_each(const auto& visit) {
 
 const PullWindows::Ptr& PullWindows::of(Member source) const {
   if (const auto slow = slow_.find(host_.node_of(source)); slow != slow_.end()) return slow->second;
+  return of_peers(source);
+}
+
+const PullWindows::Ptr& PullWindows::of_peers(Member source) const {
   return host_.path_to(source) == 0 ? near_ : far_;
 }
 

@@ -30,6 +30,7 @@ class PullWindows {
   PullWindows(TransferHost& host, uint32_t sharers, const Lateness& lateness);
 
   [[nodiscard]] const Ptr& of(Member source) const;
+  [[nodiscard]] const Ptr& of_peers(Member source) const;  // Its window, unless it is set apart.
   [[nodiscard]] bool is_shared(Member source) const { return of(source) == far_; }
   [[nodiscard]] bool waits_for_processor() const {
     return lateness_.at(host_.now()) > 2 * kLeastQueueDelay;
