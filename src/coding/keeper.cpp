@@ -102,6 +102,7 @@ void Keeper::take(Arrivals::iterator arrival) {
        .source = coder,
        .ready = keep.size},
       {.priority = keep.terms.is_rewrite ? kCopy : kUnderWay,
+       .is_scattered = true,
        .is_wanted = [this, name] { return arrivals_.contains(name); },
        .has_room = [] { return true; },
        .on_arrival = [this, name](const Value& bytes, auto how) { on_pulled(name, bytes, how); }});

@@ -46,8 +46,9 @@ class BlockReceiver {
   struct Claim {
     Priority priority = Priority::kNew;
     Time deadline = kNever;
-    bool may_resume = false;  // If it fails, it is likely to be made again.
-    bool is_write = false;    // It can still be cancelled once all of its value is here.
+    bool may_resume = false;    // If it fails, it is likely to be made again.
+    bool is_write = false;      // It can still be cancelled once all of its value is here.
+    bool is_scattered = false;  // Its source serves many receivers at once.
     std::function<bool()> is_wanted;
     // Whether it may begin, if its owner bounds its memory. Otherwise the receiver does.
     std::function<bool()> has_room;
@@ -155,6 +156,7 @@ class BlockReceiver {
   [[nodiscard]] Group group_of(const Block& block) const;
   [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // Of its group.
   [[nodiscard]] bool has_room(const Block& block) const;
+  [[nodiscard]] uint64_t piece_bytes(const Block& block) const;
   void advance(Block& block);
   [[nodiscard]] bool may_pull_early(const Block& block) const;
   void pull(Block& block, uint32_t bytes);

@@ -96,12 +96,22 @@ uint32_t BlockReceiver::pulls_out(const Block& block) const {
   return found == pulls_out_.end() ? 0 : found->second;
 }
 
+// Many coders offer fragments at once. Where links are the limit, a keeper with only four pulls out
+// often waits for four busy ones. Smaller pieces cost processor time, and slow small fragments.
+uint64_t BlockReceiver::piece_bytes(const Block& block) const {
+  const Window& window = window_for(block);
+  const bool spreads = block.claims.front().is_scattered &&
+                       block.handle.size > 2 * kMostPieceBytes &&
+                       window.delay() > 2 * kLeastQueueDelay && !windows_.waits_for_processor();
+  return std::clamp<uint64_t>(window.size() / kPiecesPerWindow / (spreads ? 2 : 1),
+                              kLargeValueBytes, kMostPieceBytes);
+}
+
 void BlockReceiver::advance(Block& block) {
   const Time now = host_.now();
   const BlockHandle& handle = block.handle;
   const bool is_early = block.asked >= handle.ready;
-  const uint64_t piece = std::clamp<uint64_t>(window_for(block).size() / kPiecesPerWindow,
-                                              kLargeValueBytes, kMostPieceBytes);
+  const uint64_t piece = piece_bytes(block);
   // A short remainder joins this piece.
   const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);

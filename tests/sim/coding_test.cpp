@@ -251,6 +251,18 @@ TEST(Coding, ARepeatedBurstSendsEachFragmentOnceAndBeatsWholeCopies) {
   EXPECT_GT(whole_get.seconds / get.seconds, 0.9);
 }
 
+TEST(Coding, KeepersPullLargeFragmentsFromEnoughCodersToKeepTheirLinksBusy) {
+  Job shaped = CodedScript::job();
+  shaped.sites = uniform_sites(16, 2, 4);
+  shaped.model.through_codec = false;
+  shaped.model.node_bytes_per_second = 25e6;
+  shaped.model.queue = 20ms;
+  CodedScript job(shaped);
+  const double at_links_limit = 2 * 6 * 1.5 * (8 << 20) / 25e6 * 1514 / 1448;
+  BlockBurst burst(job, {.blocks = 6});
+  EXPECT_LT(burst.run(Op::kPut, 60s).seconds / at_links_limit, 1.0);
+}
+
 // How long the ranks of all other nodes take to put four blocks each, while one node does so too.
 Span checkpoint_beside(double slowdown) {
   Job shaped = CodedScript::job();
