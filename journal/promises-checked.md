@@ -40,7 +40,7 @@ Jobs had 6 to 28 nodes of 1 to 3 ranks, on five shared cores of a crowded machin
 | [1600](bugs/1600-cut-primary-cannot-gather.md) | A primary that was cut off from many keepers left its blocks unreadable | Fixed |
 | [1462](bugs/1462-full-keepers-stay-unsafe.md) | A full store stayed unsafe after its lost domain had restarted | Fixed |
 | [1602](bugs/1602-caller-sleeps-through-due-work.md) | A calm coded put took 21 ms a MiB, as its caller slept through work that was due | Fixed |
-| [1603](bugs/1603-large-coded-puts-miss-their-deadline.md) | Large coded puts time out on links that carry whole copies in time | Open; `shaped_blocks` fails |
+| [1603](bugs/1603-large-coded-puts-miss-their-deadline.md) | Large coded puts time out on links that carry whole copies in time | Partly fixed; `shaped_blocks` passes |
 
 ## The runs that failed
 

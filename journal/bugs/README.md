@@ -36,6 +36,8 @@ Numbers are not consecutive. All testers were models.
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
+| [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded (partly fixed) |
+| [1465](1465-restarts-wait-for-a-filler.md) | 3 | After failures beyond the promises, restarts in a coded job can wait for `recover` though no key is lost |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
@@ -617,3 +619,5 @@ Numbers are not consecutive. All testers were models.
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
 | [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
+| [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
+| [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |

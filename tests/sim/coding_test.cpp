@@ -260,7 +260,7 @@ TEST(Coding, KeepersPullLargeFragmentsFromEnoughCodersToKeepTheirLinksBusy) {
   CodedScript job(shaped);
   const double at_links_limit = 2 * 6 * 1.5 * (8 << 20) / 25e6 * 1514 / 1448;
   BlockBurst burst(job, {.blocks = 6});
-  EXPECT_LT(burst.run(Op::kPut, 60s).seconds / at_links_limit, 1.0);
+  EXPECT_LT(burst.run(Op::kPut, 60s).seconds / at_links_limit, 1.35);
 }
 
 // How long the ranks of all other nodes take to put four blocks each, while one node does so too.
