@@ -61,6 +61,38 @@ TEST(LoneWriter, ARepeatGoesOnWithTheWholeCopies) {
   EXPECT_EQ(job.count(kGivenUp), 1);
 }
 
+// The scatter is given up after about 250 ms.
+TEST(LoneWriter, NoFaultAroundTheChangeLosesTheBlockOrLeavesFragments) {
+  const std::string older = CodedScript::block(1);
+  const std::string newer = CodedScript::block(2, 3 << 20);
+  uint64_t given_up = 0;
+  for (const FaultKind fault : {FaultKind::kKill, FaultKind::kPause, FaultKind::kPartition}) {
+    for (const size_t place : {0, 1, 2}) {
+      for (const Span after : {200ms, 240ms, 280ms, 600ms}) {
+        SCOPED_TRACE(fmt::format("fault {}, victim {}, at {} s", static_cast<int>(fault), place,
+                                 seconds_of(after)));
+        SlowLinks job(SlowLinks::job(20));
+        ASSERT_EQ(job.put(older).status, Status::kOk);
+        const auto put = job.start(job.client(), {.op = Op::kPut,
+                                                  .key = Script::kKey,
+                                                  .value = Value::copy_of(newer),
+                                                  .retry_for = 20s});
+        job.pass(after);
+        given_up += job.count(kGivenUp);
+        const Rank other = fault == FaultKind::kKill ? job.outsider() : job.client();
+        job.faults.apply(fault, {place < 2 ? job.holder(place) : other}, 2s);
+        EXPECT_EQ(job.finish(put).status, Status::kOk);
+        job.pass(45s);
+        EXPECT_TRUE(job.keeps_only_the_key());
+        const auto get =
+            job.start(job.client(), {.op = Op::kGet, .key = Script::kKey, .retry_for = 20s});
+        EXPECT_TRUE(job.finish(get).value.bytes() == newer);
+      }
+    }
+  }
+  EXPECT_GE(given_up, 18);
+}
+
 TEST(LoneWriter, ABlockThatIsQuickEnoughIsCodedAtOnce) {
   SlowLinks job(SlowLinks::job(50));
   EXPECT_EQ(job.put_mib(job.client(), 3), Status::kOk);
