@@ -228,14 +228,13 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
     return std::nullopt;
   }
   last_admitted_ = context_.now;
-  const bool is_congested = context_.congestion.is_heavy(context_.now);
-  window_.set_congested(is_congested);
+  window_.set_congested(context_.congestion.is_heavy(context_.now));
   Permit permit{.credit = demand.is_write ? demand.value_bytes : credit_for_answer(demand, cost),
                 .is_scout = scouts};
-  // A value in the log cannot be cancelled if the links prove too slow for it, but a block can. So
-  // send it as one while answers are slow, or if it would take over half of the window.
+  // Send a value of over half the window as a block, which can be cancelled if the links prove too
+  // slow for it. A value in the log cannot.
   const bool is_pulled = demand.is_write && demand.value_bytes >= kLargeValueBytes &&
-                         (is_congested || demand.value_bytes > window_.size() / 2);
+                         demand.value_bytes > window_.size() / 2;
   if (is_pulled) permit.credit = 0;
   const Rank primary = context_.view->primary(demand.range).value_or(context_.self).rank;
   const bool is_direct = is_pulled || router_.next_hop(primary) == primary;

@@ -225,18 +225,6 @@ TEST_F(Unanswered, SlowAnswersMakeAPrimaryGiveUpSoonerOnAllButLargeBlocks) {
   EXPECT_EQ(time_given("c", 1'000'000), kCallDeadline);
 }
 
-TEST_F(Unanswered, SlowAnswersKeepAMediumValueOutOfTheLogThoughTheWindowHasRoom) {
-  const auto goes_as_block = [&] {
-    submit({Op::kPut, remote_key(), Value::hollow("", 40'000)});
-    const std::vector<Request> sent = take_sent();
-    answer(sent);
-    return sent.at(0).path.credit == 0;
-  };
-  EXPECT_FALSE(goes_as_block());
-  hear_slow_answer(120ms);
-  EXPECT_TRUE(goes_as_block());
-}
-
 TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {
   start(Op::kGet, 10);
   pass(kCallDeadline - 1ms);
