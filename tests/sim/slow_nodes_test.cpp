@@ -134,19 +134,36 @@ class QueueingJob : public MixedJob {
   }
 };
 
+struct ProbeCounter : Observer {
+  void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+    const auto* control = std::get_if<MembershipMessage>(&envelope.message);
+    count += std::get_if<SpeedProbe>(control) != nullptr ? 1 : 0;
+  }
+  uint32_t count = 0;
+};
+
 TEST(SlowNodes, AHealthyJobWhoseWorkAlwaysWaitsSendsFewProbes) {
-  struct Probes : Observer {
-    void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
-      const auto* control = std::get_if<MembershipMessage>(&envelope.message);
-      count += std::get_if<SpeedProbe>(control) != nullptr ? 1 : 0;
-    }
-    uint32_t count = 0;
-  } probes;
+  ProbeCounter probes;
   QueueingJob job(1);
   job.cluster.watch(probes);
   const Experience calm = job.experience_over(20s);
   fmt::print("{} probes and answers for {} calls\n", probes.count, calm.calls);
   EXPECT_LT(probes.count, calm.calls * 2 / 3);
+}
+
+TEST(SlowNodes, EvenTheFirstSurveysAreSparseWhereRanksNowAndThenWaitForCores) {
+  ProbeCounter probes;
+  MixedJob job(4, 0, 1, /*ranks_per_node=*/1);
+  job.cluster.watch(probes);
+  for (uint32_t turn = 0; turn < 300; ++turn) {
+    Process& waiting = job.cluster.process({turn % 10});
+    waiting.pause(false);
+    job.pass(8ms);
+    waiting.resume();
+  }
+  fmt::print("{} probes and answers\n", probes.count);
+  EXPECT_GT(job.cluster.count("speed_tested"), 0U);
+  EXPECT_LT(probes.count, 18'000U);
 }
 
 using AmongQueues = testing::TestWithParam<std::tuple<Straggle, uint32_t /*seed*/>>;

@@ -192,6 +192,13 @@ void SlowNodes::begin_inquiry(const std::vector<HoldUp>& worst, bool is_routine)
                            [](const HoldUp& each) { return each.small_us + each.blocks_us; });
   inquired_.resize(std::min(inquired_.size(), kMostSuspects));
   SpeedTest::Plan plan{.is_routine = is_routine};
+  // Where this rank waits for a core, its peers probably do too. Another node's request for an
+  // opinion names no single wait.
+  const auto is_like_own_waits = [&](const HoldUp& each) {
+    return each.blocks_us == 0 && each.longest_us > 0 && !is_verdict(each) &&
+           Duration(each.longest_us) <= 4 * context_.lateness.at(context_.now);
+  };
+  plan.is_sparse = is_routine || std::ranges::all_of(worst, is_like_own_waits);
   for (HoldUp& each : inquired_) {
     each.by = reachable_on_node_of(each.by);
     plan.panel.push_back(each.by);

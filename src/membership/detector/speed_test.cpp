@@ -264,7 +264,7 @@ void SpeedTest::on_trial_over(const Effort& effort) {
 
 Time SpeedTest::tick(bool may_try) {
   if (step_ == Step::kSurvey) {
-    const Time next = survey_.tick(plan_.is_routine && !survey_.has_late_period());
+    const Time next = survey_.tick(plan_.is_sparse && !survey_.has_late_period());
     if (!is_survey_over()) return next;
     end_survey();
   }

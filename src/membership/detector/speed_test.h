@@ -38,7 +38,8 @@ class SpeedTest {
     std::optional<HoldUp> tried;  // The one that gets step 2.
     uint32_t prompt_periods = 0;  // For a return: `tried` must be prompt in so many. Else zero.
     double failing_rate = 0;      // For a return: its bytes a second when this rank found it slow.
-    bool is_routine = false;      // The survey is short and sparse, unless it finds a node late.
+    bool is_routine = false;      // The survey is short, unless it finds a node late.
+    bool is_sparse = false;       // It sends few probes until then.
   };
 
   SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed, Plan plan);
