@@ -13,6 +13,6 @@ as too few nodes or domains were left. Seed 2564 got there by losing the smaller
 **Rejected.** Letting the restart in without an answer could replace a paused process that has a last fragment. Filling a range that does not serve would change the rules that the model of fills has checked.
 
 **A case that looked the same.** In seed 10^15+60005464 seven of ten nodes lost power, and a key's last acknowledged block could not be read without them. The restart was right to wait and ask for `recover`.
-But an erase of that key was in the primary's tail, so the simulated user saw no lost key and never acted. It now also acts if a primary's committed block is lost.
+But an erase of that key was in the primary's tail, so the simulated user saw no lost key and never acted. It now also acts if a primary's committed block is lost. Another model checked that change, and agreed.
 
 **Cost.** A reserve reads all of the range's heads at each question, five times a second for each waiting restart.

@@ -143,6 +143,8 @@ size_t LinkPolicy::queue_limit(Lane lane) const {
 void LinkPolicy::send(Member to, const Address& address, Envelope&& envelope) {
   const LinkId id{to, lane_of(envelope.message)};
   Link& link = link_for(id);
+  // A peer that keeps its own connection has probably dropped ours.
+  if (link.spare && link.is_open() && !link.current->is_leaving()) leave_if_silent(link, now_);
   if (link.is_open() && !link.current->is_leaving()) {
     const bool has_room = link.current->queued_bytes() < queue_limit(id.lane);
     if (!has_room || !link.current->push(std::move(envelope))) overflow(id, link);
@@ -352,11 +354,16 @@ void LinkPolicy::renew(LinkId id, Link& link, Time doubted_at) {
   } else if (link.current->is_retransmitting()) {
     count("stalled_link_given_up");
     link.current->give_up();
-  } else if (const Time heard = link.current->last_heard();
-             heard <= doubted_at && now_ - heard > kSurelyShared) {
-    count("silent_link_renewed");
-    link.current->say_goodbye();
+  } else {
+    leave_if_silent(link, doubted_at);
   }
+}
+
+void LinkPolicy::leave_if_silent(Link& link, Time doubted_at) {
+  const Time heard = link.current->last_heard();
+  if (heard > doubted_at || now_ - heard <= kSurelyShared) return;
+  count("silent_link_renewed");
+  link.current->say_goodbye();
 }
 
 // The application has taken more descriptors than we left it. Make do with fewer for a while.

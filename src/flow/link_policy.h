@@ -99,6 +99,7 @@ class LinkPolicy {
   void on_dial_answered();
   void close_replaced(MemberOf member_of);
   void renew(LinkId id, Link& link, Time doubted_at);
+  void leave_if_silent(Link& link, Time doubted_at);
   void shed();
   void report(LinkId id, LinkLoss loss);
   void count(std::string_view name) { ++events_[name]; }

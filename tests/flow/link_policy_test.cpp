@@ -198,6 +198,16 @@ TEST_F(Policy, OfCrossedDialsTheLowerRanksStays) {
   EXPECT_THAT(losses, IsEmpty());
 }
 
+TEST_F(Policy, NoMessageIsLostOnAConnectionThatThePeerHasLongReplaced) {
+  FakeStream& ours = connect(kSelf + 1);
+  const FakeStream& theirs = accept(kSelf + 1);
+  pass(1500ms);
+  send(kSelf + 1, 1);
+  EXPECT_TRUE(ours.said_goodbye);
+  end(ours, Ending::kBroken);
+  EXPECT_THAT(theirs.sent, ElementsAre(1));
+}
+
 TEST_F(Policy, APeerThatDialsAgainHasLostItsConnectionUnlessItParted) {
   accept(1).parted = true;
   accept(1);
