@@ -25,15 +25,27 @@ TEST(StuckJob, TheLastRankThatIsUpTakesSuspendedRanksAsWitnesses) {
   EXPECT_EQ(job.get(job.holder(2)), "kept");
 }
 
-TEST(StuckJob, OneExaminerThatAlwaysFailsARankDoesNotKeepItOut) {
+// Ranks 4 and 5 are the first to examine rank 0.
+Job job_with_narrow_links() {
   Job shape = Script::job(8, 3);
   shape.model.node_bytes_per_second = 3e7;
-  Script job(shape);
+  return shape;
+}
+
+TEST(StuckJob, OneExaminerThatAlwaysFailsARankDoesNotKeepItOut) {
+  Script job(job_with_narrow_links());
   const Rank rank{0};
-  const Rank first_examiner{4};
   suspend_twice(job, {rank});
-  job.faults.obstruct({first_examiner}, {rank}, 60ms, kForGood);
+  job.faults.obstruct({Rank{4}}, {rank}, 60ms, kForGood);
   EXPECT_TRUE(job.cluster.agenda().run_until([&] { return job.view().is_up(rank); }, 30s));
+}
+
+TEST(StuckJob, ARankThatBothExaminersFailTriesOthersInTheEnd) {
+  Script job(job_with_narrow_links());
+  const Rank rank{0};
+  suspend_twice(job, {rank});
+  job.faults.obstruct({Rank{4}, Rank{5}}, {rank}, 60ms, kForGood);
+  EXPECT_TRUE(job.cluster.agenda().run_until([&] { return job.view().is_up(rank); }, 60s));
 }
 
 // The two survivors are too far apart on the ring for a farewell to reach the first.

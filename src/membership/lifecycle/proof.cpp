@@ -156,8 +156,10 @@ void Proof::on_speed_tested(Member examiner, bool has_passed) {
     return;
   }
   was_found_slow_ = true;
-  // While none passes it, the fault is this node's, and other examiners would find the same.
-  if (last_turn_with_pass_ != turn) speed_asks_ = turn * kAsksOfOneSpeedExaminer;
+  // While none passes it, the fault is probably this node's. So it keeps its examiners for as long
+  // as they remember their controls' speed. After that, new ones cost no more trials.
+  if (last_turn_with_pass_ != turn && context_.now < turn_began_ + kExpectedBack)
+    speed_asks_ = turn * kAsksOfOneSpeedExaminer;
   speed_passed_by_.clear();
 }
 
@@ -210,7 +212,7 @@ void Proof::ask_a_witness(Member partner) {
 
 void Proof::examine() {
   examining_ = true;
-  ++speed_asks_;
+  if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
   for (const Member each : speed_examiners()) {
     if (!contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
   }

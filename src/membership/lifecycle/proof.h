@@ -65,6 +65,7 @@ class Proof {
   uint32_t speed_asks_ = 0;
   Members speed_passed_by_;                      // Since it last failed.
   std::optional<uint32_t> last_turn_with_pass_;  // A turn is the time of one pair of examiners.
+  Time turn_began_ = context_.now;
   bool was_found_slow_ = false;
 };
 
