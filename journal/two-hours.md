@@ -51,3 +51,14 @@ Runs of nine minutes (`--rounds 6 --period 15 --megabytes 10`), one each:
 | With the fix alone | 2,663, 2,590, 2,717, 2,692, 2,648, 2,616 | 1.01 | 0.96 | 1.19 | 2.78 s | 166 | Kept |
 
 One run each cannot say whether p99 and the errors differ by more than chance. The rounds' p99 ranged from 23 to 63 ms before, and from 24 to 53 ms after.
+Half of the extra errors came at the moment of a power loss, before any process had been replaced, and a third in pauses.
+
+## The second run
+
+This was at 3fb0a301, which has the fix but not the release's last changes.
+
+Only its first 42 minutes are recorded here. The rounds had 2,572 to 2,792 descriptors, of which at most 4 were half open.
+
+**A few half-open connections remain.** After 50 minutes three had lasted, for up to 42 minutes. Each had been dialed from the chassis that is partitioned, and had been silent since a partition began.
+One outlived three restarts of its dialer's node, so it is no link between ranks. I infer that they are guests', but a rank cannot be asked.
+A gateway drops a silent guest only when it needs its place, and it has a sixteenth of the rank's sockets for guests. That is not changed: a keep-alive would also drop idle guests during a short cut.
