@@ -57,7 +57,7 @@ Half of the extra errors came at the moment of a power loss, before any process 
 
 This was at 3fb0a301, which has the fix but not the release's last changes.
 
-Only its first 42 minutes are recorded here. The rounds had 2,572 to 2,792 descriptors, of which at most 4 were half open.
+Only its first 50 minutes are recorded here. Medians of six counts in a row ranged from 2,572 to 2,792 descriptors, with no trend, and at most 4 were half open.
 
 **A few half-open connections remain.** After 50 minutes three had lasted, for up to 42 minutes. Each had been dialed from the chassis that is partitioned, and had been silent since a partition began.
 One outlived three restarts of its dialer's node, so it is no link between ranks. I infer that they are guests', but a rank cannot be asked.
