@@ -265,12 +265,17 @@ void FragmentRules::check_answer(const Process& primary, const std::string& key,
   const std::optional<Head> found = row && row->version() == version ? row->head() : std::nullopt;
   if (!found) return;
   const Head& head = *found;
+  // A later primary may have replaced the stripe, and dropped its own fragment without a message.
+  // Until then, check_range has demanded the rows that the head is sure of.
+  const auto is_this = [&](const auto& each) { return each.second.name == head.name; };
+  const bool is_replaced = cluster_.view().primary(range) != primary.member() &&
+                           std::ranges::none_of(latest_heads(cluster_, range), is_this);
   const RowSet counted = head.rows_where([&](uint32_t each) {
     const Member keeper = head.rows[each].keeper;
     const Process* process = cluster_.find(keeper, view);
     return view.is_up(keeper) && !view.is_leaving(keeper.rank) &&
            (process == nullptr || dropped_.contains(head.name) ||
-            has_fragment(*process, head, each));
+            (is_replaced && head.sure.has(each)) || has_fragment(*process, head, each));
   });
   if (outlives_any_fault(view.layout(), head, counted)) return;
   throw Violation("unsafe put", fmt::format("{} is acknowledged with rows {:b}",
