@@ -22,6 +22,8 @@ CASES = {
     "small-32": "--in-flight 32",
     "small-1": "--in-flight 1",
     "step": "--mode step --block-size 1MiB",
+    # So few keys that nearly every get repeats an earlier one.
+    "reget-1m": "--gets 1 --value-size 1MiB --skew 0 --in-flight 4 --keys 128",
 } | {
     f"{call}-{name}": f"--gets {gets} --value-size {size} --skew 0 --in-flight {depth}"
     for call, gets in (("put", 0), ("get", 1))
