@@ -14,7 +14,7 @@ import math
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -112,6 +112,7 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--seed", type=int, default=1, help="of the first run")
+    parser.add_argument("--seconds", type=int, help="of load, in place of each scenario's own")
     parser.add_argument("--route", choices=ROUTES, action="append")
     parser.add_argument("--holdfast", type=Path, default=Path("build/bin/holdfast"))
     arguments = parser.parse_args()
@@ -123,11 +124,12 @@ def main() -> int:
     print("|---" * (3 + len(FIGURES)) + "|", flush=True)
     all_met = True
     for name in arguments.names or SCENARIOS:
+        scenario = replace(SCENARIOS[name], seconds=arguments.seconds or SCENARIOS[name].seconds)
         for route in arguments.route or ROUTES:
             pattern = f"{name}.{route}.*.json"
             for seed in range(arguments.seed, arguments.seed + arguments.runs):
                 stem = arguments.out / f"{name}.{route}.{seed}"
-                run(arguments.holdfast, SCENARIOS[name], f"{ROUTES[route]} --seed {seed}", stem)
+                run(arguments.holdfast, scenario, f"{ROUTES[route]} --seed {seed}", stem)
             if reports := [json.loads(path.read_text()) for path in arguments.out.glob(pattern)]:
                 line, met = row(name, route, reports)
                 print(line, flush=True)
