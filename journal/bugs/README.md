@@ -37,6 +37,7 @@ Numbers are not consecutive. All testers were models.
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded (partly fixed) |
+| [1720](1720-hot-block-get-times-out.md) | 3 | A get of a hot block sometimes times out in a healthy job |
 | [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
