@@ -135,3 +135,11 @@ But 1,000 machines take 11 minutes to start, which is over a third of all the ma
 These machines carried more for each core, not less: 128 GB were stored in 73 s, and the bursts took 4.2 and 6.8 s. Their processors may also have been faster.
 
 The next question is where a call waits when a chassis returns. A run of one minute on the same shape prints the state of each slow call.
+Of 729 such calls, 723 were at twelve ranks, each of which had taken in a guest of the chassis with its backlog: [bug 1951](bugs/1951-visitors-backlog-stalls-its-gateway.md).
+
+With that and the starved machine mended, the same script runs again on the same shape, to see whether it now passes.
+**It passed.** The longest stall of a small call was 1.29 s, and none of 9.8 million went unserved.
+
+## 4,096 ranks
+
+The question: do they hold and audit 1 TB, and pass the script at the full 47 calls a second? It takes 128 machines of 4 cores to have the memory.
