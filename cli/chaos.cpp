@@ -87,6 +87,7 @@ void declare_load(CLI::App& app, harness::Plan& plan) {
       ->transform(CLI::AsSizeValue(true));
   app.add_option("--storing-rate", plan.storing_rate, "Bytes of them a second that the job stores")
       ->transform(CLI::AsSizeValue(true));
+  app.add_option("--audit-seconds", plan.audit_seconds, "Spread the audit's reads over this long");
   app.add_option("--block-rate", plan.block_rate, "Block gets and puts a second from each rank");
   app.add_option("--burst", plan.bursts,
                  "The second at which all ranks rewrite blocks; may be repeated")

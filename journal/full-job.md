@@ -143,3 +143,8 @@ With that and the starved machine mended, the same script runs again on the same
 ## 4,096 ranks
 
 The question: do they hold and audit 1 TB, and pass the script at the full 47 calls a second? It takes 128 machines of 4 cores to have the memory.
+
+**It failed,** with no wrong or lost answer and no healthy rank suspended. When the chassis returned, a small call stalled for 2.18 s, and one call took as long.
+The audit, at full speed, [starved the weakest machine](bugs/1953-weakest-machine-starves.md), and 0.2% of the keys were not read.
+
+The next question is whether the same machines pass at 30 calls a second, with the audit paced. Only then does the full size run.

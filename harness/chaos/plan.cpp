@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faul
                                                 rate, skew, block_bytes, largest_block, block_rate,
                                                 storing_rate, probe_rate, sample, start_at, costs,
                                                 is_acceptance, bursts, burst_blocks, guests,
-                                                fill_to_bytes)
+                                                fill_to_bytes, audit_seconds)
 
 namespace {
 
@@ -54,6 +54,7 @@ void Plan::validate() const {
           "--fill-to includes --blocks, so it must be larger");
   require(storing_rate > 0 && (block_bytes + fill_bytes()) / storing_rate < 3000,
           "storing the blocks would take an hour; raise --storing-rate");
+  require(audit_seconds >= 0 && audit_seconds <= 600, "--audit-seconds is from 0 to 600");
   require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,
           "the largest block is over 64 KiB and at most 64 MiB");
   require(guests <= shape.ranks_per_node, "a node has at most one guest for each rank");

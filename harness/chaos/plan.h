@@ -29,6 +29,7 @@ struct Plan {
   uint64_t block_bytes = uint64_t{64} << 20;   // In the whole job, one copy.
   uint64_t largest_block = uint64_t{8} << 20;  // Also the size of those of "saturate".
   uint64_t fill_to_bytes = 0;  // If set, more blocks are stored between the load and the audit.
+  double audit_seconds = 0;    // At full speed, it can crowd out the weakest machine's own calls.
   double block_rate = 0.05;
   // Bytes of blocks a second that the whole job stores outside the load. The default suits one
   // host.

@@ -35,7 +35,6 @@ Numbers are not consecutive. All testers were models.
 | [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
-| [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded (partly fixed) |
 | [1720](1720-hot-block-get-times-out.md) | 3 | A get of a hot block sometimes times out in a healthy job |
 | [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
@@ -623,3 +622,5 @@ Numbers are not consecutive. All testers were models.
 | [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
 | [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
 | [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |
+| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block fills a slow path, again after the node returns |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starve while all ranks read |

@@ -1,6 +1,8 @@
 // The final audit. Ranks draw their shares from counters, so it does not matter which have died.
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "harness/chaos/worker/ledger_index.h"
 #include "harness/chaos/worker/worker.h"
 
@@ -19,13 +21,27 @@ constexpr Duration kAuditPatience = 30s;
 
 void Worker::fill_and_audit() {
   // By then every rank's last call has ended.
-  caller_.work_until(start_ + plan_.length() + Limits{}.call);
-  for (const uint64_t block : fill()) audit_and_count(blocks_.key(block), 1);
+  const Time load_end = start_ + plan_.length() + Limits{}.call;
+  caller_.work_until(load_end);
+  const std::vector<uint64_t> filled = fill();
+
+  // Waits until so many of the job's blocks are due to have been read.
+  const Time begin = load_end + plan_.storing_time(plan_.fill_bytes());
+  const uint64_t all_blocks = plan_.fill_blocks() + plan_.blocks().keys + 1;
+  const auto keep_pace = [&](uint64_t blocks) {
+    caller_.work_until(begin +
+                       Duration(std::llround(1e6 * plan_.audit_seconds) * blocks / all_blocks));
+  };
+  for (size_t turn = 0; turn < filled.size(); ++turn) {
+    keep_pace((turn * plan_.fill_blocks() + random_.below(plan_.fill_blocks())) / filled.size());
+    audit_and_count(blocks_.key(filled[turn]), 1);
+  }
 
   // Small shares let the other ranks take over the work of those on a slow machine.
   const uint64_t ranges = plan_.shape.ranks();
   const uint64_t shares_per_range = 1 + plan_.blocks().keys / ranges / kBlocksInAuditShare;
   while (const std::optional<uint64_t> share = draw_share("audit", ranges * shares_per_range)) {
+    keep_pace(plan_.fill_blocks() + plan_.blocks().keys * *share / (ranges * shares_per_range));
     audit_beside_ledger(*share, ranges * shares_per_range);
     if (*share % shares_per_range == 0) {
       audit_ledger({static_cast<uint32_t>(*share / shares_per_range)});
