@@ -137,9 +137,10 @@ bool Repair::fell_silent_near_an_exit(Rank rank) const {
 // not wait for the silent then, or the task would wait as long.
 Members Repair::wanted_ranks(bool skips_slow, bool lacks_spare) {
   const View& view = *services_.context.view;
-  // A silent rank keeps its place, unless that could hold up a rank that wants to leave.
+  // A silent rank keeps its place, unless the list is below the floor, or that could hold up a rank
+  // that wants to leave.
   const bool can_wait =
-      view.serves(term_.range) &&
+      view.serves(term_.range) && !state().thin &&
       std::ranges::none_of(state().list(), [&](Member who) { return view.is_leaving(who.rank); });
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;

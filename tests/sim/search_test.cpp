@@ -109,6 +109,10 @@ TEST(Search, WritesDoNotWaitForRoomThatNeverComes) {
   }
 }
 
+TEST(Search, AListBelowTheFloorKeepsNoPlaceForASilentRank) {
+  EXPECT_EQ(run_trial(kFirstCombinedSeed + 1217529).violation, "");
+}
+
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
   for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137, 510183142, 520005695}) {
     EXPECT_EQ(run_trial(seed).violation, "") << seed;
