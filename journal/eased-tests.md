@@ -15,7 +15,7 @@ A strict form that passes was restored, and one that fails is kept as an expecte
 | `RepairIsWide` | 20 nodes rebuild a lost one, not at least 27 | Cannot pass | The old bound was wrong for [crews](crews.md), which have only 20 other nodes. That is a real cost of the design. The test demands all 20, and its bound on the fullest node fell from 1.4 to 1.1 |
 | `Table.TakesLittleMoreMemory...` | It rightly stopped counting about 1,600 KiB of code, but its limit fell by only 910 | Allows 6,592 KiB beyond the budget | Restored. The table took 6,556 KiB in all of 150 runs with ctest's arguments, and 6,500 to 6,584 in 100 runs with others |
 
-Three later changes were checked in the same way, and accepted. Overload seeds allow a mended node its probation of 20 s. The simulated user runs `recover` if a block's committed value is lost, even with an erase under way.
-And a lone node whose two ranks wait 92% of the time may be suspended.
+Four later changes were checked in the same way, and accepted. Overload seeds allow a mended node its probation of 20 s. The simulated user runs `recover` if a block's committed value is lost, even with an erase under way.
+A lone node whose two ranks wait 92% of the time may be suspended. And the faults of `LoneWriter.NoFaultAroundTheChange...` now strike at events instead of times, still twice before the change and twice after it.
 
 Two of the checker's own scenarios changed after they had failed: `weak_lossy_nodes` and `weak_node_returns` now give each node a network card, as real nodes have. The first form of the former is kept as `lossy_on_one_card` ([bug 1855](bugs/1855-lossy-node-stays-on-shared-card.md)).

@@ -73,6 +73,23 @@ Five faults were put into a throw-away build.
 After the fix of [bug 1464](bugs/1464-filler-acknowledges-unsafe-block.md), one more pass was made, with `refused_blocks` and `last_moments` added. All 35 runs kept every promise,
 with 1.2 million calls, 163 kills and 161,000 walks. They are not in the counts above. The simulator had found that bug in one of 15,000 seeds, and these scenarios had missed it.
 
+## The second repeat
+
+The check was made again at 669abf0f, after changes to lone writers, lossy and starved nodes, heartbeats, returns and replaced connections. Its three cores were shared with builds, on a machine with a load average of 37 to 76.
+Each scenario ran once, with seed 1, and `lab_run.py` with seeds 1 and 2.
+
+```sh
+tests/promises/run.py 'coded_*' 'walks_*' '*_in_a_fill' 'weak_*' 'turns_*' refused_blocks last_moments --jobs 2
+PYTHONPATH=build/python python tests/science/under_faults/lab_run.py --seed 1
+```
+
+| | Runs that kept every promise | Calls | Faults | Minutes |
+|---|---|---|---|---|
+| `run.py` | 40 of 40 | 1.5 million, with 202,000 walks | 202 kills and 260 pauses, besides cuts and loss | 11 |
+| `lab_run.py` | 2 of 2 | 224,000 | 18, each of two or six nodes | 3 |
+
+The longest call without `retry_for` took 1.90 s, in `last_moments`, whose stalls end just as calls give up. Every range was usable at most 1.08 s after a fault.
+
 ## Not checked
 
 Stopped clocks, more than one machine, jobs of over 36 ranks, overload, damaged fragments, and the odds at 5%.
