@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <deque>
 
 #include "config/launch_variables.h"
 #include "directory/launcher_marks.h"
@@ -35,7 +36,7 @@ class FakeScript {
     ++requeues_;
   }
 
-  // The launch that runs gets no time to tidy up.
+  // Neither the launch that runs nor any of its tasks gets time to tidy up.
   void lose_batch_node() { running_.reset(); }
 
   // The variables of a program that the script starts by itself, as with `srun`.
@@ -55,7 +56,7 @@ class FakeScript {
     const Exported exported(script);
     JobDirectory made = prepare_job_directory({"1", requeues_ + 1}, orders);
     stage_file_ = made.stage_file;
-    running_.emplace(made.path, made.runs.value());
+    running_ = made.exit;
     made.environment.merge(script);
     made.environment["HOLDFAST_RESTARTS"] = "0";
     return made.environment;
@@ -93,8 +94,7 @@ class FakeScript {
       return variables.contains(name) ? variables.at(name) : "";
     });
     std::filesystem::create_directories(path);
-    core::Tenancy tenancy;
-    const core::OutsetChooser chooser(options, tenancy);
+    const core::OutsetChooser chooser(options, tenancies_.emplace_back());
     core::RankConfig config;
     chooser.configure(config);
     Store store{config.choose_outset(dead).plan};
@@ -144,12 +144,13 @@ class FakeScript {
   };
 
   void leave(bool have_ranks_ended) {
-    if (running_) leave_job_directory(running_->first, running_->second, have_ranks_ended);
+    if (running_) record_exit(*running_, have_ranks_ended);
     running_.reset();
   }
 
   std::filesystem::path folder_;
-  std::optional<std::pair<std::filesystem::path, EarlierRuns>> running_;
+  std::optional<ExitPlan> running_;
+  std::deque<core::Tenancy> tenancies_;  // Kept, so that each store's claim stays in its series.
   uint32_t requeues_ = 0;
   uint64_t stores_ = 0;
   std::string stage_file_;

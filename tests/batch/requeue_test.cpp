@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "fake_script.h"
+#include "tools/batch/noticeboard.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -38,6 +39,11 @@ class Requeue : public testing::Test {
     return variables;
   }
 
+  // Nothing names its launch or its batch job.
+  [[nodiscard]] Variables anonymous(const Variables& variables) const {
+    return without(script.sealed(variables), {"SLURM_JOB_ID"});
+  }
+
   static auto doubts(uint64_t number) {
     return testing::ThrowsMessage<std::runtime_error>(testing::AllOf(
         testing::HasSubstr(core::series_name(number)), testing::HasSubstr("HOLDFAST_RESTORE")));
@@ -50,6 +56,13 @@ class Requeue : public testing::Test {
     }
     ASSERT_FALSE(files.empty());
     for (const std::filesystem::path& file : files) remove(file);
+  }
+
+  // As a step of the job's first run would.
+  void leave_board(uint32_t number, std::initializer_list<const char*> flags) const {
+    const Noticeboard board(board_path(folder.path() / "meet", "1", number));
+    ASSERT_TRUE(board.create({}));
+    for (const char* flag : flags) ASSERT_TRUE(board.raise(flag));
   }
 
   // Release 0.5.0 wrote none of these files.
@@ -232,8 +245,35 @@ TEST_F(Requeue, StagesThatCannotRecordTheirOwnerResumeByTheList) {
   EXPECT_EQ(run(script.sealed(named("sea"))), 3);
 }
 
-TEST_F(Requeue, AStoreThatNamesNeitherOwnerNorJobIsRefused) {
-  run(without(script.sealed(named("model")), {"SLURM_JOB_ID"}));
+TEST_F(Requeue, AnAnonymousStoreResumesIfItWasOpenedWhileItsLaunchRan) {
+  const FakeScript::Store store = script.open(anonymous(named("model")));
+  script.requeue();
+  FakeScript::save(store, true);
+  const FakeScript::Store resumed = script.open(anonymous(named("model")));
+  EXPECT_EQ(resumed.source(), 1);
+  const uint64_t newest = FakeScript::save(resumed);
+  script.requeue();
+  EXPECT_EQ(run(anonymous(named("model"))), newest);
+}
+
+TEST_F(Requeue, AnAnonymousStoreIsRefusedIfItWasOpenedAfterTheLaunch) {
+  run(anonymous(named("model")));
+  script.requeue();
+  run(anonymous(script.step()));
+  EXPECT_THAT([&] { named("model"); }, doubts(2));
+}
+
+TEST_F(Requeue, AnAnonymousStoreIsRefusedIfItWasOpenedBeforeTheLaunch) {
+  const FakeScript::Store step = script.open(anonymous(script.step()));
+  named("model");
+  FakeScript::save(step);
+  script.requeue();
+  EXPECT_THAT([&] { named("model"); }, doubts(1));
+}
+
+TEST_F(Requeue, AnAnonymousStoreIsRefusedIfItsLaunchWasKilled) {
+  run(anonymous(named("model")));
+  script.lose_batch_node();
   script.requeue();
   EXPECT_THAT([&] { named("model"); }, doubts(1));
 }
@@ -284,6 +324,36 @@ TEST_F(Requeue, AScriptThatEndsInExecResumesAcrossTheUpgradeInAnyDirectory) {
   run(script.launch(orders), "own");
   requeue_across_upgrade();
   EXPECT_EQ(run(script.launch(orders), "own"), 1);
+}
+
+TEST_F(Requeue, ALaunchThatWasKilledWithItsJobResumesAcrossTheUpgradeInAnyDirectory) {
+  run(named("model"), "own");
+  leave_board(0, {});  // Its first step did not start.
+  leave_board(1, {Noticeboard::kEnding});
+  requeue_across_upgrade();
+  EXPECT_EQ(run(named("model"), "own"), 1);
+}
+
+TEST_F(Requeue, AStepAfterAnInterruptedLaunchOfTheLastReleaseIsRefused) {
+  run(named("ice"));
+  named("model");
+  leave_board(0, {Noticeboard::kEnding, Noticeboard::kScriptEnded});
+  script.fail();
+  run(script.step());
+  requeue_across_upgrade();
+  EXPECT_THAT([&] { named("model"); }, doubts(2));
+}
+
+TEST_F(Requeue, AStepBetweenAFailedAndAKilledLaunchOfTheLastReleaseIsRefused) {
+  run(named("ice"));
+  named("land");
+  leave_board(0, {Noticeboard::kScriptEnded});
+  script.fail();
+  run(script.step());
+  named("sea");
+  leave_board(1, {Noticeboard::kEnding});
+  requeue_across_upgrade();
+  EXPECT_THAT([&] { named("land"); }, doubts(2));
 }
 
 TEST_F(Requeue, AStepAfterAFailedLaunchOfTheLastReleaseIsRefused) {

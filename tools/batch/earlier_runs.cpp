@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/store_owner.h"
+#include "policy/tenancy.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/batch/snapshot_owners.h"
@@ -51,12 +52,6 @@ std::optional<core::SeriesEntry> newest_of(const Stage& stage, const core::Serie
     if (auto newest = core::newest_entry(series, search)) return newest;
   }
   return std::nullopt;
-}
-
-uint64_t newest_whole_number(const fs::path& series) {
-  const std::vector<core::SeriesEntry> entries = core::list_series(series);
-  const auto newest = std::ranges::find(entries, false, &core::SeriesEntry::is_partial);
-  return newest == entries.end() ? 0 : newest->number;
 }
 
 std::optional<uint64_t> read_old_mark(const fs::path& file) {
@@ -198,13 +193,9 @@ core::RunningLaunch EarlierRuns::launch() const {
   return {job_, key_of(own().invocation, job_.id), turn_name(own().runs.front())};
 }
 
-void EarlierRuns::note_exit(bool have_ranks_ended) const {
+ExitPlan EarlierRuns::plan_exit() const {
   const RunPlaces& run = own().runs.front();
-  try {
-    const LaunchExit exit{have_ranks_ended, have_ranks_ended ? newest_whole_number(run.series) : 0};
-    write_file(exit_file(folder_, run), core::encode(exit));
-  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): as if it had been killed.
-  }
+  return {directory_of(run), exit_file(folder_, run), run.series, core::tenants_of(run.series)};
 }
 
 std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,

@@ -40,8 +40,7 @@ class EarlierRuns {
   std::optional<std::filesystem::path> newest_snapshot(bool chained,
                                                        std::vector<std::string>& news) const;
 
-  // Tells later runs that this launch was not killed. See LaunchExit.
-  void note_exit(bool have_ranks_ended) const;
+  [[nodiscard]] ExitPlan plan_exit() const;  // Call it before the ranks start.
   // The directory of this stage's launch in which the snapshot's store met. Empty if it met
   // elsewhere.
   [[nodiscard]] std::filesystem::path launch_directory_of(

@@ -181,12 +181,13 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
   const std::string restore = variable(core::kRestoreVariable);
-  const EarlierRuns& runs = made.runs.emplace(
+  const EarlierRuns runs(
       made.lasting, job, orders.submitted,
       invocation_of(orders, is_default ? "" : series.directory), orders,
       EarlierRuns::Places{series.directory, restore, made.path, within / "earlier-snapshot"});
   made.series = series.directory;
   made.stage_file = runs.stage_file();
+  made.exit = runs.plan_exit();
   core::RunningLaunch launch = runs.launch();
   launch.is_chained = core::is_same_place(restore, series.directory);
   made.environment = {{"HOLDFAST_DIR", made.path},
@@ -203,17 +204,11 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   try {
     if (job.run > 1) resume_after_requeue(launch, runs, made);
   } catch (const std::exception&) {
-    runs.note_exit(true);
+    record_exit(made.exit, true);
     throw;
   }
   core::LauncherMarks(made.path).mark_running(launch);
   return made;
-}
-
-void leave_job_directory(const std::filesystem::path& path, const EarlierRuns& runs,
-                         bool have_ranks_ended) {
-  core::LauncherMarks(path).forget_running();
-  runs.note_exit(have_ranks_ended);
 }
 
 }  // namespace holdfast::tools

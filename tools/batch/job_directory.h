@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "runtime/presence.h"
-#include "tools/batch/earlier_runs.h"
 #include "tools/batch/roster.h"
 #include "wire/batch_job.h"
 
@@ -24,7 +23,7 @@ struct JobDirectory {
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
   std::string stage_file;
-  std::optional<EarlierRuns> runs;
+  ExitPlan exit;
   std::optional<core::Presence> claim;  // Keeps other launches of the job from running.
 };
 
@@ -32,9 +31,5 @@ struct JobDirectory {
 // it belongs to another user, or another launch or job's store runs in it. Throws too if the stage
 // is in doubt.
 JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders);
-
-// For a launch that exits, so that the script's later stores are not taken for its own.
-void leave_job_directory(const std::filesystem::path& path, const EarlierRuns& runs,
-                         bool have_ranks_ended);
 
 }  // namespace holdfast::tools

@@ -21,6 +21,10 @@ fs::path output_path(const fs::path& directory, Ending process) {
          fmt::format("{}-{}.out", process.is_member ? "member" : "rank", process.number);
 }
 
+fs::path board_path(const fs::path& directory, std::string_view run_name, uint32_t number) {
+  return directory / fmt::format("launch-{}-{}", run_name, number);
+}
+
 bool Noticeboard::create(const Orders& orders) const {
   if (!fs::create_directory(path_)) return false;
   // It says what the tasks run, so no other user may write here.

@@ -12,6 +12,10 @@ namespace holdfast::tools {
 // The file in HOLDFAST_DIR that takes a rank's or a member's output.
 std::filesystem::path output_path(const std::filesystem::path& directory, Ending process);
 
+// The steps that one run of a job starts in a HOLDFAST_DIR are numbered from 0.
+std::filesystem::path board_path(const std::filesystem::path& directory, std::string_view run_name,
+                                 uint32_t number);
+
 // The directory through which one step's tasks and their supervisor talk. It outlives any node, as
 // a connection to srun or to the batch script would not. Writes throw std::system_error.
 class Noticeboard {

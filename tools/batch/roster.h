@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "tools/batch/launch_exit.h"
 
 // What the processes of `holdfast launch` tell each other, through files.
 namespace holdfast::tools {
@@ -37,10 +38,11 @@ struct Orders {
   uint32_t member_tasks_per_node = 1;
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
+  ExitPlan exit;
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file, input_offset, cpus_per_task)
+                  stage_file, input_offset, cpus_per_task, exit)
 };
 
 // The ranks that began on one node, and where they run now.

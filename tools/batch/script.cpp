@@ -82,9 +82,7 @@ class Script {
     prepare_directory(id);
   }
 
-  ~Script() {
-    if (runs_) leave_job_directory(directory_, *runs_, !ranks_may_live_on_);
-  }
+  ~Script() { record_exit(orders_.exit, !ranks_may_live_on_); }
   Script(const Script&) = delete;
   Script& operator=(const Script&) = delete;
 
@@ -158,11 +156,11 @@ class Script {
   void prepare_directory(const std::string& id) {
     JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1}, orders_);
     directory_ = std::move(prepared.path);
-    board_prefix_ = "launch-" + prepared.run_name;
+    run_name_ = prepared.run_name;
     environment_ = std::move(prepared.environment);
     news_ = std::move(prepared.news);
     orders_.stage_file = prepared.stage_file;
-    runs_ = std::move(prepared.runs);
+    orders_.exit = std::move(prepared.exit);
     claim_ = std::move(prepared.claim);
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
@@ -173,7 +171,7 @@ class Script {
 
   // Slurm tells tasks their place only in the cluster's default topology.
   void read_partition_topology() {
-    const fs::path file = directory_ / (board_prefix_ + ".topology");
+    const fs::path file = directory_ / fmt::format("launch-{}.topology", run_name_);
     try {
       const std::string text = partition_topology(variable("SLURM_JOB_PARTITION"));
       if (text.empty()) return;
@@ -277,7 +275,7 @@ class Script {
   std::optional<Roster> start_step() {
     // An earlier step's tasks may still use their board, also those of an earlier `launch`.
     for (uint32_t number = 0;; ++number) {
-      board_.emplace(directory_ / fmt::format("{}-{}", board_prefix_, number));
+      board_.emplace(board_path(directory_, run_name_, number));
       if (!input_.content.empty()) orders_.input = board_->path() / "input";
       if (board_->create(orders_)) break;
     }
@@ -383,7 +381,6 @@ class Script {
   Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
   std::optional<JobStatus> first_status_;
-  std::optional<EarlierRuns> runs_;
   bool ranks_may_live_on_ = false;  // They have KillWait in which to save.
   ScriptInput input_;
   std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
@@ -391,7 +388,7 @@ class Script {
   bool uses_mpi_ = false;
   fs::path directory_;
   fs::path lost_nodes_;  // Has a folder named after each.
-  std::string board_prefix_;
+  std::string run_name_;
   std::vector<std::string> news_;
   std::optional<core::Presence> claim_;
   std::map<std::string, std::string> environment_;

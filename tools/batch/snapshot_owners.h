@@ -6,19 +6,13 @@
 #include <string>
 
 #include "snapshot/series_entries.h"
+#include "tools/batch/launch_exit.h"
 #include "tools/batch/stages.h"
 
 namespace holdfast::tools {
 
 // Whether the snapshot was in that run's series when the run began.
 bool precedes(const core::SeriesEntry& snapshot, const RunPlaces& run);
-
-// What a launch leaves beside the list of stages, unless it is killed or its node fails.
-struct LaunchExit {
-  bool have_ranks_ended = false;  // They may yet save if Slurm is ending the job.
-  uint64_t newest_after = 0;      // If so, the number of the series' newest snapshot.
-  HOLDFAST_FIELDS(have_ranks_ended, newest_after)
-};
 
 std::filesystem::path exit_file(const std::filesystem::path& folder, const RunPlaces& run);
 
@@ -50,6 +44,7 @@ class SnapshotOwners {
   void read_owners_in(const std::string& series);
   [[nodiscard]] bool has_rival(const Turn& turn, const core::SeriesEntry& entry) const;
   [[nodiscard]] Answer was_saved_in(const Turn& turn, const core::SeriesEntry& entry) const;
+  [[nodiscard]] bool was_killed_with_job(const RunPlaces& run) const;
   [[nodiscard]] Answer is_unlisted_of(const Stage& stage, const core::SeriesEntry& entry) const;
   [[nodiscard]] Answer is_same_stage(const Stage& stage, const std::string& key) const;
   [[nodiscard]] bool has_jobs_id(const core::SeriesEntry& entry) const;

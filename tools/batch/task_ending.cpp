@@ -45,7 +45,9 @@ void SlurmTask::take_sigterm() {
     signals_.end_hold();
     static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
   }
-  static_cast<void>(board_.raise(Noticeboard::kEnding));
+  if (board_.raise(Noticeboard::kEnding) && !std::filesystem::exists(orders_.exit.file)) {
+    record_exit(orders_.exit, false);
+  }
 }
 
 std::optional<JobStatus> SlurmTask::ask_slurm() const { return ask_status(orders_.job, 10s); }

@@ -1,0 +1,39 @@
+"""A requeued launch refuses the snapshot that its own ranks saved behind a wrapper."""
+
+# Needs: slurm.
+# The wrapper passes on only what `open` needs, as a container with a clean environment does. Slurm
+# kills the launch with the script's shell. In the control the launch replaces that shell.
+
+from slurm import CONTROL, give_up, play, verdict
+
+MODEL = """
+import holdfast, os, sys, time
+run = int(sys.argv[1])
+with holdfast.open(retry_for=30) as store:
+    if is_first := store.rank == 0:
+        found = (item := store.get("state")) and item.value
+        os.write(1, f"RUN {run} finds {found}\\n".encode())
+        store.put("state", b"saved")
+if is_first: open("closed", "w").close()
+while run == 0: time.sleep(1)
+"""
+WRAPPER = """
+for name in PYTHONPATH PYTHONDONTWRITEBYTECODE HOLDFAST_{DIR,RANK,SIZE,RESTORE,SNAPSHOT_DIR}; do
+  kept+=("$name=${!name}")
+done
+exec env -i "${kept[@]}" "$PYTHON" model.py "${SLURM_RESTART_COUNT:-0}"
+"""
+SCRIPT = f"""#!/bin/bash
+#SBATCH --no-kill --requeue --open-mode=append
+export HOLDFAST_DIR=$PWD/meet HOLDFAST_SNAPSHOT_DIR=$PWD/saved
+{"exec" if CONTROL else ""} holdfast launch bash wrapper
+echo "launch exits with $?"
+"""
+output = play(
+    "sbatch --nodes=3 my.sbatch; await test -e closed; scontrol requeue 1; release_requeued",
+    {"my.sbatch": SCRIPT, "model.py": MODEL, "wrapper": WRAPPER},
+)
+print(output)
+if "RUN 0 finds None" not in output or "TIMED OUT" in output:
+    give_up("the job did not run twice")
+verdict("RUN 1 finds b'saved'" not in output and "the requeued job did not resume")

@@ -1,0 +1,34 @@
+#include "tools/batch/launch_exit.h"
+
+#include <algorithm>
+
+#include "directory/launcher_marks.h"
+#include "policy/tenancy.h"
+#include "snapshot/series_entries.h"
+#include "snapshot/writer.h"
+#include "tools/system/files.h"
+#include "wire/codec.h"
+
+namespace holdfast::tools {
+
+void record_exit(const ExitPlan& plan, bool have_ranks_ended) {
+  core::LauncherMarks(plan.directory).forget_running();
+  try {
+    LaunchExit exit{have_ranks_ended, have_ranks_ended ? newest_whole_number(plan.series) : 0,
+                    core::tenants_of(plan.series)};
+    for (const core::Tenant& earlier : plan.earlier_tenants) std::erase(exit.tenants, earlier);
+    // The launch and a task may both write it, and either may be killed meanwhile.
+    const std::filesystem::path draft = plan.file + "." + core::unique_suffix();
+    write_file(draft, core::encode(exit));
+    rename(draft, plan.file);
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): later runs refuse instead.
+  }
+}
+
+uint64_t newest_whole_number(const std::filesystem::path& series) {
+  const std::vector<core::SeriesEntry> entries = core::list_series(series);
+  const auto newest = std::ranges::find(entries, false, &core::SeriesEntry::is_partial);
+  return newest == entries.end() ? 0 : newest->number;
+}
+
+}  // namespace holdfast::tools
