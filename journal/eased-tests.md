@@ -18,4 +18,6 @@ A strict form that passes was restored, and one that fails is kept as an expecte
 Four later changes were checked in the same way, and accepted. Overload seeds allow a mended node its probation of 20 s. The simulated user runs `recover` if a block's committed value is lost, even with an erase under way.
 A lone node whose two ranks wait 92% of the time may be suspended. And the faults of `LoneWriter.NoFaultAroundTheChange...` now strike at events instead of times, still twice before the change and twice after it.
 
+The simulator's changes for bugs 1746 and 1747 were checked too. One would have excused a `Lost` that follows from dropping a committed block too early, so it was accepted only for blocks that were not dropped.
+
 Two of the checker's own scenarios changed after they had failed: `weak_lossy_nodes` and `weak_node_returns` now give each node a network card, as real nodes have. The first form of the former is kept as `lossy_on_one_card` ([bug 1855](bugs/1855-lossy-node-stays-on-shared-card.md)).

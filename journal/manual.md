@@ -20,6 +20,21 @@ From `wc README.md CHANGELOG.md docs/*.md`. The old text is at commit 0c8257ab.
 
 About 1,800 words went into headers, which these counts leave out.
 
+Between the two releases, the manual shrank and the code grew. These are of b9d89b05, and of 0.6.0 at the fix of [bug 1856](bugs/1856-launch-is-killed-before-its-note.md).
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Words of the manual, with the README and the changelog | 51,910 | 15,426 |
+| Its lines | 3,917 | 1,680 |
+| Words of the README | 2,149 | 546 |
+| Words of the changelog | 9,829 | 1,749 |
+| Words of the contributors' pages | In the manual | 10,159 |
+| Lines of `src/` | 54,448 | 70,637 |
+| Lines of `include/` and `bindings/` | 5,750 | 8,821 |
+| Lines of `tools/` and `cli/` | 8,844 | 10,503 |
+| Lines of `harness/` and `sim/` | 15,281 | 17,074 |
+| Lines of `tests/` | 56,892 | 69,881 |
+
 ## Choices
 
 - **Rewrite, or shorten.** Shortening sentences while keeping every exception only makes more riddles. Each page was therefore written anew:

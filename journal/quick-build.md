@@ -26,6 +26,9 @@ On an idle 32-core machine, with no cache, one run each:
 | Core-minutes | 67.1 | 9.8 |
 | Seconds | 154 | 85 |
 
+With all of 0.6.0's work, at 6ea51082, a fresh clone's `./run.sh demo --help` took 15.7 core-minutes with ccache off: 919 s in user mode and 23 s in the kernel. The aim was under 20.
+That one run was on a crowded machine, with a load average of 41 to 76 on its 32 cores, so it cannot be compared exactly with the table. The largest compiler took 2.7 GiB.
+
 The units are written by `cmake/Units.cmake` and not by CMake's `UNITY_BUILD`, whose files include by absolute paths and so differ
 between checkouts.
 

@@ -14,6 +14,9 @@ The README's program and every command of the guide were copied from the install
 
 The manual did not say that pip leaves Fortran out, and now does. A first try linked the member with another commit than the servers'. It failed with "no rank of the job answered in time", which does not name that cause.
 
+Both were tried again at 6ea51082, from a fresh clone: the Debian package, and `pip install git+file://…`, which compiled for 16 core-minutes. Each ran the README's program and the guide in 8 s,
+and all four NetCDF files were the same. With pip, the pages and the Fortran member's library again came from the Debian package.
+
 ## Earlier releases
 
 `tests/users/earlier_releases.py` runs each release's examples as they were built, with this library, and rebuilt with these headers. It also restores a snapshot that the release saved, and compares every key, value and version.
@@ -25,6 +28,9 @@ It now includes b9d89b05. All were run with coding on and off, and again at 123d
 | b7aa303 | 5 | The same output |
 | e3f1ec6 | 7 | The same, but `survive.f90` and `member.f90` are refused, with the message that names the `resume` calls. That is the changelog's first upgrade step, and the test now expects it |
 | b9d89b05 | 7 | The same output |
+
+A cheaper form was run after the fix of [bug 1856](bugs/1856-launch-is-killed-before-its-note.md), with the same results. Only b9d89b05 was built, and all four releases' examples were compared on that and on this code.
+So only b9d89b05 saved a new snapshot. CI opens stored samples of the earlier formats.
 
 ## Do old faults still show when cases share cores?
 

@@ -99,9 +99,9 @@ Each of these resumed at b9d89b05 by a guess, which was wrong for the job in the
 | An unnamed launch with new arguments, or a repeated one, when the list is lost. With the list it was refused already | Another stage |
 | A launch that had unrelated stores in two directories, neither of them `HOLDFAST_DIR` | The same, with the other store as the one that matters |
 | A store in `HOLDFAST_DIR`, if its stage's snapshot is of a store elsewhere | A scratch store's snapshot |
-| A wrapper that hides `launch`'s variables, its `HOLDFAST_DIR` and `SLURM_JOB_ID` | A wrapped step of the next run |
-| After the batch node's loss, a wrapper that hides `launch`'s variables, `SLURM_JOB_ID` and `HOLDFAST_RESTARTS`, if the script sets `HOLDFAST_DIR` | A wrapped step that found the old mark |
-| A store with neither a note nor an owner, after the upgrade or the batch node's loss. It still resumes if it met in `launch`'s default directory, or knew its job and the script ends in an unnamed `exec` | A step after a launch that had failed |
+| If `launch` and its tasks were all killed at once, a wrapper that hides `launch`'s variables, its `HOLDFAST_DIR` and `SLURM_JOB_ID` | A wrapped step of the next run |
+| After such a kill, a wrapper that hides `launch`'s variables, `SLURM_JOB_ID` and `HOLDFAST_RESTARTS`, if the script sets `HOLDFAST_DIR` | A wrapped step that found the old mark |
+| A store with neither a note nor an owner, after the upgrade or such a kill. It still resumes if it met in `launch`'s default directory, or if it knew its job and its launch was killed with that or is an unnamed `exec` | A step after a launch that had failed |
 | Restarts with no record, outside `launch` and `run`, if the newest snapshot is of another directory or of a store that had closed | Restarts that failed before their first `open` |
 
 ### The code grew
@@ -152,3 +152,27 @@ Each ran on b9d89b05, on this code, and with an upgrade at the first requeue.
 | 14 | Resumed rightly in all three ways |
 
 So the aim that no requeue which resumed unaided is now refused was missed for five. Each refusal names the snapshot, and removes nothing.
+
+### What Slurm does at a requeue
+
+Nine more scripts, none with `exec`, showed that Slurm kills `launch` before it can note its exit ([bug 1856](bugs/1856-launch-is-killed-before-its-note.md)). Each was requeued twice while its store ran, and played once for each cell.
+All nine resume at b9d89b05.
+
+| The ranks | Before the fix | After | Upgraded from b9d89b05, before | After |
+|---|---|---|---|---|
+| Are not wrapped | Resumed | Resumed | Resumed | Resumed |
+| Pass `dir` to `open` | Resumed | Resumed | Refused | Resumed |
+| Have a clean environment | Resumed | Resumed | Resumed | Resumed |
+| The same, and the script sets `HOLDFAST_DIR` | Refused | Resumed | Refused | **Refused** |
+| The same, with Slurm's variables | Resumed | Resumed | Refused | Resumed |
+| Have a clean environment and their own `HOLDFAST_DIR` | Refused | Resumed | Refused | **Refused** |
+| The same, with Slurm's variables | Refused | Resumed | Refused | Resumed |
+| Meet in a directory that the script removes in each run | Resumed | Resumed | Refused | **Refused** |
+| Open a scratch store and then the job's, both outside `HOLDFAST_DIR` | Refused | **Refused** | Refused | **Refused** |
+
+**So the aim is still missed:** for one script, and for three more if Holdfast is upgraded between two runs of the job. What b9d89b05 left for those three looks just like a step's snapshot, and to take it would bring back [bug 1411](bugs/1411-launch-loads-srun-step.md).
+The last script resumed only by giving the scratch store the job's data too. Choosing a snapshot by its store's directory would serve it, but a program whose directories change in each run would then start empty in silence.
+The refusals of bugs [844](bugs/844-chained-job-is-refused.md), [846](bugs/846-look-at-series-outlasts-the-start.md) and [1851](bugs/1851-first-store-prunes-chains-snapshot.md) are not new: their cases fail at b9d89b05 too.
+
+The 4,000 simulated scripts were then compared again. Still no `open` got another stage's or step's data unasked. New refusals fell from 82 and 174 to 47 and 158, and across the upgrade from 494 and 804 to 479 and 795. The simulation has no noticeboards, so it leaves out that rule.
+In 12 scripts a launch now starts empty where it used to resume. Each gives one name or command to two launches, of which only one meets in `HOLDFAST_DIR`, so the fix of bug 1850 takes the other's store for a side store.

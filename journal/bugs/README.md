@@ -605,6 +605,7 @@ Numbers are not consecutive. All testers were models.
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
 | [1741](1741-one-examiner-keeps-a-rank-out.md) | 3 | One examiner that always failed a healthy rank kept it suspended |
 | [1743](1743-answers-go-to-a-dropped-connection.md) | 3 | Long after a firewall had reset a rank's connections, answers to it were lost on them |
+| [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
 | [1745](1745-thin-list-waits-for-a-silent-rank.md) | 3 | A list below the floor waited 30 s for a silent rank |
 | [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
 | [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
