@@ -61,23 +61,27 @@ TEST(LoneWriter, ARepeatGoesOnWithTheWholeCopies) {
   EXPECT_EQ(job.count(kGivenUp), 1);
 }
 
-// The scatter is given up after about 250 ms.
+// They strike during the scatter, as the writer advises against it, as the primary agrees, and
+// later.
 TEST(LoneWriter, NoFaultAroundTheChangeLosesTheBlockOrLeavesFragments) {
   const std::string older = CodedScript::block(1);
   const std::string newer = CodedScript::block(2, 3 << 20);
   uint64_t given_up = 0;
   for (const FaultKind fault : {FaultKind::kKill, FaultKind::kPause, FaultKind::kPartition}) {
     for (const size_t place : {0, 1, 2}) {
-      for (const Span after : {200ms, 240ms, 280ms, 600ms}) {
-        SCOPED_TRACE(fmt::format("fault {}, victim {}, at {} s", static_cast<int>(fault), place,
-                                 seconds_of(after)));
+      for (const int moment : {0, 1, 2, 3}) {
+        SCOPED_TRACE(
+            fmt::format("fault {}, victim {}, moment {}", static_cast<int>(fault), place, moment));
         SlowLinks job(SlowLinks::job(20));
         ASSERT_EQ(job.put(older).status, Status::kOk);
         const auto put = job.start(job.client(), {.op = Op::kPut,
                                                   .key = Script::kKey,
                                                   .value = Value::copy_of(newer),
                                                   .retry_for = 20s});
-        job.pass(after);
+        job.pass(100ms);
+        if (moment >= 1) job.until_sent(job.client(), "Scattered");
+        if (moment >= 2) job.until([&] { return job.count(kGivenUp) > 0; });
+        if (moment >= 3) job.pass(320ms);
         given_up += job.count(kGivenUp);
         const Rank other = fault == FaultKind::kKill ? job.outsider() : job.client();
         job.faults.apply(fault, {place < 2 ? job.holder(place) : other}, 2s);
