@@ -61,7 +61,7 @@ inline bool is_safe(const View& view, const Head& head, RowSet confirmed) {
 // doubts its links, or has been told to ask alone for a block that many want.
 inline Coder coder_for(const Context& context, const ReturnPath& path, bool is_repeat) {
   if (context.now < context.keepers_missed_at + 2 * kPromisedBound || path.by_hops ||
-      path.sharing == Sharing::kAlone || !context.view->is_up(context.self)) {
+      path.asks_alone() || !context.view->is_up(context.self)) {
     return Coder::kPrimary;
   }
   return is_repeat ? Coder::kOriginAgain : Coder::kOrigin;

@@ -14,7 +14,7 @@ GuestLink::GuestLink(const Reactor& reactor, Connection& connection, End end)
 }
 
 bool GuestLink::fetch(const BlockHandle& handle, BlockReceiver::Claim claim) {
-  if (handle.source != peer_ || handle.block.first_sender != peer_ || handle.is_referral ||
+  if (handle.source != peer_ || handle.block.first_sender != peer_ || handle.is_referral() ||
       handle.size < kLargeValueBytes || handle.size > kMaxValueBytes ||
       handle.kept != handle.size || handle.ready > handle.size) {
     return false;

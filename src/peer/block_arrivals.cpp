@@ -107,13 +107,13 @@ void BlockArrivals::pull_answer(Reply&& reply) {
       whole.outcome = late_answer(block.size);
     } else {
       // Another reader's failure is no reason to pause before asking again.
-      whole.verdict = block.is_referral ? Verdict::kOversize : Verdict::kRefused;
+      whole.verdict = block.is_referral() ? Verdict::kOversize : Verdict::kRefused;
       whole.outcome = {.number = block.size};
     }
     on_reply_(std::move(whole));
   };
   if (!context_.view->is_current(block.source) ||
-      (block.is_referral && !context_.view->is_up(block.source))) {
+      (block.is_referral() && !context_.view->is_up(block.source))) {
     return on_arrival({}, Arrival::kLost);
   }
   const auto on_progress = [=, this](const Value& value, uint32_t received) {

@@ -264,6 +264,8 @@ void Origin::send(uint64_t number, Pending& pending) {
       // Hops serve the oldest first too.
       .began = pending.seniority()};
   if (pending.answer_bytes >= kLargeValueBytes) request.path.sharing = Sharing::kAlone;
+  // One failure is no reason: when a reader in mid-chain dies, all behind it fail once.
+  if (pending.failed_pulls >= 2) request.path.sharing = Sharing::kDirect;
   request.path.by_hops = !is_write(call.op) && doubts_link_to_target(pending);
   if (view.codes_blocks() && pending.detours == 0) {
     request.path.coder = coder_for(context_, request.path, pending.waited_before > Duration{});
@@ -396,6 +398,7 @@ void Origin::on(Reply&& reply) {
   }
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;
+    if (pending.state == State::kStreaming) ++pending.failed_pulls;
     pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);
     gate_.on_read(pending.permit, pending.key_kind,
                   std::clamp<int64_t>(outcome.number, 0, kMaxValueBytes));

@@ -90,7 +90,8 @@ class Origin : private CallGate::Caller {
     Time heard_not_yet = Time::min();  // These four are for a wait.
     Time check_began;
     Watch watch = Watch::kNone;
-    uint8_t hold = 0;  // As in its last Request that had one.
+    uint8_t hold = 0;          // As in its last Request that had one.
+    uint8_t failed_pulls = 0;  // Of a large answer.
     State state = State::kQueued;
     Way way = Way::kUnsent;
     AnswerSizes::Kind key_kind = 0;  // These two are as in Demand.

@@ -62,8 +62,8 @@ void Relay::forward(Request&& request) {
     send_on(std::move(request));
     return;
   }
-  const bool is_read = (request.op == Op::kGet || request.op == Op::kWait) &&
-                       request.path.sharing != Sharing::kAlone;
+  const bool is_read =
+      (request.op == Op::kGet || request.op == Op::kWait) && !request.path.asks_alone();
   if (is_read && request.path.share == 0) request.path.share = share_of(request);
   const auto [found, is_new] = groups_.try_emplace(key_of(request.path));
   Group& group = found->second;

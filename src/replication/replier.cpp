@@ -26,12 +26,13 @@ void Replier::answer(ReturnPath path, Outcome outcome) {
     Reply reply{std::move(path), Verdict::kAnswered, std::move(outcome)};
     offer_back(reply, value);
     pass_back(std::move(reply));
-  } else if (size <= path.credit && !outcome.value.is_block() && path.sharing != Sharing::kAlone) {
+  } else if (size <= path.credit && !outcome.value.is_block() && !path.asks_alone()) {
     send_directly(std::move(path), std::move(outcome));
   } else {
     const uint32_t node = context_.layout().node_of(path.origin.rank).value;
     const BlockHandle handle =
-        blocks_.share({path.origin, node, path.number}, std::exchange(outcome.value, {}));
+        blocks_.share({path.origin, node, path.number}, std::exchange(outcome.value, {}),
+                      /*wants_direct=*/path.sharing == Sharing::kDirect);
     pass_back({std::move(path), Verdict::kAnswered, std::move(outcome), handle});
   }
 }

@@ -39,7 +39,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
   const BlockId id = handle.block;
   if (const Value own = sender_.find_whole(id); own.size() > 0) {
     host_.count("block_was_here");
-    if (!handle.is_referral) host_.send(handle.source, Release{id, handle.series, 1});
+    if (!handle.is_referral()) host_.send(handle.source, Release{id, handle.series, 1});
     claim.on_arrival(own, Arrival::kBegun);
     return claim.on_arrival(own, Arrival::kWhole);
   }
@@ -50,7 +50,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
     const Time due = std::min(claim.deadline, now + kCallDeadline);
     block = {.handle = handle,
              .priority = claim.priority,
-             .offers = handle.is_referral ? 0U : 1U,
+             .offers = handle.is_referral() ? 0U : 1U,
              .lot = static_cast<uint32_t>(random_()),
              .offered = now,
              .due = due,
@@ -59,8 +59,9 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
              .heard = now,
              .judged = now};
     look_for_earlier_try(block);
-    sender_.on_expected(id);
-    if (handle.is_referral) host_.send(handle.source, Pull{id});
+    sender_.on_expected(id, handle.referral);
+    if (handle.is_referral())
+      host_.send(handle.source, Pull{.block = id, .referral = handle.referral});
   } else {
     host_.count("block_offered_again");
     leave(block);
@@ -79,7 +80,7 @@ void BlockReceiver::fetch(const BlockHandle& handle, Claim claim) {
 // second has the whole value, as one that kept pieces of an earlier try may be ahead and still
 // depend on this rank. And no pieces are on their way, as they would be sent twice.
 void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
-  if (handle.is_referral) return;
+  if (handle.is_referral()) return;
   if (handle.source != block.handle.source) {
     const bool has_stalled = host_.now() >= block.heard + kHeadStart;
     const bool is_free = handle.ready == handle.size &&
@@ -91,7 +92,7 @@ void BlockReceiver::take_up(Block& block, const BlockHandle& handle) {
   }
   if (std::exchange(block.handle.series, handle.series) != handle.series) block.offers = 0;
   ++block.offers;
-  block.handle.is_referral = false;
+  block.handle.referral = 0;
   block.handle.ready = std::max(block.handle.ready, std::min(handle.ready, block.handle.size));
   block.heard = host_.now();
 }
@@ -111,7 +112,7 @@ void BlockReceiver::change_source(Block& block, Member source) {
 void BlockReceiver::judge_referral(Block& block) {
   const Time now = host_.now();
   const BlockHandle& handle = block.handle;
-  if (!handle.is_referral || now < block.judged + kHeadStart) return;
+  if (!handle.is_referral() || now < block.judged + kHeadStart) return;
   const uint32_t received = block.pieces.received();
   const double pace = std::chrono::duration<double>(block.due - kReferralSilence - now) /
                       (now - std::exchange(block.judged, now));
@@ -126,7 +127,8 @@ void BlockReceiver::on_second_place(Member from, const Ready& ready) {
   const auto found = blocks_.find(ready.block);
   if (found == blocks_.end()) return host_.send(from, Release{ready.block});
   Block& block = found->second;
-  if (!block.handle.is_referral || block.handle.source == from || ready.ready < block.handle.size) {
+  if (!block.handle.is_referral() || block.handle.source == from ||
+      ready.ready < block.handle.size) {
     return;
   }
   host_.count("slow_reader_passed");
@@ -160,7 +162,8 @@ void BlockReceiver::on(Member from, const Ready& ready) {
     rewind(block);
   }
   // A source that stays without more bytes is as good as silent: it may be waiting for this rank.
-  if (block.handle.is_referral || ready.ready > block.pieces.received()) block.heard = host_.now();
+  if (block.handle.is_referral() || ready.ready > block.pieces.received())
+    block.heard = host_.now();
   block.pulled_since = block.pulls.empty() ? kNever : host_.now();
   block.handle.ready = std::min(ready.ready, block.handle.size);
 }
@@ -225,7 +228,7 @@ void BlockReceiver::on_link_lost(Member peer) {
   for (auto& [id, block] : blocks_) {
     if (block.handle.source != peer) continue;
     rewind(block);
-    if (block.handle.is_referral) lost.push_back(id);
+    if (block.handle.is_referral()) lost.push_back(id);
   }
   for (const BlockId id : lost) end(blocks_.at(id), Arrival::kLost);
 }
@@ -322,7 +325,7 @@ void BlockReceiver::sweep() {
       if (claim.on_slow && now >= block.offered + kHeadStart) std::exchange(claim.on_slow, {})();
     }
     judge_referral(block);
-    const Duration silence = block.handle.is_referral ? kReferralSilence : kResendBackstop;
+    const Duration silence = block.handle.is_referral() ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);
     } else if (now >= block.heard + kSilentBackstops * (silence + slack) || is_cut_off(block)) {

@@ -104,7 +104,7 @@ void BlockReceiver::resume_blocks() {
       end(block, Arrival::kTooLate);
     } else if (!begin(block)) {
       end(block, Arrival::kWhole);
-    } else if (block.asked + 1 == block.handle.size && !block.handle.is_referral) {
+    } else if (block.asked + 1 == block.handle.size && !block.handle.is_referral()) {
       pull(block, 1);
     }
   }

@@ -139,7 +139,7 @@ bool BlockReceiver::may_pull_early(const Block& block) const {
   // Do not pull early from a reader that has no bytes yet: the memory that this takes could be what
   // that reader is waiting for.
   return block.asked < handle.size && early_bytes_ < window_for(block).size() &&
-         (!handle.is_referral || handle.ready > 0);
+         (!handle.is_referral() || handle.ready > 0);
 }
 
 void BlockReceiver::pull(Block& block, uint32_t bytes) {

@@ -52,9 +52,14 @@ BlockHandle BlockSender::offer_block(Member to, Blocks::iterator block) {
   return handle;
 }
 
-BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& value) {
+BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& value,
+                               bool wants_direct) {
   const auto block = block_for(value);
   block->second.is_shared = true;
+  if (wants_direct && block->second.receivers.size() < kMostDirectReaders) {
+    host_.count("failed_reader_served_directly");
+    return offer(reader.member, value);
+  }
   const std::optional<Member> source = block->second.readers.add(reader);
   if (!source) return offer(reader.member, value);
   host_.count("reader_referred");
@@ -62,7 +67,7 @@ BlockHandle BlockSender::share(const ReaderTree::Reader& reader, const Value& va
   BlockHandle handle = handle_of(block);
   handle.source = *source;
   handle.ready = 0;
-  handle.is_referral = true;
+  handle.referral = ++block->second.referrals_made;
   return handle;
 }
 
@@ -141,7 +146,22 @@ bool BlockSender::is_awaited(BlockId id) const {
   return block != blocks_.end() && !block->second.receivers.empty();
 }
 
-void BlockSender::on_expected(BlockId id) { blocks_[id].state = State::kArriving; }
+// A reader that was referred before this rank was, was sent to an earlier get of this rank's. The
+// present get may be pulling from that reader, and then each would wait for the other.
+bool BlockSender::is_too_late(const Block& block, uint32_t referral) {
+  return block.state != State::kWhole && referral != 0 && referral < block.own_referral;
+}
+
+void BlockSender::on_expected(BlockId id, uint32_t referral) {
+  Block& block = blocks_[id];
+  block.state = State::kArriving;
+  block.own_referral = referral;
+  absl::erase_if(block.receivers, [&](const auto& entry) {
+    if (!is_too_late(block, entry.second.referral)) return false;
+    host_.send(entry.first, Ready{id, 0, Supply::kGone});
+    return true;
+  });
+}
 
 void BlockSender::on_filling(BlockId id, const Value& value) {
   blocks_[id].value = value;
@@ -188,7 +208,8 @@ void BlockSender::on(Member from, const Pull& pull) {
       std::ranges::count(ended_, pull.block) == 0) {
     found = blocks_.try_emplace(pull.block).first;
   }
-  if (found == blocks_.end() || uint64_t{pull.offset} + pull.bytes > found->second.value.size()) {
+  if (found == blocks_.end() || uint64_t{pull.offset} + pull.bytes > found->second.value.size() ||
+      is_too_late(found->second, pull.referral)) {
     return host_.send(from, Ready{pull.block, 0, Supply::kGone});
   }
   Block& block = found->second;
@@ -198,6 +219,7 @@ void BlockSender::on(Member from, const Pull& pull) {
   }
   const auto [receiver, is_new] = block.receivers.try_emplace(from);
   if (is_new || block.state != State::kAskedFor) receiver->second.heard = host_.now();
+  if (pull.referral != 0) receiver->second.referral = pull.referral;
   if (pull.bytes == 0) {
     // This answer comes after the pieces of all earlier pulls, so those that are missing are lost.
     receiver->second.early.clear();

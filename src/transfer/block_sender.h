@@ -21,7 +21,8 @@ class BlockSender {
   // on_filled for all its bytes, or with on_abandoned.
   BlockHandle offer_filling(Member to, const Value& value);
   // The same for a stored value. While other readers pull it, the handle names one of them.
-  BlockHandle share(const ReaderTree::Reader& reader, const Value& value);
+  // With `wants_direct` it names this process, unless too many readers pull from here already.
+  BlockHandle share(const ReaderTree::Reader& reader, const Value& value, bool wants_direct);
   // Sends the message, with an offer in place of a value that is larger than `credit`. Returns
   // whether the value was only offered.
   bool send(Member to, Carrier&& carrier, size_t credit, Time deadline);
@@ -42,7 +43,7 @@ class BlockSender {
   void withdraw(const Value& value);
 
   // A value that this process is pulling can be sent on already, as far as it has arrived.
-  void on_expected(BlockId id);
+  void on_expected(BlockId id, uint32_t referral = 0);
   void on_filling(BlockId id, const Value& value);
   void on_filled(BlockId id, uint32_t bytes);
   void on_abandoned(BlockId id, bool may_resume);
@@ -67,6 +68,7 @@ class BlockSender {
   struct Receiver {
     uint32_t series = 0;
     uint32_t offers = 0;
+    uint32_t referral = 0;  // That sent it here, if one did.
     Time heard;
     std::vector<Pull> early;  // For bytes that have yet to arrive here.
   };
@@ -76,8 +78,10 @@ class BlockSender {
     uint32_t ready = 0;
     uint32_t sent = 0;  // To the receiver that is furthest.
     uint32_t holds = 0;
-    bool is_shared = false;    // With readers.
-    bool is_replaced = false;  // Only they keep it in memory.
+    uint32_t referrals_made = 0;
+    uint32_t own_referral = 0;  // Under which this rank pulls it.
+    bool is_shared = false;     // With readers.
+    bool is_replaced = false;   // Only they keep it in memory.
     absl::btree_map<Member, Receiver> receivers;
     ReaderTree readers;
     std::vector<std::weak_ptr<bool>> watchers;
@@ -89,6 +93,7 @@ class BlockSender {
   BlockHandle offer_block(Member to, Blocks::iterator block);
   [[nodiscard]] BlockHandle handle_of(Blocks::const_iterator block) const;
   void drop_receivers(absl::FunctionRef<bool(const Block&, Member, const Receiver&)> unwanted);
+  static bool is_too_late(const Block& block, uint32_t referral);
   static void note_sent(Block& block, uint32_t bytes);
   void answer(Member to, Block& block, const Pull& pull);
   void keep(BlockId id);

@@ -33,7 +33,8 @@ enum class Sharing : uint8_t {
   kCrowded,  // The same, and many ranks have been seen to read its key. See peer/crowds.h.
   kMerged,   // The origin is a hop that asks for several readers.
   kAlone,    // Many want its large answer, and each must be told whom to pull it from.
-  kLast = kAlone,
+  kDirect,  // The same, but other readers have failed it, so it would rather pull from the primary.
+  kLast = kDirect,
 };
 
 // Who may scatter or gather a call's block, if that is coded.
@@ -60,6 +61,8 @@ struct ReturnPath {
   bool by_hops = false;
   Coder coder = Coder::kPrimary;
   HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder)
+
+  [[nodiscard]] bool asks_alone() const { return sharing >= Sharing::kAlone; }
 
   // The same for two attempts only if one answer does for both. Each hop on the way may hold other
   // reads behind this one, until its answer passes there.

@@ -45,7 +45,8 @@ struct Pull {
   BlockId block;
   uint32_t offset = 0;
   uint32_t bytes = 0;
-  HOLDFAST_FIELDS(block, offset, bytes)
+  uint32_t referral = 0;  // As in BlockHandle. Only a referred reader's first pull has it.
+  HOLDFAST_FIELDS(block, offset, bytes, referral)
 };
 
 struct Piece {
