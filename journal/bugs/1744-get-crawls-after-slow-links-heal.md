@@ -8,3 +8,6 @@ Rank: 3. Status: open. Test: `holdfast sim --seed 1000000060007090`, at e3115110
 
 **Cause, in part.** The rank pulled one piece of 32 KB every 0.5 to 0.6 s. That is how a window that is smaller than one piece spaces its pulls while answers are slow.
 Each pull took 115 to 135 ms there, though probes on the same path took under 30. We do not know why.
+
+It is not [bug 1720](1720-hot-block-get-times-out.md), in which no piece moved. A script that adds such a delay, heals it and waits 5 s showed something like it, on links of 10 Mbit/s only:
+the get took 0.54 to 1.6 s, and ran out of time in 3 of 24 shapes. On faster links it took at most 0.68 s. By the code, an idle window doubles only once a second, from as little as 32 bytes.

@@ -35,7 +35,6 @@ Numbers are not consecutive. All testers were models.
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded (partly fixed) |
-| [1720](1720-hot-block-get-times-out.md) | 3 | A get of a hot block sometimes times out in a healthy job |
 | [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
@@ -43,7 +42,6 @@ Numbers are not consecutive. All testers were models.
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block fills a slow path, again after the node returns |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starve while all ranks read |
 
 ## Fixed
 
@@ -619,6 +617,8 @@ Numbers are not consecutive. All testers were models.
 | [1600](1600-cut-primary-cannot-gather.md) | 2 | Coded blocks stayed unreadable while their primary was cut off from many keepers |
 | [1640](1640-slow-node-returns-by-luck-of-controls.md) | 3 | A node that was still slow returned, if only one of its controls was fast |
 | [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |
+| [1720](1720-hot-block-get-times-out.md) | 3 | A get of a hot block sometimes timed out in a healthy job |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
 | [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |

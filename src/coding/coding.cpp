@@ -40,9 +40,20 @@ void Coding::answer(Member from, const Pull& pull) {
   } else if (pull.bytes == 0) {
     const auto size = static_cast<uint32_t>(fragment->size());
     context.send(from, Ready{pull.block, size, Supply::kInterrupted});
+  } else if (pull.may_be_declined &&
+             shedder_.declines(from, pull.block, fragment->size(), context.now)) {
+    context.count("read_declined");
+    context.send(from, Ready{pull.block, 0, Supply::kDeclined});
   } else {
+    if (kept != nullptr && pull.offset == 0) shedder_.on_served(kept->size(), context.now);
     Piece piece{pull.block, pull.offset, fragment->slice(pull.offset, pull.bytes)};
     kept != nullptr ? context.send(from, std::move(piece)) : scatters.send(from, std::move(piece));
+  }
+}
+
+void Coding::on(Member /*from*/, const PassedOver& passed) {
+  if (const Value* kept = keeper.find(passed.name)) {
+    shedder_.on_passed_over(kept->size(), parts_.context.now);
   }
 }
 

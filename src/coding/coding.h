@@ -4,6 +4,7 @@
 #include "coding/gathers.h"
 #include "coding/keeper.h"
 #include "coding/need_polls.h"
+#include "coding/read_shedder.h"
 #include "coding/scatters.h"
 
 namespace holdfast::core {
@@ -12,6 +13,7 @@ namespace holdfast::core {
 class Coding {
   CodingParts parts_;
   uint64_t last_serial_ = 0;
+  ReadShedder shedder_;
 
  public:
   Coding(const Context& context, BlockSender& sender, BlockReceiver& receiver)
@@ -45,6 +47,7 @@ class Coding {
   void on(Member from, ScatterOrder&& order) { scatters.on(from, std::move(order)); }
   void on(Member from, const CutFragment& ask) { excerpts.on(from, ask); }
   void on(Member from, const FragmentExcerpt& answer) { excerpts.on(from, answer); }
+  void on(Member from, const PassedOver& passed);
   // Returns whether the message was for this object alone.
   bool take(Member from, const TransferMessage& message);
   void on_view();

@@ -59,7 +59,7 @@ std::optional<uint32_t> Gather::best_other_row() const {
         parts_.context.now < rows_[row].retry_at) {
       continue;
     }
-    if (is_trusted(row)) return row;
+    if (is_trusted(row) && !declined_.has(row)) return row;
     if (!best || doubted_until(row) < doubted_until(*best)) best = row;
   }
   return best;
@@ -81,6 +81,11 @@ void Gather::doubt(uint32_t row) {
   doubted_[head_.rows[row].keeper] = parts_.context.now + kKeeperDoubt;
 }
 
+void Gather::pass_over(uint32_t row) {
+  doubt(row);
+  parts_.send(head_.rows[row].keeper, PassedOver{fragment_of(block_id(row))});
+}
+
 void Gather::fetch(uint32_t row) {
   const Head::Fragment& fragment = head_.rows[row];
   if (fragment.keeper == parts_.context.self) {
@@ -97,6 +102,7 @@ void Gather::fetch(uint32_t row) {
     return gather && gather->rows_[row].fetch == fetch ? gather.get() : nullptr;
   };
   const uint32_t size = head_.fragment_bytes();
+  const std::optional<uint32_t> spare = best_other_row();
   using enum BlockReceiver::Priority;
   parts_.receiver.fetch({.block = block_id(row),
                          .size = size,
@@ -107,6 +113,7 @@ void Gather::fetch(uint32_t row) {
                         {.priority = purpose_ == Purpose::kRewrite ? kCopy : kNew,
                          .deadline = deadline_,
                          .may_resume = true,
+                         .may_be_declined = !declined_.has(row) && spare && is_trusted(*spare),
                          .is_wanted = [current] { return current() != nullptr; },
                          .on_arrival =
                              [current, row](const Value& bytes, auto how) {
@@ -144,6 +151,8 @@ void Gather::on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival
     add(row, bytes);
   } else if (how == kLost) {
     note_failed(row);
+  } else if (how == kDeclined) {
+    declined_.add(row);
   } else if (rows_[row].deadline == deadline_) {
     is_out_of_time_ = true;
   }
@@ -174,13 +183,14 @@ void Gather::replace_late_rows() {
     const bool is_late =
         is_far_later(waited - margin, parts_.receiver.usual_wait(head_.rows[row].keeper));
     if (is_late && waited > context.backstop()) {
+      pass_over(row);
       cancel(row);
       note_failed(row);
     } else if (is_late || (!is_trusted(row) && !rows_[row].has_bytes)) {
       const std::optional<uint32_t> other = best_other_row();
       if (!other || !is_trusted(*other)) continue;
       context.count("late_keeper_passed_over");
-      if (is_late) doubt(row);
+      if (is_late) pass_over(row);
       cancel(row);
       fetch(*other);
     }

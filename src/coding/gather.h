@@ -13,7 +13,7 @@ using DoubtedKeepers = std::map<Member, Time>;
 
 // Pulls enough fragments of one stripe, and puts the block together. It runs at the primary or at
 // the reader. It prefers the data rows, which need no decoding, and turns to another row when a
-// keeper is late.
+// keeper is late or declines.
 class Gather : public std::enable_shared_from_this<Gather> {
  public:
   enum class State : uint8_t {
@@ -60,6 +60,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] bool is_trusted(uint32_t row) const { return doubted_until(row) == Time::min(); }
   [[nodiscard]] std::optional<uint32_t> best_other_row() const;
   void doubt(uint32_t row);
+  void pass_over(uint32_t row);
   void fetch(uint32_t row);
   void cancel(uint32_t row);
   void on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival how);
@@ -87,6 +88,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   RowSet placed_;  // They have been given their part.
   RowSet fetching_;
   RowSet denied_;
+  RowSet declined_;  // They come after the other trusted rows, and cannot be declined again.
   State state_ = State::kTooLate;
   Purpose purpose_ = Purpose::kReader;
   bool has_failed_row_ = false;

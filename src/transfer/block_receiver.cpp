@@ -157,6 +157,11 @@ void BlockReceiver::on(Member from, const Ready& ready) {
   if (found == blocks_.end() || found->second.handle.source != from) return;
   Block& block = found->second;
   if (ready.supply == Supply::kGone) return end(block, Arrival::kLost);
+  if (ready.supply == Supply::kDeclined) {
+    // Otherwise it answers an earlier fetch, after which the block was insisted on.
+    if (std::ranges::any_of(block.claims, &Claim::may_be_declined)) end(block, Arrival::kDeclined);
+    return;
+  }
   if (ready.supply == Supply::kInterrupted) {
     windows_.on_empty_piece(ready.block);
     rewind(block);
@@ -282,8 +287,8 @@ Time BlockReceiver::tick() {
 
 void BlockReceiver::end(Block& block, Arrival arrival) {
   const BlockId id = block.handle.block;
-  if (arrival != Arrival::kWhole)
-    host_.count(arrival == Arrival::kLost ? "block_lost" : "block_too_late");
+  if (arrival == Arrival::kLost) host_.count("block_lost");
+  if (arrival == Arrival::kTooLate) host_.count("block_too_late");
   filling_.erase(id);
   resumable_.erase(id);
   const bool is_whole = block.pieces.is_whole();

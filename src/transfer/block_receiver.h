@@ -29,8 +29,9 @@ class BlockReceiver {
   enum class Arrival : uint8_t {
     kBegun,    // The value is still filling, and good only for sending on. Another arrival follows.
     kWhole,    // Or refused, if there was no memory for it.
-    kTooLate,  // The value is refused in these two.
+    kTooLate,  // The value is refused in these three.
     kLost,
+    kDeclined,
   };
 
   // Urgent blocks go first. The two kinds of copy take turns with the two before them.
@@ -46,9 +47,10 @@ class BlockReceiver {
   struct Claim {
     Priority priority = Priority::kNew;
     Time deadline = kNever;
-    bool may_resume = false;    // If it fails, it is likely to be made again.
-    bool is_write = false;      // It can still be cancelled once all of its value is here.
-    bool is_scattered = false;  // Its source serves many receivers at once.
+    bool may_resume = false;       // If it fails, it is likely to be made again.
+    bool is_write = false;         // It can still be cancelled once all of its value is here.
+    bool is_scattered = false;     // Its source serves many receivers at once.
+    bool may_be_declined = false;  // As in Pull.
     std::function<bool()> is_wanted;
     // Whether it may begin, if its owner bounds its memory. Otherwise the receiver does.
     std::function<bool()> has_room;
@@ -131,6 +133,9 @@ class BlockReceiver {
     std::optional<BlockId> earlier_try;  // If that was still receiving pieces at the offer.
 
     [[nodiscard]] bool is_repeat() const { return turn < due; }
+    [[nodiscard]] bool may_be_declined() const {
+      return pieces.received() == 0 && std::ranges::all_of(claims, &Claim::may_be_declined);
+    }
   };
   // Blocks of one turn go in random order, or all receivers would turn to one sender first.
   using Line = absl::btree_set<std::tuple<Time, uint32_t, BlockId>>;

@@ -155,7 +155,10 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
     pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
                                            host_.path_to(handle.source));
   }
-  host_.send(handle.source, Pull{handle.block, block.asked, bytes});
+  host_.send(handle.source, Pull{.block = handle.block,
+                                 .offset = block.asked,
+                                 .bytes = bytes,
+                                 .may_be_declined = block.may_be_declined()});
   block.asked = pulled.end;
 }
 

@@ -153,8 +153,14 @@ struct NeedAnswer {
   HOLDFAST_FIELDS(query, need)
 };
 
+// Reader to keeper: the fragment was far later than others, so it has been given up.
+struct PassedOver {
+  FragmentName name;
+  HOLDFAST_FIELDS(name)
+};
+
 using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery,
-                                   NeedAnswer, CutFragment, FragmentExcerpt>;
+                                   NeedAnswer, CutFragment, FragmentExcerpt, PassedOver>;
 
 // The others go with the bytes, so that a coder needs only one connection to each keeper.
 inline bool is_between_primary_and_keeper(const CodingMessage& message) {

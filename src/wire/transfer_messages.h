@@ -29,7 +29,8 @@ enum class Supply : uint8_t {
   kSteady,
   kInterrupted,  // Pulls or pieces may have been lost.
   kGone,
-  kLast = kGone,
+  kDeclined,  // See Pull::may_be_declined.
+  kLast = kDeclined,
 };
 
 // Sender to receiver.
@@ -45,8 +46,9 @@ struct Pull {
   BlockId block;
   uint32_t offset = 0;
   uint32_t bytes = 0;
-  uint32_t referral = 0;  // As in BlockHandle. Only a referred reader's first pull has it.
-  HOLDFAST_FIELDS(block, offset, bytes, referral)
+  uint32_t referral = 0;         // As in BlockHandle. Only a referred reader's first pull has it.
+  bool may_be_declined = false;  // It is for a fragment, and another would do as well.
+  HOLDFAST_FIELDS(block, offset, bytes, referral, may_be_declined)
 };
 
 struct Piece {
