@@ -1,6 +1,7 @@
 # A get of a hot block sometimes timed out in a healthy job
 
-Rank: 3. Status: fixed. Tests: `sim.HotBlocks.ReadersNeverWaitForEachOther`, `sim.HotBlocks.ADistantReaderIsNotReferredAgainAndAgain`. Release 0.5.0 has it too.
+Rank: 3. Status: fixed. Tests: `sim.HotBlocks.ReadersNeverWaitForEachOther`, `sim.HotBlocks.ADistantReaderIsNotReferredAgainAndAgain`,
+`transfer.BlockEnds.AReaderServesOnlyThoseThatWereReferredAfterIt`. Release 0.5.0 has it too.
 
     holdfast bench --ranks 64 --gets 1 --value-size 1MiB --skew 0 --in-flight 4 --keys 128 --seconds 2 --warm-up 0.5 --copies 3
 

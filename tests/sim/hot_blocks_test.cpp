@@ -59,9 +59,11 @@ class HotBlockJob : public Script {
 // Two readers on different nodes that waited for each other were parted only after 0.25 s, and not
 // always then. Two on one node never were.
 TEST(HotBlocks, ReadersNeverWaitForEachOther) {
-  HotBlockJob job(/*keys=*/4);
-  EXPECT_LT(job.keep_getting(/*in_flight=*/4, 8s), 250ms);
-  EXPECT_EQ(job.count("slow_reader_passed"), 0);
+  for (const uint32_t keys : {4, 32}) {
+    HotBlockJob job(keys);
+    EXPECT_LT(job.keep_getting(/*in_flight=*/4, 4s), 250ms) << keys;
+    EXPECT_EQ(job.count("slow_reader_passed"), 0) << keys;
+  }
 }
 
 // By the time that it asks the reader that it was referred to, that one is often done.

@@ -125,6 +125,20 @@ TEST_F(BlockEnds, TheReleaseOfAForgottenOfferDoesNotEndALaterOne) {
   EXPECT_FALSE(sender().is_awaited(id));
 }
 
+// This rank's own source may be the earlier reader.
+TEST_F(BlockEnds, AReaderServesOnlyThoseThatWereReferredAfterIt) {
+  uint64_t number = 0;
+  for (const bool asks_first : {false, true}) {
+    for (const uint32_t referral : {4, 6}) {
+      const Pull pull{.block = {kSource, ++number}, .referral = referral};
+      if (asks_first) sender().on(Member{Rank{2}}, pull);
+      sender().on_expected(pull.block, /*referral=*/5);
+      if (!asks_first) sender().on(Member{Rank{2}}, pull);
+      EXPECT_EQ(sender().is_awaited(pull.block), referral == 6) << asks_first;
+    }
+  }
+}
+
 TEST_F(BlockEnds, ARanksSilentProcessDoesNotHoldUpTheBlocksOfItsNextOne) {
   offer(1, Priority::kNew, seconds(10));
   ASSERT_EQ(first_pulled(), 1);
