@@ -398,7 +398,7 @@ void Origin::on(Reply&& reply) {
   }
   if (reply.verdict == Verdict::kOversize) {
     if (pending.state == State::kQueued) return;
-    if (pending.state == State::kStreaming) ++pending.failed_pulls;
+    pending.failed_pulls += static_cast<uint8_t>(pending.state == State::kStreaming);
     pending.answer_bytes = std::min<uint64_t>(outcome.number, kLargeValueBytes);
     gate_.on_read(pending.permit, pending.key_kind,
                   std::clamp<int64_t>(outcome.number, 0, kMaxValueBytes));

@@ -61,8 +61,14 @@ TEST(LoneWriter, ARepeatGoesOnWithTheWholeCopies) {
   EXPECT_EQ(job.count(kGivenUp), 1);
 }
 
-// They strike during the scatter, as the writer advises against it, as the primary agrees, and
-// later.
+// The moments are: in the scatter, as the writer advises against it, as the primary agrees, later.
+void run_to_moment(Script& job, int moment) {
+  job.pass(100ms);
+  if (moment >= 1) job.until_sent(job.client(), "Scattered");
+  if (moment >= 2) job.until([&] { return job.count(kGivenUp) > 0; });
+  if (moment >= 3) job.pass(320ms);
+}
+
 TEST(LoneWriter, NoFaultAroundTheChangeLosesTheBlockOrLeavesFragments) {
   const std::string older = CodedScript::block(1);
   const std::string newer = CodedScript::block(2, 3 << 20);
@@ -78,10 +84,7 @@ TEST(LoneWriter, NoFaultAroundTheChangeLosesTheBlockOrLeavesFragments) {
                                                   .key = Script::kKey,
                                                   .value = Value::copy_of(newer),
                                                   .retry_for = 20s});
-        job.pass(100ms);
-        if (moment >= 1) job.until_sent(job.client(), "Scattered");
-        if (moment >= 2) job.until([&] { return job.count(kGivenUp) > 0; });
-        if (moment >= 3) job.pass(320ms);
+        run_to_moment(job, moment);
         given_up += job.count(kGivenUp);
         const Rank other = fault == FaultKind::kKill ? job.outsider() : job.client();
         job.faults.apply(fault, {place < 2 ? job.holder(place) : other}, 2s);
