@@ -24,7 +24,7 @@ Cluster::Cluster(const Job& job, uint64_t seed)
       latest_(layout_->size()) {
   std::vector<Address> addresses;
   for (uint32_t rank = 0; rank < layout_->size(); ++rank) {
-    addresses.push_back(spawn({rank}, job.sites[rank]).address());
+    addresses.push_back(spawn({rank}, job.sites[rank], layout_->node_of({rank})).address());
   }
   const auto launch = [&] {
     return View::launch(layout_, addresses, job.first_generation, job.restoring,
@@ -44,10 +44,19 @@ Settings Cluster::settings_of(Rank rank) const {
   return settings;
 }
 
-Process& Cluster::spawn(Rank rank, Site site) {
+Process& Cluster::spawn(Rank rank, Site site, NodeId node) {
   const auto index = static_cast<uint32_t>(processes_.size());
-  latest_[rank.value] = &processes_.emplace_back(*this, index, rank, std::move(site), dice_.next());
+  latest_[rank.value] =
+      &processes_.emplace_back(*this, index, rank, std::move(site), node, dice_.next());
   return processes_.back();
+}
+
+// The node of that name, which is a new one if no process has run there.
+NodeId Cluster::node_at(const Site& site) {
+  for (const Process& process : processes_) {
+    if (process.site().node == site.node) return process.node();
+  }
+  return network_.add_node();
 }
 
 Process* Cluster::find(Member member, const View& view) {
@@ -82,7 +91,9 @@ void Cluster::power_on(Rank rank) {
 void Cluster::restart(Rank rank, const Relaunch& how) {
   if (!how.site) power_on(rank);
   if (process(rank).state() == Process::State::kJoining) kill(process(rank));
-  Process& joiner = spawn(rank, how.site.value_or(process(rank).site()));
+  const Process& last = process(rank);
+  const Site site = how.site.value_or(last.site());
+  Process& joiner = spawn(rank, site, site.node == last.site().node ? last.node() : node_at(site));
   if (how.patience != Span::max())
     agenda_.after(how.patience, [this, &joiner] { give_up(joiner); });
   join(joiner, how.hesitation);

@@ -101,7 +101,8 @@ class Cluster {
   void forget_dead_joiners();
 
  private:
-  Process& spawn(Rank rank, Site site);
+  Process& spawn(Rank rank, Site site, NodeId node);
+  NodeId node_at(const Site& site);
   [[nodiscard]] Settings settings_of(Rank rank) const;
   void join(Process& joiner, Span hesitation);
   void join_through(Process& joiner, Process& sponsor, Span hesitation);

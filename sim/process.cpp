@@ -20,13 +20,13 @@ constexpr size_t kMostCallsInInbox = 512;
 
 }  // namespace
 
-Process::Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_t seed)
+Process::Process(Cluster& cluster, uint32_t index, Rank rank, Site site, NodeId node, uint64_t seed)
     : cluster_(cluster),
       agenda_(cluster.agenda()),
       index_(index),
       self_{rank},
       site_(std::move(site)),
-      node_(cluster.layout().node_of(rank)),
+      node_(node),
       dice_(seed),
       clock_set_at_(agenda_.now()),
       clock_then_(1h + dice_.up_to(1000h)) {}

@@ -35,7 +35,7 @@ class Process final : Host, Transport, Sleeper {
  public:
   enum class State : uint8_t { kJoining, kLive, kKilled, kPoweredOff };
 
-  Process(Cluster& cluster, uint32_t index, Rank rank, Site site, uint64_t seed);
+  Process(Cluster& cluster, uint32_t index, Rank rank, Site site, NodeId node, uint64_t seed);
   ~Process() override;
   void start(Member self, ViewPtr view, const Settings& settings);
 
@@ -63,7 +63,7 @@ class Process final : Host, Transport, Sleeper {
   [[nodiscard]] Member member() const { return self_; }
   [[nodiscard]] Rank rank() const { return self_.rank; }
   [[nodiscard]] const Site& site() const { return site_; }
-  [[nodiscard]] NodeId node() const { return node_; }  // Its rank's at launch, whose port it uses.
+  [[nodiscard]] NodeId node() const { return node_; }  // Whose port it uses. Spares come last.
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool live() const { return state_ == State::kLive; }
   [[nodiscard]] bool finished() const { return finished_; }  // It has called close or leave.

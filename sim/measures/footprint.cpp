@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <map>
+
 namespace holdfast::sim {
 
 Footprint::Footprint(Cluster& cluster, uint64_t budget) : cluster_(cluster), budget_(budget) {
@@ -11,15 +13,16 @@ Footprint::Footprint(Cluster& cluster, uint64_t budget) : cluster_(cluster), bud
 
 void Footprint::sample() {
   last_ = {};
-  std::vector<uint64_t> machines(cluster_.layout().node_count());
+  std::map<uint32_t, uint64_t> machines;
   for (const Process& process : cluster_.processes()) {
     if (!process.live()) continue;
     const uint64_t bytes = budget_ - process.peer().free_budget();
     last_.job += bytes;
     last_.fullest_rank = std::max(last_.fullest_rank, bytes);
-    machines[process.node().value / cluster_.model().nodes_per_link] += bytes;
+    uint64_t& machine = machines[process.node().value / cluster_.model().nodes_per_link];
+    machine += bytes;
+    last_.fullest_machine = std::max(last_.fullest_machine, machine);
   }
-  last_.fullest_machine = std::ranges::max(machines);
   for (const auto figure : {&Bytes::job, &Bytes::fullest_rank, &Bytes::fullest_machine}) {
     highest_.*figure = std::max(highest_.*figure, last_.*figure);
   }

@@ -112,6 +112,11 @@ Activity Network::activity_of(NodeId node) const {
           .mtu = static_cast<uint32_t>(model_.packet_bytes)};
 }
 
+NodeId Network::add_node() {
+  ports_.emplace_back();
+  return {static_cast<uint32_t>(ports_.size() - 1)};
+}
+
 void Network::set_slowdown(NodeId node, double factor) {
   Ports& ports = ports_[node.value / model_.nodes_per_link];
   ports.up.set_slowdown(factor);

@@ -62,6 +62,7 @@ class Network {
   [[nodiscard]] bool is_rejected(const Socket& from) const;
   void break_connection(Process& a, Process& b, Lane lane);
   void set_rate(double node_bytes_per_second);
+  NodeId add_node();  // A spare, with the next number.
   // The node's link takes this many times as long over everything, both ways.
   void set_slowdown(NodeId node, double factor);
   // Whether a process finds itself without a free descriptor, or short of memory.

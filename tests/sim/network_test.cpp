@@ -66,6 +66,21 @@ TEST(Network, ConnectionsShareTheLinkOfTheirSenderAndOfTheirReceiver) {
   }
 }
 
+TEST(Network, ARankThatRestartsElsewhereUsesTheLinkOfItsNewNode) {
+  Wires wires({.node_bytes_per_second = kBytesPerSecond});
+  const Site first = wires.cluster.process({0}).site();
+  const auto seconds_from = [&](const Site& site) {
+    wires.cluster.kill(wires.cluster.process({1}));
+    wires.cluster.restart({1}, {site});
+    wires.cluster.agenda().run_for(3s);
+    wires.send({1}, {0}, 12'000'000);
+    return wires.seconds_to_arrive();
+  };
+  EXPECT_LT(seconds_from(first), 0.1);
+  wires.cluster.network().set_slowdown(wires.cluster.layout().node_of({1}), 2);
+  EXPECT_NEAR(seconds_from({"spare", first.domain}), 1.1, 0.2);
+}
+
 TEST(Network, APacketRateLimitsAFastLink) {
   Wires wires({.packet_gap = 1ms, .packet_bytes = 1000});
   wires.send({0}, {1}, 500'000);
