@@ -605,6 +605,8 @@ Numbers are not consecutive. All testers were models.
 | [1743](1743-answers-go-to-a-dropped-connection.md) | 3 | Long after a firewall had reset a rank's connections, answers to it were lost on them |
 | [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
 | [1745](1745-thin-list-waits-for-a-silent-rank.md) | 3 | A list below the floor waited 30 s for a silent rank |
+| [1746](1746-simulated-rank-keeps-its-old-link.md) | 3 | A simulated rank that restarted on another node kept its old node's link |
+| [1747](1747-two-false-alarms-of-the-search.md) | 3 | Two checks of the seed search objected to correct behaviour |
 | [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
 | [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |

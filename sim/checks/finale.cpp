@@ -158,8 +158,8 @@ void strike_within_promise(Cluster& cluster, Injector& injector, Aftermath& afte
     first_council.push_back({rank});
   }
   cluster.agenda().run_for(3s);  // Seats are reviewed once a second.
-  // A drain that was asked for in the storm may have been granted only now.
-  if (has_lost_ranks_to_a_drain(cluster.view())) {
+  // The council may have acted only now on a drain or a complaint from the storm.
+  if (has_lost_ranks_to_a_drain(cluster.view()) || !cluster.view().suspended().empty()) {
     aftermath.demand_everyone_back();
     aftermath.demand_full_copies();
     return strike_within_promise(cluster, injector, aftermath, dice);

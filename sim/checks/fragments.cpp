@@ -116,7 +116,8 @@ std::set<std::string> lost_blocks(Cluster& cluster, RangeId range) {
   return keys;
 }
 
-bool has_lost_committed_block(Cluster& cluster, RangeId range) {
+bool has_lost_committed_block(Cluster& cluster, RangeId range,
+                              const std::set<StripeName>& ignored) {
   const std::optional<Member> primary = cluster.view().primary(range);
   const Process* process = primary ? cluster.find(*primary) : nullptr;
   const Replica* replica = process != nullptr ? process->peer().replica(range) : nullptr;
@@ -125,7 +126,8 @@ bool has_lost_committed_block(Cluster& cluster, RangeId range) {
   return std::ranges::any_of(replica->table.heads().keys(), [&](const auto& each) {
     const std::optional<Row> row = replica->table.find(each.second);
     const std::optional<Head> head = row ? row->head() : std::nullopt;
-    return head && replica->knows(each.second, first) && !is_readable(cluster, *head);
+    return head && !ignored.contains(head->name) && replica->knows(each.second, first) &&
+           !is_readable(cluster, *head);
   });
 }
 
@@ -238,6 +240,9 @@ void FragmentRules::on_views_lost() {
 }
 
 void FragmentRules::check_range(RangeId range) {
+  // Gets read the committed value, even while a write that replaces it waits in the tail.
+  // A stripe that was dropped too early excuses nothing.
+  if (has_lost_committed_block(cluster_, range, dropped_)) cluster_.note_lost(range);
   for (const auto& [key, head] : latest_heads(cluster_, range)) {
     if (dropped_.contains(head.name)) {
       throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");

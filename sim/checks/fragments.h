@@ -23,7 +23,8 @@ bool is_readable(Cluster& cluster, const Head& head);
 bool keeps_all_blocks(Cluster& cluster, absl::FunctionRef<bool(Member)> survivors);
 std::set<std::string> lost_blocks(Cluster& cluster, RangeId range);
 // Whether the primary's committed value of some key is lost. A write in its tail may replace that.
-bool has_lost_committed_block(Cluster& cluster, RangeId range);
+bool has_lost_committed_block(Cluster& cluster, RangeId range,
+                              const std::set<StripeName>& ignored = {});
 // The most fragments that a readable block of the range lacks, if it should have at least `rows`.
 size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows);
 // Whether it keeps a block of the range that is not safe on the keepers that stay.

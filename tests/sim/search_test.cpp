@@ -113,6 +113,16 @@ TEST(Search, AListBelowTheFloorKeepsNoPlaceForASilentRank) {
   EXPECT_EQ(run_trial(kFirstCombinedSeed + 1217529).violation, "");
 }
 
+TEST(Search, TheLastStrikeWaitsForANodeThatALateComplaintHasSuspended) {
+  EXPECT_EQ(run_trial(kFirstCombinedSeed + 10032186).violation, "");
+}
+
+TEST(Search, ABlockMayBeLostWhileItsOverwriteIsUncommitted) {
+  const TrialResult result = run_trial(kFirstCombinedSeed + 10068433);
+  EXPECT_EQ(result.violation, "");
+  EXPECT_TRUE(result.rare_paths.contains("read_of_lost_block"));
+}
+
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
   for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137, 510183142, 520005695}) {
     EXPECT_EQ(run_trial(seed).violation, "") << seed;
