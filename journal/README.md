@@ -150,6 +150,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of the known bugs cost a plain call | |
 | [expected-failures](expected-failures.md) | Open bugs as tests, and checks that excused too much | |
 | [manual-disagreements](manual-disagreements.md) | Where two documents said different things, and which was kept | |
+| [seeds-0.6.0](seeds-0.6.0.md) | One search for fills, coding and walks together, and what it found | |
 | [seeds-that-failed](seeds-that-failed.md) | What a long search found, and why a primary answers even a stale write | |
 | [simulator](simulator.md) | The simulator, and the proof that its checks can fail | [simulated-network](simulated-network.md): the network |
 | [simulated-network](simulated-network.md) | A simulated network that can have a storm | |
