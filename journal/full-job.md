@@ -148,3 +148,9 @@ The question: do they hold and audit 1 TB, and pass the script at the full 47 ca
 The audit, at full speed, [starved the weakest machine](bugs/1953-weakest-machine-starves.md), and 0.2% of the keys were not read.
 
 The next question is whether the same machines pass at 30 calls a second, with the audit paced. Only then does the full size run.
+
+**That passed** (6ea51082), with 1,012 GB audited.
+
+## 16,000 ranks
+
+The question: does the whole job hold and audit 4 TB, and keep its promises through the script? Nothing under 2,000 cores has the memory.

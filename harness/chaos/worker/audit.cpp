@@ -46,6 +46,7 @@ void Worker::fill_and_audit() {
     if (*share % shares_per_range == 0) {
       audit_ledger({static_cast<uint32_t>(*share / shares_per_range)});
     }
+    write_sample(Sample::kNoTick);  // So that an interrupted run reports what it has found.
   }
 
   // The history checks the answers for the keys that it holds. For the others, the writers left

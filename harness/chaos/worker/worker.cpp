@@ -98,7 +98,10 @@ void Worker::store_blocks() {
   }
   const uint64_t shares = (blocks - owned + kBlocksInShare - 1) / kBlocksInShare;
   while (const std::optional<uint64_t> share = draw_share("store", shares)) {
-    for (uint64_t index = owned + *share; index < blocks; index += shares) store_block(index);
+    const uint64_t first = owned + *share * kBlocksInShare;
+    for (uint64_t index = first; index < std::min(first + kBlocksInShare, blocks); ++index) {
+      store_block(index);
+    }
   }
   if (audit_failed_) throw std::runtime_error("a counter stayed unusable before the load began");
 }
