@@ -40,7 +40,7 @@ Session::Work::Work(Session& session) : session_(session) {
 }
 
 Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
-                 std::function<bool()> interrupted)
+                 std::function<bool()> interrupted, Duration patience)
     : endpoint_(std::move(endpoint)),
       writer_(std::move(writer)),
       local_(dynamic_cast<LocalRank*>(endpoint_.get())),
@@ -49,22 +49,22 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
       interrupted_(std::move(interrupted)),
       process_(getpid()) {
   if (local_ != nullptr) return;
-  const ViewImage image = image_in(endpoint_->run({.op = Op::kView}));
+  const ViewImage image = fetch_image(patience);
   size_ = image.ranks.size();
   place_.series = image.plan.series.directory;
 }
 
-ViewImage Session::fetch_image() const {
+ViewImage Session::fetch_image(Duration retry_for) const {
   // Touched only under the endpoint's lock. The call may outlast an interruption.
   const auto answer = std::make_shared<std::optional<Outcome>>();
-  endpoint_->start({.op = Op::kView, .retry_for = call_options_.retry_for},
+  endpoint_->start({.op = Op::kView, .retry_for = retry_for},
                    [answer](Outcome&& outcome) { *answer = std::move(outcome); });
   Outcome outcome{Status::kUnavailable};
   const auto has_come = [&] {
     if (*answer) outcome = **answer;
     return answer->has_value();
   };
-  block(std::max(call_options_.retry_for, kLongestCall),
+  block(std::max(retry_for, kLongestCall),
         [&](Duration slice) { return endpoint_->drive(has_come, slice); });
   return image_in(outcome);
 }
@@ -75,7 +75,7 @@ std::vector<Rank> Session::down_ranks() {
     const Work work(*this);
     return local_->down_ranks();
   }
-  const ViewImage image = fetch_image();
+  const ViewImage image = fetch_image(call_options_.retry_for);
   std::vector<Rank> down;
   for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
     if (image.ranks[rank].is_down()) down.push_back({rank});
@@ -86,7 +86,7 @@ std::vector<Rank> Session::down_ranks() {
 ViewPtr Session::fetch_view() {
   if (call_options_.is_snapshot)
     throw std::invalid_argument("a snapshot is no job, and has no ranks");
-  return View::from_image(fetch_image());
+  return View::from_image(fetch_image(call_options_.retry_for));
 }
 
 bool Session::forked() const { return getpid() != process_; }

@@ -57,8 +57,9 @@ class Session {
   };
 
   // A guest has no `writer`. `interrupted` may be empty.
+  // A guest asks for the job's size, and repeats that call for `patience`.
   Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
-          std::function<bool()> interrupted);
+          std::function<bool()> interrupted, Duration patience = {});
   ~Session() { leave(); }
 
   void start_saving(const SavePlan& plan, Autosaver::Log log) {
@@ -120,7 +121,7 @@ class Session {
     Thread thread;
   };
 
-  [[nodiscard]] ViewImage fetch_image() const;
+  [[nodiscard]] ViewImage fetch_image(Duration retry_for) const;
   [[nodiscard]] bool finish_work(Duration timeout) const;
   bool stop_when_let_go(Duration timeout, bool interruptible);
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "api/session.h"
 #include "directory/directory.h"
 #include "flow/deadlines.h"
 #include "guest/guest_write_ids.h"
@@ -150,6 +151,16 @@ TEST_F(GuestOfRankZero, AWaitOutlivesItsGateway) {
   zero.kill();
   ASSERT_TRUE(stores(*ranks[1], "key", "value"));
   EXPECT_EQ(waiting.get().value.bytes(), "value");
+}
+
+TEST_F(GuestOfRankZero, ASessionStartsThroughAStallOfItsGateway) {
+  guest = attach({job.dir(), Rank{0}});
+  zero.pause();
+  auto size = std::async(std::launch::async,
+                         [&] { return Session(std::move(guest), nullptr, nullptr, kLong).size(); });
+  size.wait_for(2500ms);
+  zero.resume();
+  EXPECT_EQ(size.get(), 5);
 }
 
 TEST_F(GuestOfRankZero, AWriteHeldByAPausedGatewayIsCancelledForGood) {
