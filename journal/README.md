@@ -44,6 +44,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [fast-blocks](fast-blocks.md) | Sending without a copy, and small calls beside blocks | |
 | [data-path-limits](data-path-limits.md) | What the data path cannot promise, and why | |
 | [bursts](bursts.md) | A repeated block or array goes on from what arrived, and pulls are spread over senders | |
+| [crowded-crews](crowded-crews.md) | A range of a large job takes blocks from two nodes at once | |
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
 | [default-budget](default-budget.md) | How ranks share the memory limits that they are under | |

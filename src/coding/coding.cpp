@@ -9,7 +9,7 @@ bool Coding::suits(Member caller, size_t fragment_bytes) const {
   const Context& context = parts_.context;
   const bool are_links_full = parts_.receiver.usual_wait(caller) >
                               kLeastQueueDelay + 2 * context.lateness.when_busy(context.now);
-  return 2 * context.layout().size() <= context.settings.link_budget ||
+  return context.can_link_all_ranks() ||
          fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial);
 }
 

@@ -68,6 +68,9 @@ struct Context {
   }
   [[nodiscard]] uint32_t ranks_per_node() const { return layout().size() / layout().node_count(); }
 
+  [[nodiscard]] bool can_link_all_ranks() const {
+    return 2 * layout().size() <= settings.link_budget;
+  }
   [[nodiscard]] bool is_linked(Rank rank) const {
     return host.link_to(view->member(rank)) == LinkState::kOpen;
   }

@@ -1,5 +1,7 @@
 #include "replication/block_room.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace holdfast::core {
@@ -7,6 +9,9 @@ namespace {
 
 // A block that keeps its place for this long is slow. Writers aim for half of it.
 constexpr Duration kSlowBlock = kAmpleTime;
+// In a large job all writers end up waiting for the slowest crew. If it began all their blocks, it
+// would finish none. See journal/crowded-crews.md.
+constexpr size_t kMostWritingNodes = 2;
 
 // The bytes of some blocks, without the largest.
 class BesideLargest {
@@ -45,11 +50,14 @@ bool BlockRoom::fits(const Place& place, uint64_t limit) const {
   all.add(place.bytes);
   BesideLargest alike = all;
   const bool is_slow = slow_until_.contains(place.node);
+  absl::flat_hash_set<uint32_t> nodes = {place.node.value};
   for (const auto& [id, entry] : granted_) {
     const uint64_t bytes = entry.place.lock()->bytes;
     all.add(bytes);
+    nodes.insert(entry.node.value);
     if (entry.node == place.node || (is_slow && slow_until_.contains(entry.node))) alike.add(bytes);
   }
+  if (!context_.can_link_all_ranks() && nodes.size() > kMostWritingNodes) return false;
   return all.bytes() <= limit && alike.bytes() <= limit / 2;
 }
 

@@ -15,8 +15,8 @@ namespace holdfast::core {
 //
 // The largest block is not counted, so any size fits, and a huge one that arrives slowly leaves the
 // whole limit to the others. One node's blocks may take half of the limit, and so may those of all
-// the nodes whose last block was slow. Of the blocks that fit, the oldest goes first.
-// See journal/room-for-blocks.md.
+// the nodes whose last block was slow. In a large job, only a few nodes write at once. Of the
+// blocks that fit, the oldest goes first. See journal/room-for-blocks.md.
 class BlockRoom {
  public:
   struct Place {

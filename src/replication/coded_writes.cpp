@@ -164,12 +164,18 @@ void CodedWrites::trim_failed_tries() {
   }
 }
 
-// Whole copies must not fill a store that has room for coded blocks.
+// Whole copies must not fill a store that has room for coded blocks. Beside other writers, the slow
+// link may be this rank's own, and copies would only load it more.
 bool CodedWrites::is_better_whole(const Pending& pending) const {
   const bool is_slow = pending.scatter
                            ? pending.scatter->is_slower_than_copies(services_.coding.keeper)
                            : pending.is_slow && pending.stripe.hold;
-  return is_slow &&
+  const Layout& layout = services_.context.layout();
+  const auto is_of_same_node = [&](const auto& each) {
+    return layout.node_of(each.second.request.path.origin.rank) ==
+           layout.node_of(pending.request.path.origin.rank);
+  };
+  return is_slow && std::ranges::all_of(pending_, is_of_same_node) &&
          pipeline_.room().now >= services_.memory_bytes() + uint64_t{2} * pending.stripe.head.size;
 }
 
