@@ -144,13 +144,58 @@ With that and the starved machine mended, the same script runs again on the same
 
 The question: do they hold and audit 1 TB, and pass the script at the full 47 calls a second? It takes 128 machines of 4 cores to have the memory.
 
-**It failed,** with no wrong or lost answer and no healthy rank suspended. When the chassis returned, a small call stalled for 2.18 s, and one call took as long.
-The audit, at full speed, [starved the weakest machine](bugs/1953-weakest-machine-starves.md), and 0.2% of the keys were not read.
+**That failed,** with no wrong or lost answer. When the chassis returned, its machines were short of packets, and resent 32,000.
+The audit, at full speed, [starved the weakest machine](bugs/1953-weakest-machine-starves.md), and 14 ranks then timed out in `close`.
 
-The next question is whether the same machines pass at 30 calls a second, with the audit paced. Only then does the full size run.
+The next question was whether such machines pass at 30 calls a second, with the audit paced. **They did** (6ea51082). Both runs went through the faults with 803 GB, and were then filled.
 
-**That passed** (6ea51082), with 1,012 GB audited.
+| | 47 a second | 30 a second |
+|---|---|---|
+| Calls served a second; processors busy when calm | 198,000; 69% | 129,000; 52% |
+| p99 when calm | 69 ms | 44 ms |
+| Longest stall of a small call, at the chassis's return | **2.18 s** | 1.57 s; 0.83 s in all other faults |
+| Slowest call | **2.18 s** | 1.92 s |
+| Small calls unserved | 3,005 of 59 million | 74 of 39 million |
+| Healthy ranks suspended | 0 | 0 |
+| The two bursts; longest wait of a block | 11 and 38 s; 28 s | 7.5 and 14 s; 13 s |
+| Audited | **99.8% of the keys** | All, with 1,012 GB |
+
+Storing idled for 80 s of its 204, as each drawn share was spread over the whole schedule. Shares are now runs of blocks.
 
 ## 16,000 ranks
 
 The question: does the whole job hold and audit 4 TB, and keep its promises through the script? Nothing under 2,000 cores has the memory.
+By `plan`, 4 TB take 11.9 GiB of each machine's 15.4. So I planned the faults with 3.2 TB and 30 calls a second, and then a fill.
+There was machine time for 21 minutes, of which 500 machines took six to start. Three runs fitted into the rest. **None passed.**
+
+**The first** (9f98a96f) never began its load. After a minute of storing at 22 GB/s, [the slowest crews collapsed](crowded-crews.md).
+
+**The second** had the same code, and stored 803 GB at 8 GB/s, so that the script could run at all. No answer was wrong or lost.
+
+| Measure | Release 0.4.0 | This run | Aim |
+|---|---|---|---|
+| Data audited | 17 GB | **799 GB**, in all 40 million keys | 4 TB |
+| Calls served a second | 360,000 of 750,000 | **498,000**; 0.05% went unserved | 750,000 |
+| Promises kept | 3 | **3**: a call took 2.96 s, and a block waited for 33 s | 5 |
+| Longest stall of a small call | 42 s | **6.7 s** | 1 s |
+| Healthy ranks suspended | 3,162 | **451** | 0 |
+
+| Event | Small calls' stall, s | Healthy ranks suspended |
+|---|---|---|
+| The load starts | 2.95 | 16 |
+| A burst of 55 GB, stored in 21 s | 2.28 | 0 |
+| The chassis is silent; returns | 4.77; 6.69 | 90; 231 |
+| A pause; a slow node | 1.42; 1.33 | 16; 8 |
+| Two holders are killed; restart | 3.15; 4.73 | 32; 24 |
+| 5% are killed, with a burst that took 39 s; they restart | 3.84; 3.63 | 0; 34 |
+
+- The limit was the weakest machines' processors. The median machine was 56% busy when calm, and the busiest about 90%. Hosts took a quarter to two fifths of the time of 15 machines, and at times over half.
+  Calls stalled for 3 s before any fault. See [bug 1956](bugs/1956-full-job-stalls-for-seconds.md).
+- The block that waited for 33 s was in the second burst. The collapse of the first run may explain it; I could not trace it.
+- One restarted rank exited, as its [`attach` gave up](bugs/1955-attach-gives-up-early.md).
+- Repair moved 435 GB for 66 GB lost, as a block is rewritten whole.
+
+**The third** tried the fix of the collapse, which I had reproduced in the simulator meanwhile. It stored 2.4 TB at the first run's rate, with no faults. The machine time ended before its audit.
+
+I was wrong to take a pass at 4,096 ranks as a rehearsal of the full size. The load on each machine was the same, but the number of writers that can wait for one crew grows with the job, and so does the weakness of its weakest machine.
+The whole script has not run at this size on the final code, nor with 4 TB, nor at 47 calls a second.

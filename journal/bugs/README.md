@@ -40,6 +40,7 @@ Numbers are not consecutive. All testers were models.
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
+| [1956](1956-full-job-stalls-for-seconds.md) | 3 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block fills a slow path, again after the node returns |
 
@@ -625,6 +626,8 @@ Numbers are not consecutive. All testers were models.
 | [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
+| [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
+| [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
 | [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
 | [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
 | [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |

@@ -49,7 +49,7 @@ class Miniatures(Test):
         self.assertIn("| kill | default | 1 | 0 |", self.follow_measurement("faults.py"))
 
     def test_scale(self):
-        self.assertRegex(self.follow_measurement("holdfast chaos"), "(?i)stall")
+        self.assertRegex(self.follow_measurement("sim --scale"), "(?i)stall")
 
     @unittest.skipUnless(
         shutil.which("valkey-server") or shutil.which("redis-server"), "it needs Valkey or Redis"

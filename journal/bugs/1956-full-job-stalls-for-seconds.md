@@ -1,0 +1,12 @@
+# On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended
+
+Rank: 3. Status: open. There is no test: it has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
+
+Half of the 451 suspensions came in the 13 s after the chassis had returned. Most were of its own nodes, for silence, and the longest stalls that were logged were of its ranks.
+With 4,096 ranks the same moment stalled a call for 1.6 s at this rate, and for 2.2 s at the full one, but suspended nobody.
+
+**Likely causes.** Returning ranks dial all their links again while they send their backlog. And a network of this size delays the first packet to a machine
+that has not been reached for 30 s, by up to seconds, which after a cut of 45 s is every machine. The records cannot separate the two.
+
+Most other suspensions struck machines whose host took over half of their processor time for a while. The median machine lost 4%.
+Such a node is rightly taken off the others' path, but it returns and is suspended again, and its own ranks' calls count as stalls.
