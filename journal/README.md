@@ -29,6 +29,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [reads](reads.md) | Confirmed, leased or quorum reads | |
 | [walk](walk.md) | Small gets visit the holders' nodes, whose ranks share memory | |
 | [wake-ups](wake-ups.md) | Where the packets and wake-ups of a light load go, and which were waste | |
+| [routine-surveys](routine-surveys.md) | What a rank sends at each rate, and why a healthy job now surveys less | |
 | [guests-blocks](guests-blocks.md) | A guest pulls a block while its gateway does, from that one's memory | |
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
 | [serve-first](serve-first.md) | New members take writes before they have the rows | |
