@@ -251,7 +251,7 @@ void Loop::turn(bool block) {
   // With the background thread in epoll, a packet would wake it instead of the spinning caller.
   const bool spin = block && parked_ && burst_.is_hurried(now) && !poller_.is_resting(now);
   if (block && !spin) reactor_.postpone(wake_at);
-  if (block && caller != nullptr && !burst_.is_hurried(now)) cancel_watchdog();
+  if (block && caller != nullptr && burst_.is_slow()) cancel_watchdog();
   Reactor::Events events;
   mutex_.unlock();
   if (is_bulk_turn) yield_between_slices();

@@ -35,6 +35,25 @@ TEST_F(Visits, OfQuickCallsInARowPoll) {
   EXPECT_EQ(burst_.linger(), 4ms);
 }
 
+TEST_F(Visits, OfAShortBurstPollWhateverCameBeforeTheComputation) {
+  visit(10, 20ms);
+  visit(1, 500us, /*absence=*/3ms);
+  EXPECT_TRUE(visit(2, 500us));
+}
+
+TEST_F(Visits, OfABusyCallerPollAgainRightAfterHiccups) {
+  visit(1000, 100us);
+  visit(2, 20ms);
+  EXPECT_EQ(burst_.linger(), 0s);
+  EXPECT_TRUE(visit(3, 500us));
+}
+
+TEST_F(Visits, OfACallerThatHasSlowedDownStopPolling) {
+  visit(100'000, 100us);
+  visit(20, 20ms);
+  EXPECT_FALSE(visit(6, 1ms));
+}
+
 TEST_F(Visits, OfSlowCallsThatEndCloseTogetherDoNotPoll) {
   for (int round = 0; round < 10; ++round) {
     EXPECT_FALSE(visit(1, 20ms));
