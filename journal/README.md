@@ -28,7 +28,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [replication](replication.md) | One log a range, on all holders | [repair-under-load](repair-under-load.md): how a copy is made |
 | [reads](reads.md) | Confirmed, leased or quorum reads | |
 | [walk](walk.md) | Small gets visit the holders' nodes, whose ranks share memory | |
-| [wake-ups](wake-ups.md) | Where the packets and wake-ups of a light load go, and which were waste | |
+| [wake-ups](wake-ups.md) | Where the packets and wake-ups of a light load go, and which were waste | [slow-stays](slow-stays.md): when its rules apply |
+| [slow-stays](slow-stays.md) | Why those rules slowed busy callers, and the one test that tells them apart | |
 | [routine-surveys](routine-surveys.md) | What a rank sends at each rate, and why a healthy job now surveys less | |
 | [guests-blocks](guests-blocks.md) | A guest pulls a block while its gateway does, from that one's memory | |
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |

@@ -33,7 +33,7 @@ Real processes on 4 cores of a busy VM showed this:
 | An MPI step on 4 nodes | 50% slower than without calls, against 31% with no surveys |
 
 Separate runs varied by 20%, which hid the second row, and so did jobs that ran side by side. What worked was to switch each rule within one run, every 0.1 s, through a shared page.
-The same method cleared the rules of [wake-ups.md](wake-ups.md#what-changed) and the limit on unsent bytes: none cost over 4%, and most under 2.
+The same method seemed to clear the rules of [wake-ups.md](wake-ups.md#what-changed), as none cost over 4%. That was wrong: on 32 cores [one of them cost a quarter](slow-stays.md).
 
 ## The options for surveys
 
