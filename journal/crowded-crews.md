@@ -53,6 +53,8 @@ Calm bursts of 512 simulated ranks, in seconds without and with rule 1:
 
 With 8 MiB on the slower links, 15 of 1,024 puts needed a repeat instead of 2. Beside two nodes of a tenth of the speed, 33 blocks were left after 4 s instead of 31.
 
+Two failing writers could also hold both places. Slow nodes therefore now share one ([bug 1857](bugs/1857-two-slow-nodes-hold-both-places.md)). The figures on this page predate that.
+
 ## On the real machines
 
 The same 500 machines, asked for the same 22 GB/s. One run each, the second with both rules.

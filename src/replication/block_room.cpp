@@ -51,13 +51,17 @@ bool BlockRoom::fits(const Place& place, uint64_t limit) const {
   BesideLargest alike = all;
   const bool is_slow = slow_until_.contains(place.node);
   absl::flat_hash_set<uint32_t> nodes = {place.node.value};
+  bool is_second_slow_node = false;  // Two of those would leave no place for a healthy one.
   for (const auto& [id, entry] : granted_) {
     const uint64_t bytes = entry.place.lock()->bytes;
     all.add(bytes);
     nodes.insert(entry.node.value);
-    if (entry.node == place.node || (is_slow && slow_until_.contains(entry.node))) alike.add(bytes);
+    const bool are_both_slow = is_slow && slow_until_.contains(entry.node);
+    if (entry.node == place.node || are_both_slow) alike.add(bytes);
+    is_second_slow_node |= are_both_slow && entry.node != place.node;
   }
-  if (!context_.can_link_all_ranks() && nodes.size() > kMostWritingNodes) return false;
+  const bool is_crowded = nodes.size() > kMostWritingNodes || is_second_slow_node;
+  if (is_crowded && !context_.can_link_all_ranks()) return false;
   return all.bytes() <= limit && alike.bytes() <= limit / 2;
 }
 
