@@ -87,6 +87,13 @@ void Injector::lose_packets(const Ranks& from, const Ranks& to, double share, Sp
   begin(fmt::format("lose {:.2f} of the packets from", share), from, length, block({obstacle}));
 }
 
+void Injector::narrow_path(const Ranks& one, const Ranks& other, double bytes_per_second,
+                           Span length) {
+  std::vector obstacles{between(one, other), between(other, one)};
+  for (Obstacle& obstacle : obstacles) obstacle.bytes_per_second = bytes_per_second;
+  begin("narrow a path of", one, length, block(obstacles));
+}
+
 void Injector::skew_clocks(const Ranks& victims, double rate, Span jump, Span length) {
   // By the end a rank's latest process may be another.
   std::vector<Process*> processes;

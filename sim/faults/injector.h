@@ -43,6 +43,8 @@ class Injector {
   void lose_packets(const Ranks& victims, double share, Span length);
   // The same, one way only.
   void lose_packets(const Ranks& from, const Ranks& to, double share, Span length);
+  // Each node of either side sends only so many bytes a second to the other side.
+  void narrow_path(const Ranks& one, const Ranks& other, double bytes_per_second, Span length);
   void skew_clocks(const Ranks& victims, double rate, Span jump, Span length);
   // The links of the victims' nodes take `factor` times as long over everything.
   void slow_links(const Ranks& victims, double factor, Span length);

@@ -169,6 +169,21 @@ std::optional<Instant> Network::enter(Port& port, const Segment& segment) {
   return start;
 }
 
+// Returns how long the bytes take through the narrow paths on their way.
+Span Network::queue_on_path(const Socket& from, uint64_t bytes, Instant at) {
+  Instant through = at;
+  for (Obstacle& obstacle : obstacles_) {
+    if (obstacle.bytes_per_second == 0 || !obstacle.from[from.process().rank().value] ||
+        !obstacle.to[from.other().process().rank().value]) {
+      continue;
+    }
+    Instant& free_at = obstacle.free_at[link_of(from)];
+    through = free_at = std::max(through, free_at) +
+                        span_of(static_cast<double>(bytes) / obstacle.bytes_per_second);
+  }
+  return through - at;
+}
+
 void Network::transmit(Segment& segment) {
   TcpFlow& flow = *segment.flow;
   Socket& from = flow.from();
@@ -180,6 +195,7 @@ void Network::transmit(Segment& segment) {
     counts_.packets += segment.packets;
   }
   Instant arrival = std::max({now(), flow.last_departure, from.process().busy_until()});
+  arrival += queue_on_path(from, segment.extent.size() + segment.packets * kHeaderBytes, arrival);
   arrival += draw_latency();
   if (dice_.chance(model_.hiccup_chance)) arrival += dice_.up_to(model_.hiccup);
   for (const Obstacle& obstacle : obstacles_) {
@@ -254,7 +270,7 @@ Instant Network::acknowledge(const Segment& segment) {
     heard += port->backlog(now());
     if (segment.packets > 1) port->enter(now(), work_for(0, 1), model_.queue);
   }
-  return heard;
+  return heard + queue_on_path(from.other(), kHeaderBytes, now());
 }
 
 void Network::deliver(Packet& packet) {
@@ -360,7 +376,7 @@ void Network::remove(ObstacleId obstacle) {
 bool Network::blocked(Rank from, Rank to) const {
   return std::ranges::any_of(obstacles_, [&](const Obstacle& obstacle) {
     return obstacle.delay == Span{} && obstacle.largest_packet == 0 && obstacle.loss == 0 &&
-           obstacle.from[from.value] && obstacle.to[to.value];
+           obstacle.bytes_per_second == 0 && obstacle.from[from.value] && obstacle.to[to.value];
   });
 }
 

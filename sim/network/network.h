@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -21,6 +22,9 @@ struct Obstacle {
   size_t largest_packet = 0;  // If not zero, only larger packets are lost.
   double loss = 0;            // If not zero, only this share of segments is lost.
   bool rejects = false;  // A firewall then refuses each dial, and resets each connection in use.
+  // If not zero, nothing is lost, but each node sends only so fast that way, through one queue.
+  double bytes_per_second = 0;
+  std::map<uint32_t, Instant> free_at;  // Of those queues, by link.
 };
 
 // What has happened between nodes, from the launch on.
@@ -109,6 +113,7 @@ class Network {
   void receive(Segment& segment);
   Instant acknowledge(const Segment& segment);
   std::optional<Instant> enter(Port& port, const Segment& segment);
+  Span queue_on_path(const Socket& from, uint64_t bytes, Instant at);
   [[nodiscard]] bool can_pass(const Socket& from, bool may_bounce) const;
   bool is_dropped(const Segment& segment);
   void sever(Connection& connection);

@@ -74,6 +74,7 @@ class Window {
   void start_like(const Window& other) { resize(std::min(size_, other.size_)); }
 
   [[nodiscard]] uint64_t size() const { return size_; }
+  [[nodiscard]] uint64_t initial() const;
   [[nodiscard]] bool is_silent() const { return is_silent_; }
   // On a link that loses packets most answers are prompt, so a short silence does not count.
   [[nodiscard]] bool is_cut_off(Time now) const {
@@ -119,7 +120,6 @@ class Window {
     uint64_t flights = 0;
   };
 
-  [[nodiscard]] uint64_t initial() const;
   [[nodiscard]] Duration target_for(uint64_t size, Duration most = kMostQueueDelay) const;
   [[nodiscard]] bool is_open(Ticket ticket) const {
     return ticket >= first_ticket_ && flights_[ticket - first_ticket_].open;

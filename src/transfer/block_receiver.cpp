@@ -194,6 +194,7 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   if (!block.pieces.is_continued_by(piece)) return;
   if (piece.bytes.is_refused()) return end(block, Arrival::kWhole);
   block.pieces.add(piece);
+  paths_.on_delivered(from, piece.bytes.size(), host_.now());
   const uint32_t received = block.pieces.received();
   block.asked = std::max(block.asked, received);
   block.handle.ready = std::max(block.handle.ready, received);
@@ -342,6 +343,7 @@ void BlockReceiver::sweep() {
   for (const auto& [id, arrival] : ended) {
     if (const auto found = blocks_.find(id); found != blocks_.end()) end(found->second, arrival);
   }
+  paths_.forget_idle(now);
   test_holder_of_window();
 }
 

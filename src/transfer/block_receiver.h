@@ -12,6 +12,7 @@
 #include "flow/window.h"
 #include "transfer/block_sender.h"
 #include "transfer/kept_blocks.h"
+#include "transfer/path_limits.h"
 #include "transfer/pull_windows.h"
 
 namespace holdfast::core {
@@ -103,8 +104,8 @@ class BlockReceiver {
   struct Pulled {
     uint32_t end = 0;
     PullWindows::Ptr window;
-    Window::Ticket ticket = Window::kNoTicket;
-    uint32_t early_bytes = 0;  // In place of a ticket, if the source did not have them yet.
+    PathLimits::Pull on_path;
+    Window::Ticket ticket = Window::kNoTicket;  // An early pull has none.
     Group group = 0;
   };
   struct Block {
@@ -162,9 +163,11 @@ class BlockReceiver {
   [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // Of its group.
   [[nodiscard]] bool has_room(const Block& block) const;
   [[nodiscard]] uint64_t piece_bytes(const Block& block) const;
+  [[nodiscard]] PathLimits::Pull next_pull(const Block& block) const;
+  [[nodiscard]] bool has_room_on_path(const Block& block) const;
   void advance(Block& block);
   [[nodiscard]] bool may_pull_early(const Block& block) const;
-  void pull(Block& block, uint32_t bytes);
+  void pull(Block& block, const PathLimits::Pull& next);
   void forget_pull(const Pulled& pulled);
   void drop_pulls(Block& block);
   [[nodiscard]] bool gives_way(const Block& block);
@@ -185,6 +188,7 @@ class BlockReceiver {
   TransferHost& host_;
   BlockSender& sender_;
   PullWindows windows_;
+  PathLimits paths_;
   std::optional<BlockId> first_in_line_;  // For the shared window, if that was full.
   std::minstd_rand random_;
   std::map<BlockId, Block> blocks_;

@@ -105,7 +105,7 @@ void BlockReceiver::resume_blocks() {
     } else if (!begin(block)) {
       end(block, Arrival::kWhole);
     } else if (block.asked + 1 == block.handle.size && !block.handle.is_referral()) {
-      pull(block, 1);
+      pull(block, next_pull(block));
     }
   }
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kPiecesPerWindow = 4;
 // A larger piece would be out of the cache by the time that it is hashed.
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
+// Two pieces keep a fast path busy for a round trip, and take 0.4 s of one of 10 Mbit/s.
+constexpr uint64_t kLeastPathLimit = 2 * kMostPieceBytes + kLargeValueBytes;
 // This bounds the work for each piece, however many blocks wait.
 constexpr int kMostBlocksCompared = 32;
 // Calls have deadlines, so copies get only one pull of so many beside them.
@@ -62,6 +64,7 @@ bool BlockReceiver::can_advance(const Block& block) const {
   if (block.is_probing || windows_.of(handle.source)->is_full) return false;
   if (block.asked >= handle.ready && !may_pull_early(block)) return false;
   if (window_for(block).is_stuck(destination_of(handle.source))) return false;
+  if (!has_room_on_path(block)) return false;
   return block.has_begun || (!awaits_earlier_try(block) && has_room(block));
 }
 
@@ -107,15 +110,29 @@ uint64_t BlockReceiver::piece_bytes(const Block& block) const {
                               kLargeValueBytes, kMostPieceBytes);
 }
 
-void BlockReceiver::advance(Block& block) {
-  const Time now = host_.now();
+PathLimits::Pull BlockReceiver::next_pull(const Block& block) const {
   const BlockHandle& handle = block.handle;
   const bool is_early = block.asked >= handle.ready;
   const uint64_t piece = piece_bytes(block);
   // A short remainder joins this piece.
   const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-  if (const Time room_at = is_early ? now : window_for(block).room_at(Track::kBulk, bytes);
+  return {handle.source, bytes, is_early};
+}
+
+// Where all paths are long, a window starts larger, and so may a path.
+bool BlockReceiver::has_room_on_path(const Block& block) const {
+  const uint64_t least = std::max(kLeastPathLimit, window_for(block).initial());
+  return host_.path_to(block.handle.source) == 0 ||
+         paths_.allows(next_pull(block), least, host_.now());
+}
+
+void BlockReceiver::advance(Block& block) {
+  const Time now = host_.now();
+  const BlockHandle& handle = block.handle;
+  const PathLimits::Pull next = next_pull(block);
+  if (const Time room_at =
+          next.is_early ? now : window_for(block).room_at(Track::kBulk, next.bytes);
       room_at > now) {
     room_at_ = std::min(room_at_, room_at);
     windows_.of(handle.source)->is_full = true;
@@ -128,7 +145,7 @@ void BlockReceiver::advance(Block& block) {
   } else if (!block.has_begun) {
     if (!begin(block)) end(block, Arrival::kWhole);
   } else {
-    pull(block, bytes);
+    pull(block, next);
   }
 }
 
@@ -142,14 +159,16 @@ bool BlockReceiver::may_pull_early(const Block& block) const {
          (!handle.is_referral() || handle.ready > 0);
 }
 
-void BlockReceiver::pull(Block& block, uint32_t bytes) {
+void BlockReceiver::pull(Block& block, const PathLimits::Pull& next) {
+  const uint32_t bytes = next.bytes;
   const BlockHandle& handle = block.handle;
   const Time now = host_.now();
   block.pulled_since = std::min(block.pulled_since, now);
   Pulled& pulled =
-      block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source)});
-  if (pulled.end > handle.ready) {
-    early_bytes_ += pulled.early_bytes = bytes;
+      block.pulls.emplace_back(Pulled{block.asked + bytes, windows_.of(handle.source), next});
+  paths_.on_sent(next);
+  if (next.is_early) {
+    early_bytes_ += bytes;
   } else {
     ++pulls_out_[pulled.group = group_of(block)];
     pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
@@ -164,8 +183,12 @@ void BlockReceiver::pull(Block& block, uint32_t bytes) {
 
 // After its ticket has ended.
 void BlockReceiver::forget_pull(const Pulled& pulled) {
-  early_bytes_ -= pulled.early_bytes;
-  if (pulled.early_bytes == 0 && --pulls_out_.at(pulled.group) == 0) pulls_out_.erase(pulled.group);
+  paths_.on_ended(pulled.on_path);
+  if (pulled.on_path.is_early) {
+    early_bytes_ -= pulled.on_path.bytes;
+  } else if (--pulls_out_.at(pulled.group) == 0) {
+    pulls_out_.erase(pulled.group);
+  }
 }
 
 bool BlockReceiver::gives_way(const Block& block) {

@@ -28,11 +28,13 @@ class BusyJob : Observer {
     uint32_t nodes_per_domain = 4;
     LinkOptions link;
     double calls_per_rank = 30;  // A second.
+    uint32_t copies = 0;
   };
 
   BusyJob(const Shape& shape, uint64_t seed)
       : dice(seed),
         cluster({.sites = uniform_sites(shape.nodes, shape.ranks_per_node, shape.nodes_per_domain),
+                 .copies = shape.copies,
                  .settings = {.memory_budget = uint64_t{8} << 30},
                  .model = servers_on(shape.link)},
                 dice.next()),
