@@ -47,7 +47,8 @@ def offer(options: argparse.Namespace, calls_a_second: float) -> Report:
     limit(run, [node for node in range(NODES) if node not in weak], options.packets)
     was_late = time.time() > start
     run.at(SECONDS)
-    limit(run, [*range(NODES)], 1000 * options.packets)
+    gone = (4, 5) if options.failure else ()  # Their namespaces went with them.
+    limit(run, [node for node in range(NODES) if node not in gone], 1000 * options.packets)
     report = run.finish()
     if was_late:
         sys.exit("the load began before the links were shaped; use a less busy machine")
