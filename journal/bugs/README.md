@@ -43,7 +43,6 @@ Numbers are not consecutive. All testers were models.
 | [1956](1956-full-job-stalls-for-seconds.md) | 3 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range (partly fixed) |
-| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block fills a slow path, again after the node returns |
 
 ## Fixed
 
