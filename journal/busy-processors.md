@@ -68,7 +68,7 @@ Four cores with 32 ranks each ranked the options differently from real machines 
 | 0.2 Gbit/s | 1.58 | | 1.48 | |
 
 Turns cost nothing that these runs can show, and with no small calls there are no rests. The wider windows were not measured apart.
-**The aim of 1.25 is missed.** At most 7% more bytes were sent, so links are idle for part of the time. That was not traced.
+**The aim of 1.25 is missed.** At most 7% more bytes were sent, so links are idle for part of the time. [coding.md](coding.md#a-wider-window-in-bursts) has the cause, and a cure that cost too much.
 
 ## The verdict
 

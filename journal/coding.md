@@ -178,24 +178,64 @@ A caller can keep a link to every rank only up to about 190 ranks.
 
 These runs charge a dial its packets, but no processor time. Its real cost at this size has not been measured.
 
+## A wider window in bursts
+
+In a burst, coders and keepers aim for the same delay. Both shrink their windows for the same queues, and links were idle for a quarter of the time.
+Commit 34af7347, on the branch `coding-wide-window`, lets a coder aim for eight times the delay while other ranks put large blocks too.
+That met the burst's limit of 1.25 times plain TCP. But in a lasting overload the job then served 25 puts a second instead of 117. A slower burst is the lesser harm, so it was not kept.
+
+## What a repair moves
+
+`bench/faults.py` aims for 1.1 times the lost bytes, which whole copies meet. With coding, `kill` shows 0.05 times and `chassis-node` **4.5 times**. Both follow from two rules.
+
+- A block that lacks only one keeper is not rewritten, as codes are chosen for that. So after one death only small values and heads are copied.
+- A block that lacks two is rewritten whole. That job has eight domains and the code 11+5, so a chassis takes two keepers of every block.
+
+The second job therefore moves all its data, for 9/64 × 16/11 = 0.2 of it lost. Runs of 64 nodes with one rank each and 1,177 MB confirm that:
+
+| Killed | Lost, MB | Repaired, MB | Times |
+|---|---|---|---|
+| A node | 25.5 | 1.1 | 0.04 |
+| A chassis | 220 | 1,163 | 5.3 |
+| Both | 247 | 1,166 | 4.7 |
+
+The figure counts each block once. Its new fragments put another 1.45 times that on the network. Sending only the missing rows would save most of those, but would need stripes that change.
+The gather would stay, as Reed-Solomon needs a whole block's worth to rebuild any row. The aim is left as it is, and is missed. A job with more domains than a crew has nodes [rewrites nothing for a chassis](at-size.md).
+
 ## Against the aims
 
-At default settings, on 16 nodes in four domains unless the row says otherwise. Real runs had three cores of a crowded machine, and are ratios of medians of three alternating runs. They predate the rests of blocks on busy processors.
+At default settings and at 6ea51082, on 16 nodes in four domains, unless the row says otherwise. Real runs had three cores of a busy machine.
+Speeds are over those of whole copies, from medians of three alternating runs of `bench/coding.py`. Shaped runs add `--links 200m --ranks 2 --mib 24`.
 
-| Measure | Aim | Measured | Cause of a miss |
+| Measure | Aim | Measured | Verdict |
 |---|---|---|---|
-| Memory | Under 1.8 | 1.61 to 1.73 in 14 runs, and 2.20 in one that had failed tries. Earlier, 1.71 for the brief's sizes | Probably the stripes that failed tries keep for 30 s |
-| At 2,000 nodes | 1.6 | 1.56 by `plan`; 1.594 simulated | |
-| `HOLDFAST_MEMORY` for the brief's job | 750 MiB | 695 MiB by `plan` | |
-| Puts of 1 MiB at 200 Mbit/s: new keys, overwrites | 2.3 | **1.8, 2.0** | Coding sends 1.6 times the data against 4.3, but the links were only half full. Before coders were paced we measured 2.4 and 2.3, on four cores. We did not separate the two |
-| Of 8 MiB | 2.3 | **1.9, 1.8** | The same |
-| With too few links for all keepers | 1.7 | 1.7, 1.9 | |
-| First gets there, 1 and 8 MiB | 0.9 | 1.19, 1.11. Simulated at 1,024 ranks, earlier: 1.25, 1.36 | |
-| First gets on loopback, 1 and 8 MiB | 0.6 | 0.68, 0.90. In busier hours the first was **0.47 to 0.50** | Ten pulls and ten wake-ups for each block. Over half of the profile is the kernel's, and no function of ours has 2% |
-| Puts, times Valkey: 1 and 8 MiB | 2.3 | **1.06** and **0.79** in two series; 2.85 | Three whole copies also reach only 1.19 and 1.06 here, with 16 ranks on three cores. Each block wakes 16 keepers |
-| Repeated gets of 1 MiB, times Valkey | 1.25 | **0.54**, on 128 keys | Not coding: three whole copies reach 0.52, and plain TCP 0.97 |
+| Memory for the brief's sizes | Under 1.8 | 1.71; 1.61 to 1.67 for blocks of 1 and 8 MiB | Met |
+| At 2,000 nodes | 1.6 | 1.56 by `plan`; 1.594 [simulated](at-size.md), earlier | Met |
+| `HOLDFAST_MEMORY` for the brief's job | 750 MiB | 695 MiB by `plan` | Met |
+| Odds of loss at 5%; with a keeper of each crew missing | 1 in 8,000; 4,000 | 1 in 8,100; 4,300 by `plan` | Met |
+| Puts of 1 MiB at 200 Mbit/s: new keys, overwrites | 2.3 | 2.5, 2.7 | Met |
+| Of 8 MiB | 2.3 | **1.8, 2.1** | Missed (1) |
+| With too few links for all keepers: 1 MiB; 8 MiB | 1.7 | 2.4, 2.4; 2.1, 2.1. Callers dial, as links are full | Met |
+| First gets at 200 Mbit/s: 1 and 8 MiB | 0.9 | 1.24, 1.57 | Met |
+| At 1,024 ranks on 1 Gbit/s, simulated once at e5474c00 | Report | Gets 1.18, 1.56; puts 2.2, 2.7 | |
+| Puts, [times Valkey](performance-0.6.0.md) on 32 cores at e3115110: 1 and 8 MiB | 2.3 | **2.15**, 4.5 | Missed for 1 MiB (2) |
+| Repeated gets of 1 MiB, likewise | 1.25 | 1.26; the runs gave 1.21 to 1.38 | Met, within the noise |
+| First gets on loopback: 1 and 8 MiB | 0.6 | 0.67, 0.91 | Met |
+| A burst with one node at a tenth of 400 Mbit/s, over its calm time: 8 MiB | 1.25 | 1.08, 1.00, 1.07 | Met |
+| 1 MiB, at e5474c00 | 1.25 | **1.30**, 1.12, **1.30** | Missed (3) |
+| A burst of 8 MiB over plain TCP, in `bench/bursts.py`'s four ways to put on 400 Mbit/s | 1.25 | **1.49, 1.43, 1.71, 1.49** | Missed (1) |
+| The four scripts that first showed failing bursts and slow nodes, at e5474c00 | Pass | All pass | Met |
+| Stalls after failures | 1 s | [0.55 s at most](serve-first.md#against-the-aims) | Met |
+| Bytes repaired over bytes lost | 1.1 | 0.05 for a node, **4.5** with a chassis | [Missed](#what-a-repair-moves) |
+| A chassis and then 5% lost in bursts and rebuilds | Right histories | [Simulated](at-size.md) at 2,000 nodes, and [real](promises-checked.md) on 16 to 28; both earlier | Met |
+| No fragment lost or leaked | 200,000 seeds | SEEDS | SEEDV |
+| The seeds' checks fail without each rule | All | [16 of 25 rules](keepers-leave.md#removing-each-rule), earlier | Missed (4) |
+| An independent try at losing a block | No loss | [None in 143 runs](promises-checked.md) with 897 kills | Met |
 
-`bench/compare.py` spreads its gets over 2 GiB, so in its short runs most are first or second reads. That gave 0.45 times Valkey, and 1.04 with whole copies. The aims against Valkey were set on 32 cores, and need measuring there.
+1. Links are only about half to two thirds full, for the reason under [A wider window](#a-wider-window-in-bursts). At 200 Mbit/s such a put also needs 1.1 s of its 1.6 at best, so a third of the tries are repeated.
+2. Probably processor time: each block wakes 16 keepers. On loopback a coded put of 1 MiB takes 0.7 to 0.9 times that of four copies, for 0.4 times the bytes.
+3. The median put is as fast as ever, but the slowest take 0.5 to 1.1 s. In [simulated runs](#a-slow-node) those were of ranges that the slow node holds. The real ones were not traced.
+4. Random faults do not hit the moments that the other nine guard. A scripted test fails without each.
 
 ## What is left
 

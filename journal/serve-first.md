@@ -184,6 +184,31 @@ None of these cured it, so none was kept. The runs are few and noisy.
 
 I had guessed that the rests were the whole cause. The last row shows that they are not; the rest of it has not been found.
 
+## Against the aims
+
+At default settings and at 6ea51082, on the same 12 nodes and three cores of a busy machine, one run each. A stall is the longest of any call, in seconds. Values of 100 KB stay whole, and those of 1 MB are coded.
+No call failed, and no answer was wrong.
+
+| Measure | Aim | Values of 100 KB | Of 1 MB | Verdict |
+|---|---|---|---|---|
+| The script that first showed 16.5 s | Under 1 | 0.28 | | Met |
+| Two holders killed, 24 ranks: 10 and 100 MB a rank | Within 0.2 | 0.07, 0.13 | 0.26, 0.35 | Met |
+| 12 ranks: 10 MB, 100 MB, 1 GB | Within 0.2 of the second | 0.05, 0.15, 0.29 | **0.10**, 0.35, 0.29 | One is 0.25 shorter (1) |
+| All holders but one are killed | Under 1 | 0.30 | 0.55 | Met |
+| A chassis and a node are silent | Under 1 | 0.28 | 0.33 | Met |
+| A million small keys in a range, 12 ranks | Under 1 | 0.13 | | Met |
+| Errors on healthy ranks' small calls | None | 0 | 0 | Met |
+| Seconds until old data is on the floor, after two kills | 1.25 times the earlier 16.9 | 17.1 | 1.2 | Met |
+| After a chassis and a node | About 21 | 17.6 | **45.2** | Missed with coding (2) |
+| Second and third failures at every point of a fill | Right histories | `sim.Fill.SecondAndThirdFailuresAtEveryStepLoseNothing`; [real runs](fills-checked.md) at drawn moments | | Met |
+| No loss, wrong answer or hang | 200,000 seeds | SEEDS | | SEEDV |
+| Promise 5 assumes nothing of links and copies | | [The clause is gone](../docs/guarantees.md#what-they-assume) | | Met |
+
+1. Each of those runs had under ten calls on blocks, and one of them took the 0.35 s. Small calls stalled for 0.07, 0.10 and 0.29 s. Earlier runs traced that growth to detection, as a larger process takes longer to die.
+2. All blocks must be rewritten, at the links' limit, as [above](#with-coding-and-with-more-data). After three kills it took 61.5 s.
+
+Blocks of 4 and 8 MB [can still take over 1 s](calls-beside-a-fill.md) beside a fill on such links. [On many busy machines](full-job.md) small calls have stalled for over 1 s too.
+
 ## What went
 
 - A range that does not serve never sends rows, so copies no longer join the log early for that case.
