@@ -632,3 +632,4 @@ Numbers are not consecutive. All testers were models.
 | [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
 | [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
 | [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |
+| [1825](1825-detour-is-cut-too.md) | 3 | A rank that was cut off from many nodes kept taking a detour that was cut too |

@@ -33,6 +33,19 @@ Duration way_back_of(const Call& call, bool has_grace, const Context& context) {
   return (has_grace ? kWriteGrace : kWayBack) + slack_for(queues, context.slack());
 }
 
+// The first hop from that choice on that has lately been heard. A call has time for only one
+// detour. If that took a link which is cut too, so would that of every repeat of the call.
+std::optional<Rank> heard_hop(const Context& context, const Router& router, Rank target,
+                              uint32_t choice) {
+  constexpr uint32_t kChoicesTried = 8;
+  for (uint32_t step = 0; step < kChoicesTried; ++step) {
+    const Rank hop = router.first_hop(target, choice + step);
+    const Time heard = context.host.last_heard(context.view->member(hop));
+    if (hop != target && heard > context.now - kPromisedBound) return hop;
+  }
+  return std::nullopt;
+}
+
 // A parting rank still takes a guest's write, which can be settled through another.
 bool is_too_late(const Call& call, const Context& context) {
   return context.closed() || (context.is_parting && is_write(call.op) && !call.author);
@@ -310,6 +323,10 @@ void Origin::hand_on(Request&& request, Pending& pending) {
   // That is the very link in doubt.
   if (needs_hop && !is_own && pending.first_hop == pending.target) {
     pending.first_hop = router_.first_hop(pending.target, ++pending.detours);
+  }
+  if (needs_hop && !is_own) {
+    pending.first_hop =
+        heard_hop(context_, router_, pending.target, pending.detours).value_or(pending.first_hop);
   }
   pending.is_direct =
       pending.first_hop == pending.target || (!is_write(request.op) && !request.path.by_hops);
