@@ -225,10 +225,10 @@ Speeds are over those of whole copies, from medians of three alternating runs of
 | 1 MiB, at e5474c00 | 1.25 | **1.30**, 1.12, **1.30** | Missed (3) |
 | A burst of 8 MiB over plain TCP, in `bench/bursts.py`'s four ways to put on 400 Mbit/s | 1.25 | **1.49, 1.43, 1.71, 1.49** | Missed (1) |
 | The four scripts that first showed failing bursts and slow nodes, at e5474c00 | Pass | All pass | Met |
-| Stalls after failures | 1 s | [0.55 s at most](serve-first.md#against-the-aims) | Met |
-| Bytes repaired over bytes lost | 1.1 | 0.05 for a node, **4.5** with a chassis | [Missed](#what-a-repair-moves) |
+| Stalls after failures | 1 s | [0.55 s at most](serve-first.md#against-the-aims); **1.57 s and 6.7 s** [at 4,096 and 16,000 real ranks](full-job.md) | Missed at size (5) |
+| Bytes repaired over bytes lost | 1.1 | 0.05 for a node, **4.5** with a chassis, **6.6** at 16,000 real ranks | [Missed](#what-a-repair-moves) |
 | A chassis and then 5% lost in bursts and rebuilds | Right histories | [Simulated](at-size.md) at 2,000 nodes, and [real](promises-checked.md) on 16 to 28; both earlier | Met |
-| No fragment lost or leaked | 200,000 seeds | SEEDS | SEEDV |
+| No fragment lost or leaked | 200,000 seeds | None in the first 145,000 | See [the final count](seeds-0.6.0.md#counts) |
 | The seeds' checks fail without each rule | All | [16 of 25 rules](keepers-leave.md#removing-each-rule), earlier | Missed (4) |
 | An independent try at losing a block | No loss | [None in 143 runs](promises-checked.md) with 897 kills | Met |
 
@@ -236,6 +236,7 @@ Speeds are over those of whole copies, from medians of three alternating runs of
 2. Probably processor time: each block wakes 16 keepers. On loopback a coded put of 1 MiB takes 0.7 to 0.9 times that of four copies, for 0.4 times the bytes.
 3. The median put is as fast as ever, but the slowest take 0.5 to 1.1 s. In [simulated runs](#a-slow-node) those were of ranges that the slow node holds. The real ones were not traced.
 4. Random faults do not hit the moments that the other nine guard. A scripted test fails without each.
+5. The weakest machines lacked processor time or packets. At 16,000 ranks calls stalled for 3 s before any fault.
 
 ## What is left
 
