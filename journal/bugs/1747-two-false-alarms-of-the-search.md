@@ -1,6 +1,6 @@
 # Two checks of the seed search objected to correct behaviour
 
-Rank: 3, in the simulator only. Status: fixed. Tests: `sim.Search.TheLastStrikeWaits*`, `sim.Search.ABlockMayBeLost*`. Both replay their seed, so a change of timing may blunt them.
+Rank: 3, in the simulator only. Status: fixed. Tests: `sim.Search.TheLastStrikeWaits*`, `sim.LostUnderOverwrite.*`. The first replays its seed, so a change of timing may blunt it. That happened to the second seed, whose race is now scripted.
 
 | Seed, 2×10^15 plus | Alarm | What happened | Fix |
 |---|---|---|---|

@@ -117,10 +117,9 @@ TEST(Search, TheLastStrikeWaitsForANodeThatALateComplaintHasSuspended) {
   EXPECT_EQ(run_trial(kFirstCombinedSeed + 10032186).violation, "");
 }
 
-TEST(Search, ABlockMayBeLostWhileItsOverwriteIsUncommitted) {
-  const TrialResult result = run_trial(kFirstCombinedSeed + 10068433);
-  EXPECT_EQ(result.violation, "");
-  EXPECT_TRUE(result.rare_paths.contains("read_of_lost_block"));
+// LostUnderOverwrite scripts the race that this seed once reached.
+TEST(Search, TheSeedThatLostABlockUnderItsOverwriteIsNoViolation) {
+  EXPECT_EQ(run_trial(kFirstCombinedSeed + 10068433).violation, "");
 }
 
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
