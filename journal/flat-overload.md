@@ -255,13 +255,80 @@ One traced seed suggested that an instant cancellation frees room in the window,
 
 ## Where each demand stands
 
+This covers [bursts](bursts.md) and [slow nodes](slow-nodes.md) too. Misses are in bold. No run reported a wrong answer.
+Runs had four cores of a busy machine, or one where marked †. The library's tuning was at its defaults; the scripts set copies, links and memory.
+The benchmarks ran once each, on 6ea51082. Most also had the fix of [bug 1952](bugs/1952-first-block-fills-a-slow-path-twice.md).
+
+### The six loads that first showed the faults
+
+A model testing stress wrote them. Each passed three runs of three on 6ea51082, and again on a3446446. These are the later runs.
+
+| Load | Three runs |
+|---|---|
+| 20 arrays of 100 MB, for which the links need 16 s | All stored in 21.1, 21.5 and 21.7 s |
+| 144 blocks of 8 MiB, for which they need 8.1 s | All stored in 9.5, 9.1 and 9.2 s |
+| A checkpoint beside a link of a tenth of the rate | Its node is out after 3.4 s. The others store all in 5.2, 5.2 and 5.4 s |
+| Puts of 200 KB beside a node that is 30 ms away | None of 168 fails, and the slowest takes 0.25 s |
+| Overload with two weak machines, which must serve 448 calls a second | 660, 673 and 673. Keys stall for **8.7 to 10.6 s**, and one run suspended **a healthy rank** of a weak machine for 4 s. The script judges neither |
+| Calls that are repeated through a queue in an overload | The longest takes 1.48, 1.50 and 1.50 s |
+
+### Bursts
+
+The demand is 1.25 times plain TCP's time. `bench/bursts.py` has 6 nodes of 8 ranks and four copies, unless stated. Every put was stored, and no rank was suspended.
+
+| Links, Gbit/s | Repeated by the caller | With `retry_for` | Cause of a miss |
+|---|---|---|---|
+| 0.8: single puts, a batch, an array | 1.08, 1.08, 1.07 | 1.06, 1.07, 1.07 | |
+| 0.8, with 4 nodes of 64 ranks | 1.05 | 1.02 | |
+| 0.08 †: single puts, an array from 4 ranks a node | 1.09, **1.26** | 1.06, 0.93 | Not traced. It sent no more bytes than TCP |
+| 2: single puts, an array | 1.07, 1.09 | 1.05, 1.14 | |
+| 4 | 1.23, 1.13 | 1.17, 1.20 | |
+| 8 | **1.36, 1.32** | **1.45, 1.40** | Probably the four cores, with which TCP does not fill these links either |
+| 0.8, coded on 16 nodes of 2 ranks, 24 MiB a rank | **1.26**, 1.22 | 1.14, 1.25 | |
+| The same with 96 MiB | **1.37, 1.42** | **1.64, 1.34** | Links idle, as at most 2% more bytes are sent. Not traced further |
+
+### Slow nodes
+
+A slow node must be out in 5 s. The others must then have 80% of their calm rate, and under twice their calm p99.
+`bench/stragglers.py --seconds 10` tries a narrow link, delay, loss, stutter and a starved processor. In none of its 38 runs was a healthy node, or one of half speed, suspended.
+
+| Links, Gbit/s; slow nodes | Runs that pass | Out after, s | Of the calm rate | Times the calm p99 | Cause of a miss |
+|---|---|---|---|---|---|
+| 4; one or two | 9 of 10 | 2.6 to 2.7 | 94 to 99% | 0.8 to 1.2, and once **2.6** | From 2.0 to 5.2 ms, with one narrow link. Not traced |
+| 0.4 †; one or two | 10 of 10 | 2.4 to 3.1 | 88 to 116% | 0.5 to 1.6 | |
+| 0.04 †; one | 3 of 5 | 2.6 to 3.3, and **over 5** if starved | 113% or so, but **78%** with delay | 0.5 to 1.6 | The starved node went later; its stops of 45 ms equal the calm p99. The rate rests on about 45 calm blocks, so may be chance |
+| 0.4, with 64 ranks a node; one, narrow or distant | 0 of 2 | 3.1, 2.9 | 104, 83% | **12, 29** | Not traced. 640 ranks shared the four cores |
+
+### Overload
+
+A job must serve 90% of its capacity, answer each repeated call in 3 s, and suspend no healthy rank. `bench/flat_overload.py` counts from the load's eighth second.
+It takes the capacity from two moderate loads, which understates it: heavier ones are served faster.
+
+| A node's packets a second; capacity | Times that | Served | The longest repeated call, s | Healthy ranks suspended | Cause of a miss |
+|---|---|---|---|---|---|
+| 1,000; 2,157 | 1, 2, 4, 10 | 99, 107, 119, 147% | 2.0, 2.0, 2.5, **3.1** | 0 | Not traced |
+| The same with `--weak 4`; 897 | 1, 2, 4, 10 | **88**, 111, 115, 154% | **4.4, 11.7, 9.5, 12.8** | 0, 0, **1**, 0 | [Queues longer than TCP's timeout](#why-weak-machines-still-serve-little-after-a-step). The suspension was not traced |
+| 100 †, with one rank a node; 124 | 4 | 107% | **4.4** | 0 | Probably the same, as a rank has as few packets |
+| 4,000; 10,497, which is far too low | 4, 10 | 337, 351% | 1.9, 2.5 | 0 | |
+| 4,000, with 64 ranks a node; 4,231 | 4 | 102% | **10.3**, and single calls took **2.25** | 0 | Not traced. 1,024 ranks shared the four cores, with 62 packets a second each |
+
+### The rest
+
 | Demand | Figure | Cause of a miss |
 |---|---|---|
-| 90% of the capacity is served at 1 to 10 times it | 98 to 104% up to 4 times. 10 times is not measured | |
-| The same with weak machines | Met from about the thirteenth second; **a tenth in the first five** | Queues longer than TCP's timeout, see above |
-| The same where processors are the limit, with skewed keys | **About 82%** of its first seconds' rate (simulated) | Not traced |
-| Overload suspends no healthy rank, and leaves under 1% of writes unknown | **19 of 8,000 seeds fail**, counting only those on the narrower links: 17 by unknown writes, 1 by a suspension, 1 is not calm | See above. The other two involve the test of speed |
-| A repeated call is answered in 3 s | 1.6 to **4.3 s** on like machines; **9 to 12 s** from a step with weak ones, and 2.2 to **4.2 s** later; **8 s** on 1,024 ranks | See above |
-| A real failure is acted on in 2 s | 0.84 and 1.12 s, on an earlier version | |
-| The start of a load is no failure | On 1,024 real ranks, [two runs](full-job.md) had 0 and 1 errors, and 0 and **1** suspensions | One rank fell silent; not traced |
-| The library's own part of a call is under 2 s | 1.83 s under overlapping faults; **2.17 s** on a crowded core; **2.73 s** at 128 ranks a core | The rank's lock is held by a thread that waits for a processor ([bug 115](bugs/115-calls-late-on-a-crowded-core.md)) |
+| A failure in an overload is acted on in 2 s | 0.73 s, for a chassis at four times the capacity | |
+| A chassis returns to links of 188 packets a second, which stalled keys for 4.2 s | 0.85, 1.04 and 0.64 s, with no error. The load was rebuilt from its description, and not run on the old code | It was [bug 1310](bugs/1310-reseating-floods-full-links.md) |
+| The chaos run that stalled for 2.7 s, with 8,000 errors | 0.28 s after a fault in each of three runs, with no error. The check of promise 5 counted 0.41, 1.21 and 0.28 s | It was [bug 1062](bugs/1062-pause-slows-next-verdicts.md) |
+| `bench/calm.py` has nothing refused | 0 of 680 loads | |
+| A queue's results come in 2 s under overlapping faults | 1.83 and 1.86 s | |
+
+These figures are from other runs:
+
+| Demand | Figure | Cause of a miss |
+|---|---|---|
+| `--overload-alone` is clean on 100,000 seeds | [Fewer were run](seeds-0.6.0.md), and **1 in 500 fails**. Four in five of those fail by unknown writes, and the rest by a suspension | [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) |
+| No longer stall after a real failure | [Medians of three](performance-0.6.0.md), old and new, in ms: a kill, 118 and **127**; a silent chassis, 291 and **431**; that and a node, 679 and 680; a pause, 250 and 234 | The old and new runs overlap |
+| The start of a load is no failure | [No healthy rank was suspended](full-job.md) in the last run of 1,024 ranks, or the two of 4,096. With 16,000, **16** were | [Bug 1956](bugs/1956-full-job-stalls-for-seconds.md) |
+| 90% is served where processors are the limit, with skewed keys | **About 82%** of its first seconds' rate (simulated, on an earlier version) | Not traced |
+| A repeated call is answered in 3 s there | **3.4 to 4.3 s** (simulated) | [Bug 1541](bugs/1541-repeated-call-starves-on-a-busy-rank.md) |
+| The library's own part of a call is under 2 s on a crowded core | **2.17 s**, and **2.73 s** at 128 ranks a core, on an earlier version | The rank's lock is held by a thread that waits for a processor ([bug 115](bugs/115-calls-late-on-a-crowded-core.md)) |

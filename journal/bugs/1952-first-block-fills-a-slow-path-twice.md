@@ -25,6 +25,8 @@ Small packets waited 3 s behind that. At times it passed for a cut, and one end 
 | Simulated, with blocks for nine keys, 10 seeds: the longest stall | 3.7 to 6.2 s | 0.5 to 1.5 s |
 | The same: small calls that failed | 85 to 148 | 0 |
 
+Another 15 runs of the test on the merged code had no stall of over 2 s either.
+
 **Cost.** Calls a second of 8 ranks on loopback, in alternating runs of 1.2 s:
 
 | | Before | After |
