@@ -19,5 +19,6 @@ Four later changes were checked in the same way, and accepted. Overload seeds al
 A lone node whose two ranks wait 92% of the time may be suspended. And the faults of `LoneWriter.NoFaultAroundTheChange...` now strike at events instead of times, still twice before the change and twice after it.
 
 The simulator's changes for bugs 1746 and 1747 were checked too. One would have excused a `Lost` that follows from dropping a committed block too early, so it was accepted only for blocks that were not dropped.
+Its seed later stopped reaching that race, which `LostUnderOverwrite` now scripts. That tests the check's rule, but no client gets `Lost` in it.
 
 Two of the checker's own scenarios changed after they had failed: `weak_lossy_nodes` and `weak_node_returns` now give each node a network card, as real nodes have. The first form of the former is kept as `lossy_on_one_card` ([bug 1855](bugs/1855-lossy-node-stays-on-shared-card.md)).

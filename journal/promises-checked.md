@@ -90,6 +90,21 @@ PYTHONPATH=build/python python tests/science/under_faults/lab_run.py --seed 1
 
 The longest call without `retry_for` took 1.90 s, in `last_moments`, whose stalls end just as calls give up. Every range was usable at most 1.08 s after a fault.
 
+## After the last fixes
+
+The same scenarios ran as further fixes came, with `wanted_block` and a few others added. No run lost a write or gave a wrong answer.
+
+| Commit | Seed | Runs that kept every promise | Calls | Kills | Longest call | Usable after |
+|---|---|---|---|---|---|---|
+| 561bc305 | 2 | 40 of 40 | 1.2 million | 214 | 1.90 s | 2.83 s |
+| e5474c00 | 3 | 44 of 44 | 1.2 million | 215 | 1.90 s | 0.64 s |
+| 86d8c1dc, stopped for a newer build | 4 | 19 of 19 | 100,000 | 106 | 1.81 s | 0.70 s |
+| **c2217eb2** | 1 | **42 of 42** | 1.4 million | 201 | 1.90 s | 0.97 s |
+| c2217eb2, `lab_run.py` | 3 | 1 of 1 | 113,000 | 4 | | |
+
+One run outside this table broke promise 5: another model's `coded_bad_links` at e5474c00. That is [bug 1825](bugs/1825-detour-is-cut-too.md), which c2217eb2 has fixed.
+A new scenario, `coded_crowded_key`, found stalls of up to 9.5 s behind two slow writers ([bug 1857](bugs/1857-two-slow-nodes-hold-both-places.md)).
+
 ## Not checked
 
 Stopped clocks, more than one machine, jobs of over 36 ranks, overload, damaged fragments, and the odds at 5%.
