@@ -1,4 +1,4 @@
-# Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
+# Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 500
 
 Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 
@@ -27,3 +27,13 @@ In three traced suspensions the test of speed read a quarter of the peers' rate 
 
 **With slow nodes held to one suspension, and to a return.** Of seeds 720001 to 723000, 12 fail: 8 by `Unknown` writes, 2 by a suspension (720387, 722877), and 2 as a node is still suspended 10 s after the calm (721420, 721675). None was traced.
 [flat-overload.md](../flat-overload.md#unknown-writes-a-cure-that-made-it-worse) has the causes of earlier seeds, and a cure that failed.
+
+**In [the search for 0.6.0](../seeds-0.6.0.md).** We replayed the first 138 failures and sorted them, but did not trace each to its cause.
+
+| Failure | Seeds | With slowed links | What they show |
+|---|---|---|---|
+| Unknown writes | 111 | 91 | 76 have a flood of puts of 100 KB. In 57 at most ten writes are unknown |
+| A suspension | 27 | 22 | The verdict was slow large packets in 11, delay in 11, loss in 3 and silence in 2 |
+
+So no one test makes the suspensions. In seeds 970001509 and 970008391 all links were slowed, and the first complaint came within 0.3 s of their recovery.
+The suspect was probably measured before that, and its controls afterwards.
