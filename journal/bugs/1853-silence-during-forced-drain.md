@@ -6,3 +6,5 @@ This is what is left of [bug 906](906-silence-during-drain-stops-ranges.md). Of 
 Nothing is lost, and `recover` mends it.
 
 **Cause.** A drain is never taken back, so the job is at once as small as it will be afterwards.
+
+`holdfast sim --seed 2000000010213922` reaches the same state at c2217eb2. Of six nodes one dies, while every live rank of three others is being drained. The ranks that stay are on two nodes, and a range does not serve after 30 s.
