@@ -61,6 +61,7 @@ A core runs 7 to 11 seeds a second of either kind.
 
 No seed lost a write within the promises, gave a wrong answer or leaked a fragment.
 
-One wrong guess: 24 of the first 7,000 overload seeds at c2217eb2 failed by unknown writes, twice the earlier rate, and we suspected its changes. But e68e0657 failed 23 of the same 7,000.
+Whether the last changes made overload worse is open. 24 of the first 7,000 overload seeds at c2217eb2 failed by unknown writes, twice the earlier rate, and we suspected its changes. But e68e0657 failed 23 of the same 7,000.
+In all, c2217eb2 failed 3.1 seeds in 1,000 and earlier code 2.1, on different seeds.
 
 Earlier searches found bugs [1740](bugs/1740-no-witness-among-the-ranks-that-are-up.md) to [1745](bugs/1745-thin-list-waits-for-a-silent-rank.md). Their logs were not kept, so their seeds are not counted.

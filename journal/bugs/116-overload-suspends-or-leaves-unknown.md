@@ -1,4 +1,4 @@
-# Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 500
+# Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
 
 Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 

@@ -18,7 +18,7 @@ Numbers are not consecutive. All testers were models.
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
 | [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
-| [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 500 (partly fixed) |
+| [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s (partly fixed) |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down (partly fixed) |
