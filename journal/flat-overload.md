@@ -326,7 +326,7 @@ These figures are from other runs:
 
 | Demand | Figure | Cause of a miss |
 |---|---|---|
-| `--overload-alone` is clean on 100,000 seeds | [Fewer were run](seeds-0.6.0.md), and **1 in 500 fails**. Four in five of those fail by unknown writes, and the rest by a suspension | [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) |
+| `--overload-alone` is clean on 100,000 seeds | **[245 of 102,000 fail](seeds-0.6.0.md)**. Four in five of those fail by unknown writes, and the rest by a suspension | [Bug 116](bugs/116-overload-suspends-or-leaves-unknown.md) |
 | No longer stall after a real failure | [Medians of three](performance-0.6.0.md), old and new, in ms: a kill, 118 and **127**; a silent chassis, 291 and **431**; that and a node, 679 and 680; a pause, 250 and 234 | The old and new runs overlap |
 | The start of a load is no failure | [No healthy rank was suspended](full-job.md) in the last run of 1,024 ranks, or the two of 4,096. With 16,000, **16** were | [Bug 1956](bugs/1956-full-job-stalls-for-seconds.md) |
 | 90% is served where processors are the limit, with skewed keys | **About 82%** of its first seconds' rate (simulated, on an earlier version) | Not traced |
