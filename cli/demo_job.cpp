@@ -35,7 +35,10 @@ class DemoJob {
       : plan_(plan),
         director_(job_options(plan), false),
         events_(job_.directory()),
-        guest_(core::attach({.dir = job_.directory(), .through = core::Rank{0}, .timeout = 60s})),
+        guest_(core::attach({.dir = job_.directory(),
+                             .through = core::Rank{0},
+                             .timeout = 60s,
+                             .awaits_start = true})),
         earlier_(core::read_job(*guest_, fetch_view(*guest_))) {}
 
   DemoResult run() {

@@ -628,6 +628,7 @@ Numbers are not consecutive. All testers were models.
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
 | [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
 | [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
+| [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
 | [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
 | [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
