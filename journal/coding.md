@@ -228,7 +228,7 @@ Speeds are over those of whole copies, from medians of three alternating runs of
 | Stalls after failures | 1 s | [0.55 s at most](serve-first.md#against-the-aims); **1.57 s and 6.7 s** [at 4,096 and 16,000 real ranks](full-job.md) | Missed at size (5) |
 | Bytes repaired over bytes lost | 1.1 | 0.05 for a node, **4.5** with a chassis, **6.6** at 16,000 real ranks | [Missed](#what-a-repair-moves) |
 | A chassis and then 5% lost in bursts and rebuilds | Right histories | [Simulated](at-size.md) at 2,000 nodes, and [real](promises-checked.md) on 16 to 28; both earlier | Met |
-| No fragment lost or leaked | 200,000 seeds | None in the first 164,500 | See [the final count](seeds-0.6.0.md#counts) |
+| No fragment lost or leaked | 200,000 seeds | None in 260,000 | See [the final count](seeds-0.6.0.md#counts) |
 | The seeds' checks fail without each rule | All | [16 of 25 rules](keepers-leave.md#removing-each-rule), earlier | Missed (4) |
 | An independent try at losing a block | No loss | [None in 143 runs](promises-checked.md) with 897 kills | Met |
 

@@ -3,7 +3,7 @@
 "Old" is release 0.5.0 (b9d89b05). It ran in turn with the new code, three times each, on a quiet virtual machine of 32 AMD EPYC cores and 128 GiB.
 Its host had other tenants, so compare only within a table. Cells list the runs in order. No run gave a wrong answer or lost a write.
 
-"New" is e68e0657, unless a heading names another commit. Three later fixes, to detours and to the pacing of blocks, were not measured. The host was busy during the first old run.
+"New" is e68e0657, unless a heading names another commit. Three later fixes, to detours and to the pacing of blocks, are measured [against the old code](#the-final-code-0c64c33c) only. The host was busy during the first old run.
 
 ## The targets for small calls
 
@@ -84,6 +84,19 @@ The calm p99 is 3 to 5 ms, so every repair misses the goal of twice that. Rebuil
 **The slowest call has grown, but the stall has not.** That call is as slow after a kill or a pause as after a silent chassis, and is longer than any stall in the load.
 The figure also counts the storing before the load and the audit after it. In the one run that named the call, it was a get of a block, of 741 ms.
 So it is probably the audit, in which all ranks gather coded blocks at once on 32 cores. I did not confirm or mend that. The old code's run beside that one had a call of 965 ms.
+
+## The final code (0c64c33c)
+
+The same loads, without Valkey, in thousands of calls a second.
+
+| Load | Old | New |
+|---|---|---|
+| Small, 32 in flight, 8 nodes of 8 | 680, 812, 789 | 945, 920, 932 |
+| Each rank a node | 631, 837, 748 | 661, 754, 689 |
+| Gets of 64 KiB | 282, 333, 321 | 275, 271, 299 |
+| Gets of 1 MiB, spread over 2 GiB, which are now coded | 23.6, 31.6, 31.2 | 21.5, 22.3, 24.6 |
+| Puts of 1 MiB | 5.29, 6.03, 6.51 | 7.32, 7.66, 8.10 |
+| Puts of 8 MiB | 0.649, 0.664, 0.717 | 1.13, 1.10, 1.17 |
 
 ## An earlier series
 

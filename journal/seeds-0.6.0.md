@@ -27,7 +27,7 @@ Combined seeds have only 6 to 8 nodes, three copies and no leases. So we ran som
 | Combined | 2×10^15 plus 10075001 to 10146000 | 6d7abcd5, with the simulator mended | 71,000 | 0 |
 | Combined | 2×10^15 plus 10146001 to 10166000 | e5474c00, with the simulator mended | 20,000 | 0 |
 | Combined | 2×10^15 plus 10166001 to 10198500 | e68e0657 | 32,500 | 0 |
-| Combined | 2×10^15 plus 10198501 to 10218500 | c2217eb2 | 20,000 | 1 |
+| Combined | 2×10^15 plus 10198501 to 10260000 | c2217eb2 | 61,500 | 1 |
 | Coded | 10^15 plus 80000001 to 80003000 | 6d7abcd5, with the simulator mended | 3,000 | 0 |
 | Ordinary | 980000001 to 980010500 | 6d7abcd5 | 10,500 | 0 |
 | Ordinary | 980010501 to 980015000 | 6d7abcd5, with the simulator mended | 4,500 | 0 |
@@ -41,7 +41,7 @@ Combined seeds have only 6 to 8 nodes, three copies and no leases. So we ran som
 | The same, coded | 10^15 plus 90001501 to 90004500 | e68e0657 | 3,000 | 6 |
 | The same, coded | 10^15 plus 90004501 to 90006000 | c2217eb2 | 1,500 | 5 |
 
-Of 218,500 combined seeds, 217,668 stopped a clock, 175,040 had a get that a walk answered, and 172,132 struck a member of a range during its fill.
+Of 260,000 combined seeds, 259,019 stopped a clock, 208,315 had a get that a walk answered, and 204,952 struck a member of a range during its fill.
 
 **Overload alone is not clean.** Of 102,000 seeds, 194 left over 1% of a flood's writes `Unknown`, 48 suspended a healthy rank, 3 were not calm within 2 s,
 and 0 kept a mended node out: [bug 116](bugs/116-overload-suspends-or-leaves-unknown.md). Overload was the only fault in 93,760, as seeds that are short of memory keep their other faults.
@@ -61,7 +61,7 @@ A core runs 7 to 11 seeds a second of either kind.
 
 No seed lost a write within the promises, gave a wrong answer or leaked a fragment.
 
-Whether the last changes made overload worse is open. 24 of the first 7,000 overload seeds at c2217eb2 failed by unknown writes, twice the earlier rate, and we suspected its changes. But e68e0657 failed 23 of the same 7,000.
-In all, c2217eb2 failed 3.1 seeds in 1,000 and earlier code 2.1, on different seeds.
+The last changes did not make overload clearly worse. 24 of the first 7,000 overload seeds at c2217eb2 failed by unknown writes, twice the earlier rate, and we suspected its changes. But e68e0657 failed 23 of the same 7,000.
+In all, c2217eb2 failed 3.1 seeds in 1,000 and earlier code 2.1, on different seeds. On the same 28,500, it failed 89 and 6d7abcd5 failed 81.
 
 Earlier searches found bugs [1740](bugs/1740-no-witness-among-the-ranks-that-are-up.md) to [1745](bugs/1745-thin-list-waits-for-a-silent-rank.md). Their logs were not kept, so their seeds are not counted.

@@ -201,7 +201,7 @@ No call failed, and no answer was wrong.
 | Seconds until old data is on the floor, after two kills | 1.25 times the earlier 16.9 | 17.1 | 1.2 | Met |
 | After a chassis and a node | About 21 | 17.6 | **45.2** | Missed with coding (2) |
 | Second and third failures at every point of a fill | Right histories | `sim.Fill.SecondAndThirdFailuresAtEveryStepLoseNothing`; [real runs](fills-checked.md) at drawn moments | | Met |
-| No loss, wrong answer or hang | 200,000 seeds | None in the first 164,500, of which 79% struck a fill | | See [the final count](seeds-0.6.0.md#counts) |
+| No loss, wrong answer or hang | 200,000 seeds | No loss or wrong answer in 260,000, of which 79% struck a fill. **One range stopped** | | [Bug 1853](bugs/1853-silence-during-forced-drain.md). See [the final count](seeds-0.6.0.md#counts) |
 | Promise 5 assumes nothing of links and copies | | [The clause is gone](../docs/guarantees.md#what-they-assume) | | Met |
 
 1. Each of those runs had under ten calls on blocks, and one of them took the 0.35 s. Small calls stalled for 0.07, 0.10 and 0.29 s. Earlier runs traced that growth to detection, as a larger process takes longer to die.

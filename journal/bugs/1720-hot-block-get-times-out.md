@@ -29,5 +29,7 @@ The second rule has the primary send a very hot block up to a third more often.
 | Follow the newest referral | Pieces on their way would be sent twice, and a lost answer leaves the cycle |
 | Pass a token along the sources, to find real cycles only | It is a second protocol, and saves one round trip |
 
-**Left.** The command has not been run again on 32 cores, and on three it never failed. A reader that is 60 ms away spends most of its time on dials to new sources.
+On 32 cores the command then had an error in none of 12 runs, and release 0.5.0 in 2 of 12. That is too few to prove the fix.
+
+**Left.** The slowest get there still takes up to 0.4 s, so the cycle was not the only cause of that. A reader that is 60 ms away spends most of its time on dials to new sources.
 It still ran out of time in one of those 18 shapes, against three before.
