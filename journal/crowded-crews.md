@@ -53,7 +53,7 @@ Calm bursts of 512 simulated ranks, in seconds without and with rule 1:
 
 With 8 MiB on the slower links, 15 of 1,024 puts needed a repeat instead of 2. Beside two nodes of a tenth of the speed, 33 blocks were left after 4 s instead of 31.
 
-Two failing writers could also hold both places. Slow nodes therefore now share one ([bug 1857](bugs/1857-two-slow-nodes-hold-both-places.md)). The figures on this page predate that.
+Two failing writers could also hold both places. Slow nodes therefore now share one ([bug 1857](bugs/1857-two-slow-nodes-hold-both-places.md)). The other figures on this page predate that. With it, the last row of the options is 5.0, 15, and 971 stored in 40.
 
 ## On the real machines
 

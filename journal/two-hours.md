@@ -62,3 +62,21 @@ Only its first 50 minutes are recorded here. Medians of six counts in a row rang
 **A few half-open connections remain.** After 50 minutes three had lasted, for up to 42 minutes. Each had been dialed from the chassis that is partitioned, and had been silent since a partition began.
 One outlived three restarts of its dialer's node, so it is no link between ranks. I infer that they are guests', but a rank cannot be asked.
 A gateway drops a silent guest only when it needs its place, and it has a sixteenth of the rank's sockets for guests. That is not changed: a keep-alive would also drop idle guests during a short cut.
+
+## The third run
+
+This was at 6ea51082, before the fixes that followed the run of 16,000 ranks. **It failed on p99 alone.**
+
+| Measure | Result | Limit |
+|---|---|---|
+| Promises | All five kept; 2.8 million calls checked | |
+| Healthy ranks suspended | 0 | |
+| Longest stall | 0.86 s | |
+| Slowest call | 1.91 s | 2 s |
+| Restored into 10 nodes | None of 4,110 audited keys and 1,866 blocks differ | |
+| Memory, last round against the second | 1.06 | 1.1 |
+| Descriptors | 1.02 | 1.1 |
+| p99 | **1.91**: 42 ms against 22 | 1.5 |
+
+By round, p99 was 55, 22, 57, 49, 28, 62, 44, 30, 38, 35, 49, 39, 64, 37, 32, 21, 42, 34, 18 and 42 ms. The median is 41 in the first hour and 38 in the second, so I see no drift.
+The machine's other cores were loaded unevenly, and the script compares two single rounds. I left its measure and its limit as they were. A run on a quiet machine would settle it.
