@@ -18,6 +18,7 @@ from pathlib import Path
 CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
 BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
+ZARR_PACKAGES = os.environ.get("CASES_ZARR_PATH")
 CORES = 4
 SECONDS = 900
 PASSED, FAILED, SKIPPED = 0, 1, 77
@@ -41,6 +42,8 @@ except BaseException:
 
 
 def lacks(need):
+    if need == "zarr":
+        return not ZARR_PACKAGES
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         return True
     return need == "slurm" and not shutil.which("slurmd")
@@ -65,9 +68,11 @@ def take_cores(count):
             os.close(lock)
 
 
-def play(script, arguments):
+def play(script, arguments, needs):
     """Gives the script's exit code, or None if it did not end in time."""
     path = f"{CASES}/support:{BUILD}/python"
+    if "zarr" in needs:
+        path += f":{ZARR_PACKAGES}"
     env = {**os.environ, "HOLDFAST_BUILD": str(BUILD), "PYTHONPATH": path}
     # A file, since a process that the case leaves behind would keep a pipe open.
     with tempfile.TemporaryFile("a+", errors="replace") as output:
@@ -107,14 +112,14 @@ def judge(code, mark):
 def main(name, *arguments):
     script = (CASES / name).with_suffix(".py")
     text = script.read_text()
-    need = re.search(r"^# Needs: (root|slurm)\.$", text, re.MULTILINE)
-    if need and lacks(need[1]):
-        print(f"Not run: it needs {need[1]}, and network namespaces.")
+    needs = re.findall(r"^# Needs: (root|slurm|zarr)\.$", text, re.MULTILINE)
+    if missing := [need for need in needs if lacks(need)]:
+        print(f"Not run: it needs {' and '.join(missing)}. See tests/cases/README.md.")
         return SKIPPED
     mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
     if "SHARES_CORES" not in os.environ:  # See tests/schedule.
         take_cores(CORES)
-    code = play(script, arguments)
+    code = play(script, arguments, needs)
     verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)
     print(reason)
     return verdict

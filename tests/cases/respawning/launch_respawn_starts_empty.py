@@ -1,6 +1,6 @@
 """When all ranks crash under launch --respawn, an empty store replaces the snapshots."""
 
-# Needs: root.
+# Needs: slurm.
 
 import os
 import shutil

@@ -1,6 +1,6 @@
 """A requeued job with a new HOLDFAST_DIR starts empty, and deletes its own snapshots."""
 
-# Needs: root.
+# Needs: slurm.
 
 import os
 import subprocess

@@ -1,0 +1,10 @@
+# A restart on another machine with its predecessor's address replaces a cut-off rank that has the last copy
+
+Rank: 1. Status: open. Tests: `cases.respawning.same_address_replaces_last_copy`.
+
+**Found by** a model testing copies and fragments, at 1a94ae0c.
+
+**How it showed.** Promise: docs/recovery.md ("`open` waits if the old process may still hold the last copy of some keys", docs/recovery.md), docs/guarantees.md (all returns if ranks were only cut off) and the manual. No process with data dies.
+All holders of one key are cut off, and each rank is started again on a spare. The key is `Lost` from then on. The spares are switched off, so that no address is used twice, and the old machines return. It passes if the key is then read. In the control the spares have addresses of their own. It needs root.
+
+**Cause** (read; the effect is shown): `Rejoining::join` in src/bootstrap/rejoining.cpp sets `exited` if it has the old address, or if `is_vacant_here` can bind it. That proves an exit only on the same kernel and network stack, which it does not check. `View::admission_of` then passes by `holds_last_copy`.

@@ -1,0 +1,10 @@
+# A second store opens empty, with no error, although HOLDFAST_RESTORE names a snapshot that this store itself saved
+
+Rank: 1. Status: open. Tests: `cases.series.second_store_ignores_its_own_snapshot`.
+
+**Found by** a model testing endings and series, at 1a94ae0c.
+
+**How it showed.** Promise: docs/snapshots.md ("Set HOLDFAST_RESTORE ... to a snapshot ... `open` returns once all keys are loaded", docs/snapshots.md). That page also says that a private store does not start from the job's snapshot directory. But this variable is not inherited, and the snapshot is not one of the job's.
+It passes if the store has its data, or if the save or the `open` is refused. In the control the snapshot lies beside the job's folder. It needs nothing special.
+
+**Cause** (read; the effect is shown): `leave_series_to_job` in src/config/options.cpp clears a restore path whose parent is the job's series and which has a manifest, whoever saved it. Bug 771 left this.

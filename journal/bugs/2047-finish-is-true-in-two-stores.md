@@ -1,0 +1,11 @@
+# A ledger's `finish` is true twice for one task
+
+Rank: 1. Status: open. Tests: `cases.coordination.finish_is_true_in_two_stores`.
+
+**Found by** a model testing the languages and recipes, at 1a94ae0c.
+
+**How it showed.** Promise: ensemble.h, docs/ensembles.md ("`finish` is true exactly once") and ensemble.h ("`number` is 1 for exactly one claim of each task, and then only once", "One other store may repeat it too"). It is the rest of bug 696.
+A guest in C keeps a copy of its failed claim, as one does who hands it to another thread or process.
+With --control both repeats go through the first store. Needs gcc and NumPy.
+
+**Cause** (read): `Ledger::finish` and `Ledger::store_result` (src/recipes/ledger.cpp). A store with no record of the claim trusts the mark in the claim's ID, and gives 1 if the slot was finished by that claim. Nothing in the ledger notes that a repeat has been answered.

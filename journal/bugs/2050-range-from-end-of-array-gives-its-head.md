@@ -1,0 +1,10 @@
+# `get_range` from the end of a small array gives bytes of the library's own head
+
+Rank: 1. Status: open. Tests: `cases.arrays.range_from_end_of_array_gives_its_head`.
+
+**Found by** a model testing the languages and recipes, at 1a94ae0c.
+
+**How it showed.** Promise: holdfast.h: a negative offset "counts from the end", and "a range is clipped to the value". `stat` gives the bytes of the elements as the size. Only docs/snapshot-format.md says that an array's value has a tail. For a larger array the same read is refused, as the test `cases.arrays.range_of_large_array_is_its_head` demands.
+A read may be refused, or must give elements. With --control the same bytes are stored by `put`.
+
+**Cause** (read): `ArrayHead::with` (src/recipes/array_head.cpp) puts the head behind the elements, and `translate` (src/api/translate.cpp) refuses a range only if the value names chunks.

@@ -1,0 +1,11 @@
+# An array inside a wrapper escapes the checks for masks, hidden fields and pointers
+
+Rank: 1. Status: open. Tests: `cases.languages.wrapped_buffer_escapes_field_and_mask_checks`.
+
+**Found by** a model testing the languages and recipes, at 1a94ae0c.
+
+**How it showed.** - a put of a view of some fields stores the other fields too, not zeros; - `get_into` such a view overwrites the other fields of the caller's array; - `put` and `put_array` store a masked array's masked elements as data, also through a memoryview; - a put of a ctypes union stores its pointer, also through a memoryview.
+Promise: __init__.py ("refuses pointers and masked elements, and zeroes fields outside a view"). Refusing the wrapper would be right too.
+With --control the arrays are passed as they are.
+
+**Cause** (read, and borne out by the control): omits_fields in bindings/python/strided.cpp looks only behind a memoryview. hides_elements and holds_pointers in arguments.cpp, and _unmasked in holdfast/arrays.py, look behind nothing.

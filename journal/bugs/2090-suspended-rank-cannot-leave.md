@@ -1,0 +1,11 @@
+# A rank that is suspended for one cut link never returns from `leave`, with nothing to hand over
+
+Rank: 2. Status: open. Tests: `cases.links.suspended_rank_cannot_leave`.
+
+**Found by** a model testing bad links, at 1a94ae0c.
+
+**How it showed.** All other nodes reach both ends. The job is SAFE without the rank, which has no copy, fragment or seat left. Its process cannot end until the link is mended, or the whole job closes.
+Promise: holdfast.h (a leaver hands its copies over and stops), docs/recovery.md (a suspended rank's own calls work).
+--control cuts no link.
+
+**Cause** (read): the last step of Closer::on_view in membership/lifecycle/closer.cpp is that the leaver accuses itself. is_moot in membership/council/requests.cpp drops every accusation whose accuser is suspended, and Readmission lets the rank back only once it reaches the other end of the cut.

@@ -1,0 +1,11 @@
+# A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end
+
+Rank: 3. Status: open. Tests: `cases.links.cut_link_fails_suspended_ranks_blocks`.
+
+**Found by** a model testing bad links, at 1a94ae0c.
+
+**How it showed.** All other nodes reach both ends. For about 15 s its gets go round the cut at full speed. From then on each waits about 0.8 s first, and of four that are made together two or three end Unavailable, for as long as the cut lasts.
+Promise: docs/recovery.md (a suspended rank's own calls work), docs/recovery.md (bad links are routed around).
+--control cuts no link, and reads from the same primary.
+
+**Cause** (read, not traced): the first detour of LinkDetours in peer/link_detours.h ends after 16 s, and only Origin::on_link_broken renews it. That seems not to happen once the link no longer opens at all.

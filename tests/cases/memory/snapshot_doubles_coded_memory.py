@@ -1,0 +1,79 @@
+"""Blocks that are overwritten while a snapshot is saved take every rank far past its budget.
+
+Eight ranks are filled to 75% of their budgets with blocks. A snapshot begins on a disk that is slow, and
+the job overwrites each block once. The keepers hold the old and the new fragments of all of them.
+
+Promise: docs/settings.md (only the repair of an unavailable range exceeds the budget), and
+docs/settings.md (the last fifth of the budget is for calls under way, snapshots and repair).
+Cause (read): Keeper::fits in src/coding/keeper.cpp gives an overwrite credit for the fragment that it will
+replace, but Stripes::drop_unneeded keeps that fragment while a cut needs it. Reads::tick gives a cut up only
+when the system refuses memory, and not when the budget is used up.
+The control saves no snapshot. It needs a C compiler, for the slow disk.
+"""
+
+# Expected to fail: bug 2095.
+
+import os
+import time
+
+import compiled
+from lab import CONTROL, MiB, run, say, timed
+
+RANKS, BUDGET_MIB, BLOCKS = 8, 512, 384  # Of 4 MiB, coded 4+4.
+
+# Each rank writes the files of a snapshot at 5 MB/s.
+SLOW_DISK = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void* bytes, size_t size) {
+  char link[40], path[1024] = "";
+  if (size > 65536) {
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) usleep(size / 5);
+  }
+  return syscall(SYS_write, file, bytes, size);
+}
+"""
+
+
+def write_share(store):
+    value = os.urandom(4 * MiB)
+    return [
+        timed(store.put, f"block/{n}", n.to_bytes(8, "little") + value[8:])[0]
+        for n in range(store.rank, BLOCKS, RANKS)
+    ]
+
+
+def write_all(job, ranks):
+    """Gives the puts' results, and what `status` then says of memory."""
+    for rank in ranks:
+        rank.start(write_share)
+    results = [how for rank in ranks for how in rank.answer()]
+    time.sleep(2)
+    return {how: results.count(how) for how in set(results)}, job.status()["memory"]
+
+
+def scenario(job):
+    os.environ["LD_PRELOAD"] = compiled.library(job.root + "/slow_disk.so", SLOW_DISK)
+    ranks = job.launch(RANKS, memory=f"{BUDGET_MIB}MiB", retry_for=60)
+    del os.environ["LD_PRELOAD"]
+    empty = [rank.mib() for rank in ranks]
+    puts, memory = write_all(job, ranks)
+    assert puts == {"ok": BLOCKS}, puts
+    say(f"filled; the fullest rank uses {memory['fullest_rank_ratio']:.0%} of its budget")
+    if not CONTROL:
+        ranks[0].must(f"saving = store.snapshot('{job.root}/saved')")
+        time.sleep(1)
+    puts, memory = write_all(job, ranks)
+    grown = [rank.mib() - mib for rank, mib in zip(ranks, empty)]
+    ratio = memory["fullest_rank_ratio"]
+    say(f"overwrites {puts}; the fullest rank uses {ratio:.0%}; ranks have grown by {grown} MiB")
+    if ratio > 1.1:
+        return f"a rank uses {ratio:.0%} of its budget of {BUDGET_MIB} MiB, and has grown by {max(grown)} MiB"
+
+
+if __name__ == "__main__":
+    run(scenario)

@@ -1,0 +1,76 @@
+"""Puts that fit without a snapshot end Full while one is being saved.
+
+Eight ranks are filled to half of their budgets with blocks. The job then replaces each block by one under
+a new key, and erases the old one first, so the store never grows. While a snapshot is saved to a slow disk,
+those puts end Full, at once and despite retry_for, and go on doing so until the snapshot is done.
+
+Promise: docs/settings.md (writes end Full at four fifths of the budget, and snapshots use the
+rest), and docs/snapshots.md (the job carries on meanwhile; a snapshot holds writes for at most 200
+ms).
+Cause (read): Stripes::drop_unneeded keeps the fragments that a cut needs, and Keeper::memory_bytes counts them
+as the user's data. Reads::tick gives a cut up only when the system refuses memory, not when the store is full.
+The control saves no snapshot. It needs a C compiler, for the slow disk.
+"""
+
+# Expected to fail: bug 2101.
+
+import os
+import time
+
+import compiled
+from lab import CONTROL, MiB, run, say, timed
+
+RANKS, BUDGET_MIB, BLOCKS = 8, 256, 512  # Of 1 MiB, coded 4+4.
+
+# Each rank writes the files of a snapshot at 5 MB/s.
+SLOW_DISK = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void* bytes, size_t size) {
+  char link[40], path[1024] = "";
+  if (size > 65536) {
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) usleep(size / 5);
+  }
+  return syscall(SYS_write, file, bytes, size);
+}
+"""
+
+
+def write_share(store, step):
+    results = []
+    for n in range(store.rank, BLOCKS, RANKS):
+        store.erase(f"step{step - 1}/{n}")
+        results.append(timed(store.put, f"step{step}/{n}", os.urandom(MiB))[0])
+    return results
+
+
+def write_step(ranks, step):
+    for rank in ranks:
+        rank.start(write_share, step)
+    results = [how for rank in ranks for how in rank.answer()]
+    return {how: results.count(how) for how in set(results)}
+
+
+def scenario(job):
+    os.environ["LD_PRELOAD"] = compiled.library(job.root + "/slow_disk.so", SLOW_DISK)
+    ranks = job.launch(RANKS, memory=f"{BUDGET_MIB}MiB", retry_for=60)
+    del os.environ["LD_PRELOAD"]
+    assert (puts := write_step(ranks, 1)) == {"ok": BLOCKS}, puts
+    filled = job.status()["memory"]["fullest_rank_ratio"]
+    if not CONTROL:
+        ranks[0].must(f"saving = store.snapshot('{job.root}/saved')")
+        time.sleep(1)
+    puts = write_step(ranks, 2)
+    say(f"the store filled {filled:.0%} of the budgets; the next step's puts: {puts}")
+    if "Full" in puts:
+        return (
+            f"{puts['Full']} of {BLOCKS} puts ended Full, with data for {filled:.0%} of the budgets"
+        )
+
+
+if __name__ == "__main__":
+    run(scenario)
