@@ -33,11 +33,12 @@ if(HOLDFAST_SANITIZE)
 endif()
 
 include(cmake/Dependencies.cmake)
+include(cmake/LibraryPaths.cmake)
 include(cmake/Units.cmake)
 
 # The whole library with its internals visible, for our own tools and tests.
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
-list(FILTER core_sources EXCLUDE REGEX "/(shared_library|isal_stand_in).cpp$")
+list(FILTER core_sources EXCLUDE REGEX "/shared_library.cpp$")
 add_library(holdfast_core STATIC ${core_sources})
 target_include_directories(holdfast_core PUBLIC src include)
 target_compile_definitions(holdfast_core PUBLIC HOLDFAST_VERSION="${PROJECT_VERSION}")
@@ -60,7 +61,6 @@ target_link_libraries(holdfast PRIVATE holdfast_dependencies)
 target_link_options(holdfast PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/cmake/exports.map)
 # dlclose must not unmap a rank that still serves.
 target_link_options(holdfast PRIVATE LINKER:-z,nodelete ${wrap_new})
-add_library(holdfast_isal_stand_in OBJECT src/base/isal_stand_in.cpp)
 if(NOT HOLDFAST_SANITIZE)
   include(cmake/StaticLibrary.cmake)
 endif()

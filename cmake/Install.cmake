@@ -5,22 +5,22 @@ include(CMakePackageConfigHelpers)
 # need of each other.
 file(RELATIVE_PATH bin_to_private
   ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/holdfast)
-set_target_properties(holdfast PROPERTIES INSTALL_RPATH "$ORIGIN/holdfast;${CMAKE_INSTALL_RPATH}")
-set_target_properties(holdfast_cli PROPERTIES
-  INSTALL_RPATH "$ORIGIN/${bin_to_private};${CMAKE_INSTALL_RPATH}")
 target_link_options(holdfast PRIVATE LINKER:--disable-new-dtags)
 target_link_options(holdfast_cli PRIVATE LINKER:--disable-new-dtags)
 # They are found as the loader would. CMake misses a path that the compiler adds, as conda's does.
 # The dot keeps the two entries apart, or installing would remove the compiler's with ours.
 list(TRANSFORM dependency_files REPLACE "/[^/]*$" "/." OUTPUT_VARIABLE dependency_folders)
 list(FILTER dependency_folders EXCLUDE REGEX "^(/usr)?/lib")
-set_property(TARGET holdfast holdfast_cli APPEND PROPERTY BUILD_RPATH ${dependency_folders})
 
 install(TARGETS holdfast EXPORT Holdfast RUNTIME_DEPENDENCY_SET needed)
 install(TARGETS holdfast_cli RUNTIME_DEPENDENCY_SET needed)
 install(RUNTIME_DEPENDENCY_SET needed DESTINATION ${CMAKE_INSTALL_LIBDIR}/holdfast
-  PRE_INCLUDE_REGEXES libabsl libfmt libisal libxxhash libsodium libutf8proc libyaml-cpp
+  PRE_INCLUDE_REGEXES libabsl libfmt libxxhash libsodium libutf8proc libyaml
   PRE_EXCLUDE_REGEXES .)
+holdfast_library_paths(holdfast DESTINATION ${CMAKE_INSTALL_LIBDIR}
+  BUILT ${dependency_folders} INSTALLED $ORIGIN/holdfast ${CMAKE_INSTALL_RPATH})
+holdfast_library_paths(holdfast_cli DESTINATION ${CMAKE_INSTALL_BINDIR}
+  BUILT ${dependency_folders} INSTALLED $ORIGIN/${bin_to_private} ${CMAKE_INSTALL_RPATH})
 if(TARGET holdfast_static)
   install(TARGETS holdfast_static EXPORT Holdfast)
   install(FILES ${CMAKE_ARCHIVE_OUTPUT_DIRECTORY}/libholdfast.a TYPE LIB)

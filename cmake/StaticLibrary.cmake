@@ -2,7 +2,6 @@
 # versions of our dependencies: all is linked into one object, whose other symbols are made local.
 
 # A dependency goes in if it has an archive. Otherwise the program links its shared library.
-set(static_objects ${library_objects})
 set(static_archives)
 set(static_shared)
 foreach(library IN LISTS dependency_files)
@@ -10,10 +9,8 @@ foreach(library IN LISTS dependency_files)
   string(REGEX REPLACE "libabsl_strings$" "libabsl_*" stem ${stem})
   file(GLOB archives ${stem}.a)
   list(APPEND static_archives ${archives})
-  # shared_library.cpp has all that we use of a shared fmt, and isal_stand_in.cpp of a shared ISA-L.
-  if(NOT archives AND library STREQUAL HOLDFAST_ISAL)
-    list(APPEND static_objects $<TARGET_OBJECTS:holdfast_isal_stand_in>)
-  elseif(NOT archives AND NOT library STREQUAL fmt_file)
+  # shared_library.cpp has all that we use of a shared fmt.
+  if(NOT archives AND NOT library STREQUAL fmt_file)
     file(GLOB shared ${stem}.so)
     list(APPEND static_shared ${shared})
   endif()
@@ -30,9 +27,9 @@ list(TRANSFORM pthread_calls PREPEND -upthread_)
 set(whole ${PROJECT_BINARY_DIR}/holdfast.o)
 add_custom_command(OUTPUT ${whole}
   COMMAND ${CMAKE_CXX_COMPILER} -r -nostdlib -Wl,--force-group-allocation ${wrap_new} -o ${whole}
-          ${pthread_calls} ${static_objects} -Wl,--start-group ${static_archives} -Wl,--end-group
+          ${pthread_calls} ${library_objects} -Wl,--start-group ${static_archives} -Wl,--end-group
   COMMAND sh ${CMAKE_CURRENT_LIST_DIR}/keep-only-c-api ${CMAKE_NM} ${CMAKE_OBJCOPY} ${whole}
-  DEPENDS holdfast_core holdfast_boundary holdfast_isal_stand_in ${static_objects}
+  DEPENDS holdfast_core holdfast_boundary ${library_objects}
   COMMENT "Linking the static library's one object" COMMAND_EXPAND_LISTS VERBATIM)
 
 add_library(holdfast_static STATIC ${whole})

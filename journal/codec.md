@@ -1,6 +1,6 @@
 # The erasure codec
 
-Blocks are cut into k data rows and m parity rows, of which any k give the block back. `src/base/erasure` does this with ISA-L's multiplication kernels.
+Blocks are cut into k data rows and m parity rows, of which any k give the block back. `src/base/erasure` does this with multiplication kernels of its own, which this page calls the stand-in. They replaced ISA-L's in every build once a program's `gf_mul` had spoilt parity ([symbols](symbols.md)).
 
 ## The matrix
 

@@ -13,14 +13,13 @@ dependencies:
   - pkg-config
   - cli11
   - fmt >=9
-  - isa-l
   - libabseil
   - libsodium
   - libutf8proc
   - nlohmann_json
   - pybind11
   - xxhash
-  - yaml-cpp
+  - yaml
   - python >=3.9
   - numpy
   - pip

@@ -153,7 +153,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, Span hesitation) {
   if (old.running() && known.is_up(rank)) return give_up(joiner);
   Join request{known.member(rank), known.next_incarnation(rank), joiner.address(), joiner.site(),
                joiner.index()};
-  request.exited = joiner.has_exited(request.replaces, old.address());
+  request.exited = joiner.has_exited(request.replaces, old.address(), {});
   const Restart noted{
       {rank, request.incarnation}, joiner.site() != old.site(), {}, joiner.address()};
   const Call claim{.op = Op::kJoin, .value = encode_value(request)};

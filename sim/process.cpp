@@ -327,7 +327,7 @@ std::vector<Contact> Process::contacts_on_record() {
   return contacts;
 }
 
-bool Process::has_exited(Member /*who*/, const Address& address) {
+bool Process::has_exited(Member /*who*/, const Address& address, ListenerId /*listener*/) {
   const Process& other = cluster_.processes()[index_at(address)];
   return other.dead() && other.powered() &&
          (cluster_.model().one_machine || other.site().node == site_.node);

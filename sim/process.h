@@ -89,7 +89,7 @@ class Process final : Host, Transport, Sleeper {
   void count_sockets(int change) { most_sockets_ = std::max(most_sockets_, sockets_ += change); }
   // Spends the time to read or write a packet. The first of a waking on each `channel` costs more.
   void charge(uint32_t channel, size_t bytes);
-  bool has_exited(Member who, const Address& address) override;
+  bool has_exited(Member who, const Address& address, ListenerId listener) override;
 
  private:
   struct Submission {

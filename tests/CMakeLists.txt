@@ -7,7 +7,7 @@ list(REMOVE_DUPLICATES suites)
 
 # The other suites start real threads and processes, so `ctest -j` leaves them room.
 set(deterministic_suites
-  base batch flow isal_stand_in kademlia layers membership peer recipes replication sim storage
+  base batch flow kademlia layers membership peer recipes replication sim storage
   transfer wire)
 # ctest counts half cores. This is the most that a test reserves; schedule/ has what each one needs.
 set(real_properties PROCESSORS 8 LABELS real)
@@ -50,7 +50,10 @@ foreach(suite IN LISTS suites)
     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endforeach()
 
-target_link_libraries(isal_stand_in_test PRIVATE holdfast_isal_stand_in)
+# The codec's parity is compared with ISA-L's.
+holdfast_find(ISAL isa-l/erasure_code.h isal)
+target_include_directories(base_test SYSTEM PRIVATE ${HOLDFAST_ISAL_INCLUDE})
+target_link_libraries(base_test PRIVATE ${HOLDFAST_ISAL})
 
 add_executable(ending_rank chaos/rank/ending_rank.cpp)
 target_link_libraries(ending_rank PRIVATE holdfast fmt::fmt GTest::gtest_main)

@@ -25,8 +25,9 @@ set(HOLDFAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING
   "Where the Python package is installed, under the prefix")
 file(RELATIVE_PATH package_to_library
   ${CMAKE_INSTALL_PREFIX}/${HOLDFAST_PYTHON_DIR}/holdfast ${CMAKE_INSTALL_FULL_LIBDIR})
-# In a wheel the libraries are inside the package.
-set_target_properties(holdfast_python PROPERTIES
-  INSTALL_RPATH "$ORIGIN/${CMAKE_INSTALL_LIBDIR};$ORIGIN/${package_to_library}")
 install(TARGETS holdfast_python DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)
+# In a wheel the libraries are inside the package.
+holdfast_library_paths(holdfast_python DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast
+  BUILT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}
+  INSTALLED $ORIGIN/${CMAKE_INSTALL_LIBDIR} $ORIGIN/${package_to_library})
 install(FILES ${modules} DESTINATION ${HOLDFAST_PYTHON_DIR}/holdfast)

@@ -1,6 +1,6 @@
 # Another local user who listens on a dead rank's old port is admitted to the job as a guest
 
-Rank: 2. Status: open. Tests: `cases.guards.dead_ranks_port_opens_job_to_other_user`.
+Rank: 2. Status: fixed. Tests: `cases.guards.dead_ranks_port_opens_job_to_other_user`, `runtime.Hello.IsGoodOnlyForTheConnectionThatItWasMadeFor`.
 
 **Found by** a model testing the guards against other users, at 1a94ae0c.
 
@@ -8,4 +8,8 @@ Rank: 2. Status: open. Tests: `cases.guards.dead_ranks_port_opens_job_to_other_u
 Promise: docs/startup.md (every connection proves the secret) and docs/startup.md (guests must be the job's user's).
 With --control the listener has a port that the job never had. In both it first greets a rank by itself, which must fail.
 
-**Cause** (read): Handshake::sign in src/runtime/handshake.cpp covers neither end's address, and nothing after the proof depends on the secret. JobSearch::dial says hello to kAnyone, so any rank accepts it.
+**Cause**: Handshake::sign in src/runtime/handshake.cpp covers neither end's address, and nothing after the proof depends on the secret. JobSearch::dial says hello to kAnyone, so any rank accepts it.
+
+**Fix.** The signed hello names both ends of its connection, and the listener compares them with its own socket ([strangers](../strangers.md)). A search dials the listed member. The case and its control exit with 0.
+
+**Cost.** A new protocol tag, and greetings of 120 bytes instead of 76. A forwarded port no longer reaches a rank.

@@ -1,6 +1,6 @@
 # `launch` trusted abstract sockets of any user
 
-Rank: 2. Status: fixed. Tests: `runtime.Presence.AnotherUsersDoesNotCount`.
+Rank: 2. Status: fixed. Tests: `runtime.Presence.AnotherUsersDoesNotCount`, `runtime.Presence.IsHeldByOneProcessThoughAnotherUserTookTheNameFirst`.
 
 **Found by** reading the code.
 
@@ -8,4 +8,6 @@ Rank: 2. Status: fixed. Tests: `runtime.Presence.AnotherUsersDoesNotCount`.
 
 **Fix.** A holder listens, and a watcher connects once and checks its user with `SO_PEERCRED` (`runtime/presence`).
 
-**Cost.** A watcher keeps one descriptor for each name that is held. Another user who takes a name first can still keep it from being signalled. Those signals only hasten a start, or report a killed task or an eviction.
+**Cost.** A watcher keeps one descriptor for each name that is held.
+
+**Second fix.** Another user who took a name first could still keep it from being signalled. The holder now takes it with a random suffix, and watchers find that in the kernel's list of sockets ([strangers](../strangers.md)). Older kernels are [bug 2124](2124-old-kernels-hide-socket-owners.md).

@@ -236,7 +236,7 @@ bool Aftermath::restart_awaits_word() {
     Process& joiner = cluster_.process(rank);
     const Member old = view.member(rank);
     if (joiner.state() != Process::State::kJoining || !view.is_dead(old) || view.is_gone(old) ||
-        joiner.has_exited(old, view.state(rank).address)) {
+        joiner.has_exited(old, view.state(rank).address, {})) {
       return false;
     }
     const auto may_need_fragment = [&](Rank mate) {

@@ -1,7 +1,6 @@
 #include "base/erasure.h"
 
 #include <fmt/format.h>
-#include <isa-l/erasure_code.h>
 
 #include <algorithm>
 #include <cstring>
@@ -67,39 +66,32 @@ RowProduct::RowProduct(std::vector<Row> sources, std::vector<Row> targets)
     uint8_t scale = 1;
     uint8_t spread = 1;
     for (size_t i = 0; i < sources_.size(); ++i) {
-      if (i != row) scale = gf_mul(scale, row ^ i);
-      if (sources_[i].number != row) spread = gf_mul(spread, row ^ sources_[i].number);
+      if (i != row) scale = field_product(scale, row ^ i);
+      if (sources_[i].number != row) spread = field_product(spread, row ^ sources_[i].number);
     }
-    return gf_mul(scale, gf_inv(spread));
+    return field_product(scale, field_inverse(spread));
   };
   std::array<uint8_t, kMostDataRows> weights{};
   for (size_t i = 0; i < sources_.size(); ++i) weights[i] = scale_over_spread(sources_[i].number);
-  std::vector<uint8_t> factors;
   for (const Row& target : targets_) {
     const uint8_t weight = scale_over_spread(target.number);
     for (size_t i = 0; i < sources_.size(); ++i) {
-      factors.push_back(
-          gf_mul(weights[i], gf_inv(gf_mul(weight, target.number ^ sources_[i].number))));
+      tables_.emplace_back(field_product(
+          weights[i], field_inverse(field_product(weight, target.number ^ sources_[i].number))));
     }
   }
-  constexpr size_t kBytesForAFactor = 32;
-  tables_.resize(factors.size() * kBytesForAFactor);
-  ec_init_tables(static_cast<int>(sources_.size()), static_cast<int>(targets_.size()),
-                 factors.data(), tables_.data());
 }
 
 void RowProduct::compute(size_t offset, size_t size) {
-  if (targets_.empty()) return;
-  const auto starts_of = [&](const std::vector<Row>& rows) {
-    std::array<uint8_t*, kMostRows> starts{};
-    std::ranges::transform(rows, starts.begin(), [&](const Row& row) {
-      return reinterpret_cast<uint8_t*>(const_cast<char*>(row.bytes)) + offset;
-    });
-    return starts;
+  const auto start_of = [&](const Row& row) {
+    return reinterpret_cast<uint8_t*>(const_cast<char*>(row.bytes)) + offset;
   };
-  ec_encode_data(static_cast<int>(size), static_cast<int>(sources_.size()),
-                 static_cast<int>(targets_.size()), tables_.data(), starts_of(sources_).data(),
-                 starts_of(targets_).data());
+  std::array<const uint8_t*, kMostRows> starts{};
+  std::ranges::transform(sources_, starts.begin(), start_of);
+  for (size_t target = 0; target < targets_.size(); ++target) {
+    sum_of_products(std::span(tables_).subspan(target * sources_.size(), sources_.size()),
+                    starts.data(), {start_of(targets_[target]), size});
+  }
 }
 
 FragmentEncoder::FragmentEncoder(const Value& value, Code code) : data_rows_(code.data) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "base/galois_field.h"
 #include "base/types.h"
 #include "base/value.h"
 
@@ -48,7 +49,7 @@ class RowProduct {
   void compute(size_t offset, size_t size);
 
  private:
-  std::vector<uint8_t> tables_;
+  std::vector<FactorTable> tables_;
   std::vector<Row> sources_;
   std::vector<Row> targets_;
 };

@@ -113,6 +113,16 @@ struct Address {
   HOLDFAST_FIELDS(ip, port)
 };
 
+// Which socket listens at an address. The address alone does not say: other machines may have it
+// too, and other programs may take it over.
+struct ListenerId {
+  uint64_t stack = 0;  // Its network namespace, in one boot of one machine. 0 if unknown.
+  uint32_t inode = 0;
+
+  bool operator==(const ListenerId&) const = default;
+  HOLDFAST_FIELDS(stack, inode)
+};
+
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxValueBytes = size_t{64} << 20;
 inline constexpr size_t kMaxCopies = 8;

@@ -307,13 +307,17 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
   }
   if (std::ranges::count(shares, shares[0]) == std::ssize(shares)) shares.resize(1);
   std::vector<Kernel> kernels;
-  for (const MachineFacts& machine : machines_) kernels.push_back(kernel_of(machine.kernel));
+  std::vector<ListenerId> listeners;
+  for (const MachineFacts& machine : machines_) {
+    kernels.push_back(kernel_of(machine.kernel));
+    listeners.push_back(machine.listener);
+  }
   std::vector<Network> all = networks();
   const std::vector<Network*> order = trial_order(all);
   Trial trial{launch_id};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    Roster roster{{}, network->addresses, budgets, kernels, outset, absent};
+    Roster roster{{}, network->addresses, budgets, kernels, outset, absent, listeners};
     roster.outset.plan.memory_shares = shares;
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);

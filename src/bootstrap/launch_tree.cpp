@@ -40,7 +40,8 @@ std::string LaunchTree::build_view() {
     const auto layout = std::make_shared<const Layout>(std::move(roster->sites), config.copies);
     view_ = View::launch(layout, roster->addresses, outset.first_generation,
                          /*restoring=*/outset.first_generation > Generation{1}, roster->budgets,
-                         roster->kernels, outset.plan, codes_blocks(*layout, config.copies));
+                         roster->kernels, outset.plan, codes_blocks(*layout, config.copies),
+                         roster->listeners);
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

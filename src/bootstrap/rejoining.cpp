@@ -7,7 +7,7 @@
 #include "directory/restart_notes.h"
 #include "membership/lifecycle/old_values.h"
 #include "runtime/address.h"
-#include "runtime/socket.h"
+#include "runtime/socket_table.h"
 
 namespace holdfast::core {
 namespace {
@@ -30,7 +30,8 @@ ViewPtr Rejoining::attempt(const JobRecord& job, Channel& gateway) {
   // A forced join takes effect in its first step, so this may be its only note.
   const Site& site = view->layout().site_of(rank_);
   note_restart(start_.directory.path(), job.secret,
-               {view->member(rank_), site != old_site_, site.node, view->state(rank_).address});
+               {view->member(rank_), site != old_site_, site.node, view->state(rank_).address,
+                start_.net.listener->id()});
   return view;
 }
 
@@ -62,8 +63,8 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
             .nonce = nonce_,
             .kernel = kernel_of(kernel_id()),
             .named_by_user = !start_.config.node_is_default,
-            // This process may have been given the very port that the old one had.
-            .exited = old_address == *address || is_vacant_here(old_address)};
+            .exited = has_closed(view->state(rank_).listener, old_address),
+            .listener = start_.net.listener->id()};
   const Admission admission = view->admission_of(join);
   if (admission == Admission::kUp && !needs_force(join.replaces, *view)) {
     start_.obstacle = fmt::format(
@@ -85,7 +86,11 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   become(secret, {rank_, join.incarnation});
   if (!claim(gateway, join) || start_.expired()) return nullptr;
   note_restart(start_.directory.path(), secret,
-               {{rank_, join.incarnation}, join.site != old_site_, join.site.node, join.address});
+               {{rank_, join.incarnation},
+                join.site != old_site_,
+                join.site.node,
+                join.address,
+                join.listener});
   join.confirmed = true;
   return ask(gateway, {.op = Op::kJoin, .value = encode_value(join)});
 }

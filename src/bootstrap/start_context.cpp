@@ -165,7 +165,8 @@ bool StartContext::is_on_this_host(const Address& address) const {
 MachineFacts StartContext::machine_facts() const {
   MachineFacts facts{.named_by_user = !config.node_is_default,
                      .kernel = kernel_id(),
-                     .memory_limits = config.memory_limits};
+                     .memory_limits = config.memory_limits,
+                     .listener = net.listener->id()};
   for (const Interface& interface : interfaces) {
     if (facts.addresses.size() < kMaxHostAddresses) facts.addresses.push_back(interface.address);
   }

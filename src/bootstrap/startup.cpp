@@ -9,6 +9,7 @@
 #include "directory/job_search.h"
 #include "directory/launcher_marks.h"
 #include "runtime/socket.h"
+#include "runtime/socket_table.h"
 
 namespace holdfast::core {
 namespace {
@@ -214,9 +215,10 @@ void Startup::pass_by(const JobRecord& job, Channel& gateway) {
       view_in(ask_gateway(start_.net.reactor, gateway, {.op = Op::kView}, config.interrupted));
   if (!view) return;
   for (Rank rank; rank.value < view->layout().size() && !view->closing(); rank = rank.next()) {
-    const Address& address = view->state(rank).address;
-    const bool runs_here = start_.is_on_this_host(address) && !is_vacant_here(address) &&
-                           !view->is_dead(view->member(rank));
+    const RankState& state = view->state(rank);
+    const bool runs_here =
+        start_.is_on_this_host(state.address) && !is_vacant_here(state.address) &&
+        !has_closed(state.listener, state.address) && !view->is_dead(view->member(rank));
     const bool is_this_node =
         config.node_is_default || view->layout().site_of(rank).node == config.site.node;
     if (runs_here && is_this_node) reject_second_job();

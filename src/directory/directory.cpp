@@ -126,14 +126,19 @@ std::vector<bool> ranks_with_copies(const View& view) {
 
 }  // namespace
 
+Contact contact_of(const View& view, Rank rank) {
+  const RankState& state = view.state(rank);
+  return {rank, state.address, true, state.incarnation, state.listener};
+}
+
 // An even sample of the ranks that are up shows whether most of the job has died. It can miss a
 // small domain, which may be all that survives, so further contacts cover those. A suspended holder
 // may survive too, even one that is taken for dead, as a firewall refuses connections as well.
 JobRecord record_of(const Secret& secret, const View& view) {
   JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
   const auto add = [&](Rank rank, bool is_in_sample) {
-    record.contacts.push_back(
-        {rank, view.state(rank).address, is_in_sample, view.state(rank).incarnation});
+    record.contacts.push_back(contact_of(view, rank));
+    record.contacts.back().up = is_in_sample;
   };
   std::vector<Rank> up;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {

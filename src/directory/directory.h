@@ -57,6 +57,7 @@ struct JobRecord {
   HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before)
 };
 
+Contact contact_of(const View& view, Rank rank);
 JobRecord record_of(const Secret& secret, const View& view);
 
 // A file that is missing, cut short or not in our format reads as nothing. A directory that cannot

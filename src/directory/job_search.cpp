@@ -52,8 +52,9 @@ void JobSearch::retry_one() {
 }
 
 void JobSearch::dial(Attempt& attempt) {
-  attempt.connection =
-      Connection::dial(reactor_, guest_, Purpose::kGuest, kAnyone, attempt.contact.address);
+  const Contact& contact = attempt.contact;
+  attempt.connection = Connection::dial(reactor_, guest_, Purpose::kGuest,
+                                        {contact.rank, contact.incarnation}, contact.address);
   attempt.connection->on.ended = [this, &attempt](Ending ending) {
     attempt.connection.reset();
     const bool elsewhere = is_loopback(attempt.contact.address) && job_.host != host_name();

@@ -88,7 +88,7 @@ std::vector<Restart> restarts_in(const std::string& directory, const Secret& job
     bytes.resize(std::ifstream(note.path).read(bytes.data(), kMaxNoteBytes).gcount());
     Restart details = decode<Restart>(bytes).value_or(Restart{});
     restarts.push_back({Member{{note.first}, {note.second}}, note.kind == "moved",
-                        std::move(details.node), details.address});
+                        std::move(details.node), details.address, details.listener});
   }
   return restarts;
 }
@@ -132,7 +132,9 @@ std::vector<Restart> processes_on_record(const std::string& directory, const Sec
   std::vector<Restart> all = restarts_in(directory, job);
   if (const auto record = Directory(directory).read_job(); record && record->secret == job) {
     for (const Contact& each : record->contacts) {
-      all.push_back({.member = {each.rank, each.incarnation}, .address = each.address});
+      all.push_back({.member = {each.rank, each.incarnation},
+                     .address = each.address,
+                     .listener = each.listener});
     }
   }
   return all;

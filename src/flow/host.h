@@ -65,7 +65,9 @@ class Host {
   virtual std::optional<std::vector<Restart>> restarts_read() { return std::vector<Restart>{}; }
   // Whether this machine's kernel says that the process at `address` has ended. False for other
   // machines: a refused connection proves nothing, as firewalls refuse too.
-  virtual bool has_exited(Member /*who*/, const Address& /*address*/) { return false; }
+  virtual bool has_exited(Member /*who*/, const Address& /*address*/, ListenerId /*listener*/) {
+    return false;
+  }
 };
 
 }  // namespace holdfast::core

@@ -7,16 +7,16 @@
 #include "bootstrap/start_context.h"
 #include "guest/home_rank.h"
 #include "runtime/loop_endpoint.h"
-#include "runtime/socket.h"
+#include "runtime/socket_table.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
 
 bool have_all_exited(const JobRecord& job) {
-  return job.host == host_name() && std::ranges::all_of(job.contacts, [](const Contact& contact) {
-           return is_vacant_here(contact.address);
-         });
+  return std::ranges::all_of(job.contacts, [](const Contact& contact) {
+    return has_closed(contact.listener, contact.address);
+  });
 }
 
 }  // namespace
@@ -121,7 +121,7 @@ void Guest::narrow_to(Rank rank, const GuestConfig& config) {
     throw StartError(fmt::format("the job has no rank {}; its ranks are 0 to {}", rank.value,
                                  view->layout().size() - 1));
   }
-  job_.contacts = {{rank, view->state(rank).address}};
+  job_.contacts = {contact_of(*view, rank)};
   pinned_ = true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/directory.h"
 #include "runtime/address.h"
 
 namespace holdfast::core {
@@ -30,7 +31,7 @@ std::optional<Contact> home_rank(const View& view, const GuestPlace& place) {
   for (const std::vector<Rank>* ranks : {&named, &addressed, &all}) {
     if (ranks->empty()) continue;
     const Rank rank = (*ranks)[place.draw % ranks->size()];
-    return Contact{rank, view.state(rank).address};
+    return contact_of(view, rank);
   }
   return std::nullopt;
 }

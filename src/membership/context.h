@@ -58,7 +58,8 @@ struct Context {
   // The time without this rank's own pauses. Measure how long others have been silent with it.
   [[nodiscard]] Time awake() const { return silence_clock.at(now); }
   [[nodiscard]] bool has_exited(Member who) const {
-    return host.has_exited(who, view->state(who.rank).address);
+    const RankState& state = view->state(who.rank);
+    return host.has_exited(who, state.address, state.listener);
   }
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }

@@ -16,6 +16,9 @@ constexpr uint64_t kMostBoardBytesOnNode = uint64_t{16} << 20;
 constexpr uint64_t kBudgetPerBoardByte = 256;
 // Linux limits the descriptors that all of a user's processes have in transit to `ulimit -n`.
 constexpr size_t kFetchesAtOnce = 2;
+// Any user can connect, so connections get a fixed share of the rank's time and descriptors.
+constexpr size_t kAskersAtOnce = 8;
+constexpr Duration kRestAfterAskers = 10ms;
 
 }  // namespace
 
@@ -42,11 +45,19 @@ void NodeBoards::close() {
   life_.reset();
   if (listener_) reactor_.forget(std::exchange(listener_, {}));
   for (const Fetch& fetch : std::exchange(fetches_, {})) reactor_.forget(fetch.socket);
+  for (const Descriptor& asker : std::exchange(askers_, {})) reactor_.forget(asker);
+  rest_.cancel();
 }
 
-// Only those who know the job's secret can tell the name before it is taken.
+// Only those who know the job's secret can tell a board's name before it is taken. So a stranger
+// can be sent the token that asks for a board only once that is gone, and never the one that gives
+// it.
+Signature NodeBoards::token(std::string_view purpose, Member owner) const {
+  return secret_from(std::string(purpose) + encode(std::pair(identity_.secret, owner)));
+}
+
 std::string NodeBoards::name_of(Member member) const {
-  const Secret digest = secret_from("board" + encode(std::pair(identity_.secret, member)));
+  const Signature digest = token("board", member);
   return fmt::format("holdfast-board-{:02x}", fmt::join(std::span(digest).first(16), ""));
 }
 
@@ -73,7 +84,10 @@ std::vector<pid_t> NodeBoards::processes_on_machine(const View& view) {
     if (!is_here) continue;
     const Member member = view.member(rank);
     pid_t process = std::max(known[member], process_of(member));
-    if (process == 0) process = process_at(connect_locally(name_of(member)));
+    if (process == 0) {
+      const Descriptor socket = connect_locally(name_of(member));
+      if (is_of_own_user(socket)) process = process_at(socket);
+    }
     on_machine_[member] = process;
     if (process != 0) processes.push_back(process);
     is_whole = is_whole && (process != 0 || !view.is_up(rank));
@@ -103,26 +117,47 @@ void NodeBoards::begin_fetches() {
     const Member mate = mates_[next_mate_++];
     if (boards_.contains(mate) || std::ranges::count(fetches_, mate, &Fetch::mate) > 0) continue;
     Descriptor socket = connect_locally(name_of(mate));
-    if (socket && reactor_.watch(socket, *this)) fetches_.push_back({mate, std::move(socket)});
+    if (!socket || !reactor_.watch(socket, *this)) continue;
+    send_locally(socket, token("ask", mate));
+    fetches_.push_back({mate, std::move(socket)});
   }
 }
 
-// Returns whether anybody asked.
-bool NodeBoards::hand_out() {
-  bool was_asked = false;
-  while (const Descriptor socket = accept_locally(listener_)) {
-    if (is_of_own_user(socket)) send_descriptor(socket, own_->memory->file());
-    was_asked = true;
+void NodeBoards::accept_askers() {
+  if (reactor_.now() < accepts_at_) return rest_.set(accepts_at_);
+  for (size_t count = 0; count < kAskersAtOnce; ++count) {
+    Descriptor asker = accept_locally(listener_);
+    if (!asker) return;
+    accepts_at_ = reactor_.now() + kRestAfterAskers;
+    if (!reactor_.watch(asker, *this) || hand_out(asker)) continue;
+    if (askers_.size() == kAskersAtOnce) {
+      reactor_.forget(askers_.front());
+      askers_.erase(askers_.begin());
+    }
+    askers_.push_back(std::move(asker));
   }
-  return was_asked;
+  rest_.set(accepts_at_);
+}
+
+// Returns whether the asker is done with.
+bool NodeBoards::hand_out(const Descriptor& asker) {
+  const std::optional<LocalMessage> request = receive_locally(asker);
+  if (!request) return false;
+  reactor_.forget(asker);
+  if (same_signature(request->token, token("ask", identity_.self))) {
+    send_locally(asker, token("give", identity_.self), own_->memory->file());
+    next_mate_ = 0;  // A mate that asks may have only just started.
+  }
+  return true;
 }
 
 // Returns whether the fetch is over.
 bool NodeBoards::finish(const Fetch& fetch) {
-  const std::optional<Descriptor> file = receive_descriptor(fetch.socket);
-  if (!file) return false;
+  const std::optional<LocalMessage> answer = receive_locally(fetch.socket);
+  if (!answer) return false;
   reactor_.forget(fetch.socket);
-  auto memory = *file ? SharedMemory::map_to_read(*file) : nullptr;
+  if (!same_signature(answer->token, token("give", fetch.mate))) return true;
+  auto memory = SharedMemory::map_to_read(answer->passed);
   if (memory && memory->bytes().size() >= Board::kLeastBytes) {
     boards_.emplace(fetch.mate, Mapped{std::move(memory), process_at(fetch.socket)});
   }
@@ -130,7 +165,8 @@ bool NodeBoards::finish(const Fetch& fetch) {
 }
 
 void NodeBoards::on_events(uint32_t /*events*/) {
-  if (hand_out()) next_mate_ = 0;  // A mate that asks may have only just started.
+  std::erase_if(askers_, [&](const Descriptor& asker) { return hand_out(asker); });
+  accept_askers();
   std::erase_if(fetches_, [&](const Fetch& fetch) { return finish(fetch); });
   begin_fetches();
 }

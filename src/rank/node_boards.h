@@ -16,7 +16,7 @@
 namespace holdfast::core {
 
 // This rank's Board, and those of the other ranks that the view puts on its node. Each rank hands
-// its own out through a local socket, to processes of the same user. Any step of that may fail, as
+// its own out through a local socket, to those that prove the secret. Any step of that may fail, as
 // between containers. A board is then missing, and gets go to their primaries.
 class NodeBoards : Watcher {
  public:
@@ -53,8 +53,10 @@ class NodeBoards : Watcher {
 
   void on_events(uint32_t events) override;
   size_t on_work() override { return 0; }
+  [[nodiscard]] Signature token(std::string_view purpose, Member owner) const;
   [[nodiscard]] std::string name_of(Member member) const;
-  bool hand_out();
+  void accept_askers();
+  bool hand_out(const Descriptor& asker);
   bool finish(const Fetch& fetch);
   void begin_fetches();
 
@@ -68,6 +70,9 @@ class NodeBoards : Watcher {
   std::vector<Member> mates_;
   size_t next_mate_ = 0;  // The earlier ones have been tried.
   std::vector<Fetch> fetches_;
+  std::vector<Descriptor> askers_;  // That have yet to send their token. Oldest first.
+  Time accepts_at_;
+  Timer rest_{reactor_, [this] { on_events(0); }};
 };
 
 }  // namespace holdfast::core

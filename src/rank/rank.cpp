@@ -27,7 +27,7 @@
 #include "runtime/loop_endpoint.h"
 #include "runtime/process_state.h"
 #include "runtime/processor_gauge.h"
-#include "runtime/socket.h"
+#include "runtime/socket_table.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -251,8 +251,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   bool put_on_record(const Lowering& lowering) override { return notes_.put_on_record(lowering); }
   void read_restarts() override { notes_.read_restarts(); }
   std::optional<std::vector<Restart>> restarts_read() override { return notes_.restarts_read(); }
-  bool has_exited(Member /*who*/, const Address& address) override {
-    return is_vacant_here(address);
+  bool has_exited(Member /*who*/, const Address& address, ListenerId listener) override {
+    return has_closed(listener, address);
   }
 
   void receive(Member from, Envelope&& envelope) override {

@@ -5,6 +5,7 @@
 
 #include "runtime/connection.h"
 #include "runtime/socket.h"
+#include "runtime/socket_table.h"
 
 namespace holdfast::core {
 namespace {
@@ -12,8 +13,17 @@ namespace {
 // The listener skips these before the proof. A dialer sends at most five.
 constexpr Signature kKeepAlive{};
 constexpr uint32_t kMostKeepAlives = 8;
+constexpr Address kAnyIpv4{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff}};
 
 Ending ending_of(int error) { return error == ECONNREFUSED ? Ending::kRefused : Ending::kBroken; }
+
+// Every machine has the loopback addresses, and many have those of container bridges.
+Ends ends_of_dial(const Address& dialer, Address listener) {
+  if (!has_ip(listener) || listener.ip == kAnyIpv4.ip)
+    listener.ip = dialer.ip;  // As the kernel does.
+  const bool is_local = dialer.ip == listener.ip || is_loopback(listener);
+  return {dialer, listener, is_local ? network_stack() : 0};
+}
 
 }  // namespace
 
@@ -36,7 +46,8 @@ ConnectionPtr Connection::dial(Reactor& reactor, const Identity& identity, Purpo
   if (!socket) reactor.note_failure(errno);
   ConnectionPtr made(new Connection(reactor, identity, std::move(socket), Stage::kConnecting));
   made->at_deadline_ = ending;
-  made->introduction_->handshake.make_hello(purpose, identity.self, to);
+  made->introduction_->handshake.make_hello(purpose, identity.self, to,
+                                            ends_of_dial(local_address(made->socket_), address));
   return made;
 }
 
@@ -117,7 +128,9 @@ void Connection::hear_hello() {
   if (listener_->meeting && may_be_meeting && !handshake.take_hello(hello)) {
     handshake = Handshake(*listener_->meeting);
   }
-  if (!handshake.take_hello(hello)) {
+  if (!handshake.take_hello(hello) ||
+      !handshake.came_directly({remote_address(socket_), local_address(socket_), network_stack()},
+                               listener_->self)) {
     // An unsigned answer tells a rank of another job that the process it wants is not here.
     if (hello.speaks_protocol()) tell(Greeting{});
     return end(Ending::kRefused);

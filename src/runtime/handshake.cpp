@@ -18,11 +18,11 @@ T random_bytes() {
   return bytes;
 }
 
-bool same(const Signature& a, const Signature& b) {
+}  // namespace
+
+bool same_signature(const Signature& a, const Signature& b) {
   return crypto_verify_32(a.data(), b.data()) == 0;
 }
-
-}  // namespace
 
 Secret random_secret() { return random_bytes<Secret>(); }
 uint64_t random_number() { return random_bytes<uint64_t>(); }
@@ -46,22 +46,36 @@ Signature Handshake::sign(Step step) const {
   return signature;
 }
 
-void Handshake::make_hello(Purpose purpose, Member from, Member to) {
-  hello_ = {.purpose = purpose, .from = from, .to = to};
+void Handshake::make_hello(Purpose purpose, Member from, Member to, const Ends& ends) {
+  hello_ = {.purpose = purpose,
+            .from = from,
+            .to = to,
+            .dialer = ends.dialer,
+            .listener = ends.listener,
+            .stack = ends.stack};
   hello_.nonce = random_bytes<decltype(hello_.nonce)>();
   hello_.signature = sign(Step::kHello);
 }
 
 bool Handshake::take_answer(const Greeting& answer) {
   answer_ = answer;
-  return same(answer.signature, sign(Step::kAnswer)) && hello_.is_for(answer.from);
+  return same_signature(answer.signature, sign(Step::kAnswer)) && hello_.is_for(answer.from);
 }
 
 Signature Handshake::proof() const { return sign(Step::kProof); }
 
 bool Handshake::take_hello(const Greeting& hello) {
   hello_ = hello;
-  return same(hello.signature, sign(Step::kHello)) && hello.purpose <= Purpose::kLast;
+  return same_signature(hello.signature, sign(Step::kHello)) && hello.purpose <= Purpose::kLast;
+}
+
+// A member has had its address for as long as anybody has known its name, so a dial for that name
+// at that address has reached nobody else, and its source may be translated. A dial for whoever
+// listens may have reached an earlier owner of the port.
+bool Handshake::came_directly(const Ends& ends, Member self) const {
+  const bool left_its_stack = hello_.stack != 0 && ends.stack != 0 && hello_.stack != ends.stack;
+  return hello_.listener == ends.listener && !left_its_stack &&
+         (hello_.dialer == ends.dialer || (hello_.to == self && self != kAnyone));
 }
 
 void Handshake::make_answer(Member self) {
@@ -70,6 +84,8 @@ void Handshake::make_answer(Member self) {
   answer_.signature = sign(Step::kAnswer);
 }
 
-bool Handshake::take_proof(const Signature& proof) const { return same(proof, sign(Step::kProof)); }
+bool Handshake::take_proof(const Signature& proof) const {
+  return same_signature(proof, sign(Step::kProof));
+}
 
 }  // namespace holdfast::core

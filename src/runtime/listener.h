@@ -3,6 +3,7 @@
 #include <list>
 
 #include "runtime/connection.h"
+#include "runtime/socket_table.h"
 
 namespace holdfast::core {
 
@@ -21,6 +22,7 @@ class Listener final : public Watcher {
   // While paused, new connections wait in the kernel.
   void set_paused(bool paused);
   [[nodiscard]] uint16_t port() const { return port_; }
+  [[nodiscard]] ListenerId id() const { return id_; }
 
  private:
   void on_events(uint32_t events) override;
@@ -32,6 +34,7 @@ class Listener final : public Watcher {
   const Identity& identity_;
   Descriptor socket_;
   uint16_t port_;
+  ListenerId id_ = id_of_listener(socket_);
   size_t allowance_ = socket_allowance();
   bool paused_ = false;
   bool work_planned_ = false;

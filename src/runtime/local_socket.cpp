@@ -4,28 +4,42 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <limits>
+
+#include "runtime/process_state.h"
+#include "runtime/socket_table.h"
 
 namespace holdfast::core {
 namespace {
 
+constexpr size_t kLocalNameBytes = 100;
+
+// A NUL, and the name padded with more of them. The rest of a socket's path is its suffix.
+std::string padded_path(const std::string& name) {
+  std::string path = '\0' + name;
+  path.resize(1 + kLocalNameBytes);
+  return path;
+}
+
 // A new socket to which bind or connect has been applied.
-Descriptor socket_with_name(const std::string& name, decltype(connect) action) {
+Descriptor socket_at(const std::string& path, decltype(connect) action) {
   Descriptor local([] { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   sockaddr_un address{.sun_family = AF_UNIX};
-  name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  path.copy(address.sun_path, sizeof address.sun_path);
   if (action(local.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     local.reset();
   }
   return local;
 }
 
-// One byte, with room for one descriptor.
+// A token, with room for one descriptor.
 struct DescriptorMessage {
-  char byte = 0;
-  iovec data{&byte, 1};
+  Signature token{};
+  iovec data{token.data(), token.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
   msghdr header{.msg_iov = &data,
                 .msg_iovlen = 1,
@@ -42,16 +56,23 @@ std::optional<ucred> credentials_at(const Descriptor& socket) {
 
 }  // namespace
 
-Descriptor listen_locally(const std::string& name) {
-  Descriptor listener = socket_with_name(name, bind);
+Descriptor listen_locally(const std::string& name, const std::string& suffix) {
+  Descriptor listener = socket_at(padded_path(name) + suffix, bind);
   if (listener) listen(listener.get(), SOMAXCONN);
   return listener;
 }
 
 Descriptor connect_locally(const std::string& name) {
-  Descriptor link = socket_with_name(name, connect);
-  if (link && !is_of_own_user(link)) link.reset();
-  return link;
+  return socket_at(padded_path(name), connect);
+}
+
+std::vector<uid_t> users_with_name(const std::string& name) {
+  const std::string path = padded_path(name);
+  std::vector<uid_t> users;
+  for (const LocalListener& listener : local_listeners()) {
+    if (listener.path.starts_with(path)) users.push_back(listener.owner);
+  }
+  return users;
 }
 
 Descriptor accept_locally(const Descriptor& listener) {
@@ -59,15 +80,29 @@ Descriptor accept_locally(const Descriptor& listener) {
       [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
 }
 
+// A user namespace shows all users that it does not map under one ID, which is then no proof.
+bool is_own_user(uid_t user) {
+  if (user != geteuid()) return false;
+  uid_t unmapped = 65534;
+  proc_file("/proc/sys/kernel/overflowuid") >> unmapped;
+  if (user != unmapped) return true;
+  uint64_t inside = 0;
+  uint64_t outside = 0;
+  uint64_t mapped = 0;
+  proc_file("/proc/self/uid_map") >> inside >> outside >> mapped;
+  return mapped == std::numeric_limits<uid_t>::max();
+}
+
 bool is_of_own_user(const Descriptor& socket) {
   const std::optional<ucred> other = credentials_at(socket);
-  return other && other->uid == geteuid();
+  return other && is_own_user(other->uid);
 }
 
 pid_t process_at(const Descriptor& socket) { return credentials_at(socket).value_or(ucred{}).pid; }
 
-void send_descriptor(const Descriptor& socket, const Descriptor& passed) {
-  DescriptorMessage message;
+void send_locally(const Descriptor& socket, const Signature& token, const Descriptor& passed) {
+  DescriptorMessage message{token};
+  if (!passed) message.header.msg_controllen = 0;
   auto* const control = reinterpret_cast<cmsghdr*>(message.control.data());
   control->cmsg_len = CMSG_LEN(sizeof(int));
   control->cmsg_level = SOL_SOCKET;
@@ -77,10 +112,10 @@ void send_descriptor(const Descriptor& socket, const Descriptor& passed) {
   sendmsg(socket.get(), &message.header, MSG_NOSIGNAL);
 }
 
-std::optional<Descriptor> receive_descriptor(const Descriptor& socket) {
+std::optional<LocalMessage> receive_locally(const Descriptor& socket) {
   bool must_wait = false;
+  DescriptorMessage message;
   Descriptor passed([&] {
-    DescriptorMessage message;
     const ssize_t bytes = recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC);
     must_wait = bytes < 0 && errno == EAGAIN;
     const cmsghdr* const control = bytes > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
@@ -91,7 +126,7 @@ std::optional<Descriptor> receive_descriptor(const Descriptor& socket) {
     return number;
   });
   if (must_wait) return std::nullopt;
-  return passed;
+  return LocalMessage{message.token, std::move(passed)};
 }
 
 }  // namespace holdfast::core

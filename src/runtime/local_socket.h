@@ -6,20 +6,27 @@
 #include <string>
 
 #include "runtime/descriptor.h"
+#include "runtime/handshake.h"
 
 // Non-blocking Unix sockets in the abstract namespace, which leaves no file behind. A name has at
 // most 100 bytes. The descriptors are empty on failure.
 namespace holdfast::core {
 
-Descriptor listen_locally(const std::string& name);
-// Any user can take a name, so this fails unless the listener is a process of the same user.
-Descriptor connect_locally(const std::string& name);
+// With a suffix, of which 7 bytes count, only users_with_name finds the socket.
+Descriptor listen_locally(const std::string& name, const std::string& suffix = "");
+Descriptor connect_locally(const std::string& name);          // Any user may be listening there.
+std::vector<uid_t> users_with_name(const std::string& name);  // One for each socket.
 Descriptor accept_locally(const Descriptor& listener);
+bool is_own_user(uid_t user);
 bool is_of_own_user(const Descriptor& socket);
 pid_t process_at(const Descriptor& socket);  // The other end's, or 0 if this one cannot see it.
 
-void send_descriptor(const Descriptor& socket, const Descriptor& passed);
+struct LocalMessage {
+  Signature token{};
+  Descriptor passed;
+};
+void send_locally(const Descriptor& socket, const Signature& token, const Descriptor& passed = {});
 // Nothing if it may yet come.
-std::optional<Descriptor> receive_descriptor(const Descriptor& socket);
+std::optional<LocalMessage> receive_locally(const Descriptor& socket);
 
 }  // namespace holdfast::core

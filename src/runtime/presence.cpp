@@ -1,17 +1,34 @@
 #include "runtime/presence.h"
 
+#include <fmt/format.h>
 #include <poll.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include "runtime/local_socket.h"
 
 namespace holdfast::core {
 
-Presence::Presence(const std::string& name) : socket_(listen_locally(name)) {}
+Presence::Presence(const std::string& name) {
+  const auto own_holders = [&] { return std::ranges::count(users_with_name(name), geteuid()); };
+  if (own_holders() > 0) return;
+  socket_ = listen_locally(name);
+  if (socket_) return;
+  const std::vector<uid_t> users = users_with_name(name);
+  if (users.empty() || std::ranges::count(users, geteuid()) > 0) return;
+  // Another user has the name, so this process takes it with a suffix that nobody can foresee.
+  socket_ = listen_locally(name, fmt::format("{:x}", random_number()));
+  if (own_holders() > 1) socket_.reset();
+}
 
+// The kernel's list also shows a holder whose name another user took first, or whose backlog
+// another user has filled.
 bool PresenceWatch::exists() const {
   if (pollfd end{.fd = link_.get()}; end.fd >= 0 && poll(&end, 1, 0) <= 0) return true;
   link_ = connect_locally(name_);
-  return static_cast<bool>(link_);
+  if (link_ && !is_of_own_user(link_)) link_.reset();
+  return link_ || std::ranges::any_of(users_with_name(name_), is_own_user);
 }
 
 }  // namespace holdfast::core

@@ -9,7 +9,7 @@ namespace holdfast::core {
 // A name that this process holds on its host until it ends, however it ends.
 class Presence {
  public:
-  // The name has at most 100 bytes. If another process holds it, this one does not.
+  // The name has at most 100 bytes. If another process of this user holds it, this one does not.
   explicit Presence(const std::string& name);
   [[nodiscard]] bool is_held() const { return static_cast<bool>(socket_); }  // By this process.
 

@@ -13,7 +13,13 @@
 namespace holdfast::core {
 namespace {
 
-constexpr unsigned kMemfdCloseOnExec = 1;  // Older C libraries have neither this nor the call.
+// Older C libraries have neither these nor memfd_create.
+constexpr unsigned kMemfdCloseOnExec = 1;
+constexpr unsigned kMemfdAllowSealing = 2;
+constexpr int kAddSeals = 1033;
+constexpr int kSealShrink = 2;
+constexpr int kSealGrow = 4;
+constexpr int kSealFutureWrite = 16;
 
 std::span<std::byte> map_shared(const Descriptor& file, size_t bytes, int protection) {
   void* const start = mmap(nullptr, bytes, protection, MAP_SHARED, file.get(), 0);
@@ -28,13 +34,19 @@ std::unique_ptr<SharedMemory> SharedMemory::create(size_t bytes) {
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) != 0 || limit.rlim_cur < bytes) {
     return nullptr;
   }
-  Descriptor file(
-      [] { return static_cast<int>(syscall(SYS_memfd_create, "holdfast", kMemfdCloseOnExec)); });
+  Descriptor file([] {
+    return static_cast<int>(
+        syscall(SYS_memfd_create, "holdfast", kMemfdCloseOnExec | kMemfdAllowSealing));
+  });
   if (!file) return nullptr;
   const SignalsBlocked blocked;  // Any signal would undo the allocation.
   if (fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) return nullptr;
   const std::span<std::byte> mapped = map_shared(file, bytes, PROT_READ | PROT_WRITE);
-  return mapped.empty() ? nullptr : std::make_unique<SharedMemory>(std::move(file), mapped);
+  if (mapped.empty()) return nullptr;
+  auto memory = std::make_unique<SharedMemory>(std::move(file), mapped);
+  if (fcntl(memory->file().get(), kAddSeals, kSealShrink | kSealGrow | kSealFutureWrite) != 0)
+    return nullptr;
+  return memory;
 }
 
 std::unique_ptr<SharedMemory> SharedMemory::map_to_read(const Descriptor& file) {

@@ -8,8 +8,8 @@
 
 namespace holdfast::core {
 
-// Memory that one process writes, and that others may map to read. It has no name, takes no room in
-// /dev/shm, and is freed when the last of them has ended.
+// Memory that only its maker can write, and that others may map to read. It has no name, takes no
+// room in /dev/shm, and is freed when the last of them has ended.
 class SharedMemory {
  public:
   // Both return null if the system refuses. All pages are allocated at once, so no access can fail.

@@ -30,7 +30,8 @@ struct MachineFacts {
   std::string kernel;  // Its boot ID. Empty if that cannot be read.
   std::vector<Address> addresses;
   std::vector<MemoryLimit> memory_limits;
-  HOLDFAST_FIELDS(named_by_user, kernel, addresses, memory_limits)
+  ListenerId listener;
+  HOLDFAST_FIELDS(named_by_user, kernel, addresses, memory_limits, listener)
 };
 
 // Tells rank 0 that a rank is ready to start. The rank repeats it while it waits.
@@ -72,8 +73,9 @@ struct Contact {
   Address address;
   bool up = true;  // And in the even sample of such ranks. Other contacts are tried last.
   Incarnation incarnation;
+  ListenerId listener;
   bool operator==(const Contact&) const = default;
-  HOLDFAST_FIELDS(rank, address, up, incarnation)
+  HOLDFAST_FIELDS(rank, address, up, incarnation, listener)
 };
 
 // How the start stands. It answers a Registration or a Roster, and ends the start.
@@ -121,7 +123,8 @@ struct Roster {
   std::vector<Kernel> kernels;
   Outset outset;
   std::vector<Rank> absent;  // Sorted. They have died since they registered, and get no roster.
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent)
+  std::vector<ListenerId> listeners;
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent, listeners)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

@@ -106,6 +106,7 @@ struct RankState {
   bool drained = false;  // It leaves at the operator's wish, so its work may be undone.
   // The last view that found it at work though suspended, or gave reason to expect its restart.
   Epoch awaited_in;
+  ListenerId listener;
 
   // Whether repair waits a while for its return.
   [[nodiscard]] bool keeps_its_places() const {
@@ -119,7 +120,7 @@ struct RankState {
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel, bad_path, is_gone, drained, awaited_in)
+                  kernel, bad_path, is_gone, drained, awaited_in, listener)
 };
 
 // A member that takes part in a range's rounds as a holder does, but lacks its older rows.
@@ -223,9 +224,10 @@ struct Join {
   Kernel kernel;
   bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
   bool exited = false;         // The new process's own kernel says that the old one has ended.
+  ListenerId listener;
   bool operator==(const Join&) const = default;
   HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, confirmed, kernel, named_by_user,
-                  exited)
+                  exited, listener)
 };
 
 // A rank's request to take its next step in leaving.
@@ -264,8 +266,9 @@ struct Restart {
   bool moved = false;  // To another site than its rank had.
   std::string node;
   Address address;
+  ListenerId listener;
   bool operator==(const Restart&) const = default;
-  HOLDFAST_FIELDS(member, moved, node, address)
+  HOLDFAST_FIELDS(member, moved, node, address, listener)
 };
 
 // A primary's note in the job's directory that it is about to ask for a thin list.

@@ -18,7 +18,6 @@ from pathlib import Path
 CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
 BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
-ZARR_PACKAGES = os.environ.get("CASES_ZARR_PATH")
 CORES = 4
 SECONDS = 900
 PASSED, FAILED, SKIPPED = 0, 1, 77
@@ -42,8 +41,8 @@ except BaseException:
 
 
 def lacks(need):
-    if need == "zarr":
-        return not ZARR_PACKAGES
+    if need in ("zarr", "conda"):
+        return f"CASES_{need.upper()}_PATH" not in os.environ
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         return True
     return need == "slurm" and not shutil.which("slurmd")
@@ -72,7 +71,7 @@ def play(script, arguments, needs):
     """Gives the script's exit code, or None if it did not end in time."""
     path = f"{CASES}/support:{BUILD}/python"
     if "zarr" in needs:
-        path += f":{ZARR_PACKAGES}"
+        path += ":" + os.environ["CASES_ZARR_PATH"]
     env = {**os.environ, "HOLDFAST_BUILD": str(BUILD), "PYTHONPATH": path}
     # A file, since a process that the case leaves behind would keep a pipe open.
     with tempfile.TemporaryFile("a+", errors="replace") as output:
@@ -112,7 +111,7 @@ def judge(code, mark):
 def main(name, *arguments):
     script = (CASES / name).with_suffix(".py")
     text = script.read_text()
-    needs = re.findall(r"^# Needs: (root|slurm|zarr)\.$", text, re.MULTILINE)
+    needs = re.findall(r"^# Needs: (root|slurm|zarr|conda)\.$", text, re.MULTILINE)
     if missing := [need for need in needs if lacks(need)]:
         print(f"Not run: it needs {' and '.join(missing)}. See tests/cases/README.md.")
         return SKIPPED

@@ -50,7 +50,7 @@ class Troupe {
       return troupe_.record_says_ended || (troupe_.directory_reachable && troupe_.view().closing());
     }
     std::optional<std::vector<Restart>> restarts_read() override { return troupe_.restarts; }
-    bool has_exited(Member who, const Address& /*address*/) override {
+    bool has_exited(Member who, const Address& /*address*/, ListenerId /*listener*/) override {
       const auto found = troupe_.actors_.find(who);
       const Layout& layout = context.layout();
       const bool is_here =

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 import sys
 import tarfile
 import unittest
@@ -19,6 +20,16 @@ class Install(PageTest):
         self.assertGreaterEqual(len(programs), 2)
         for line in shell("ldd", *programs).splitlines():
             self.assertTrue(str(folder) in line or re.search(RUNTIME, line), line)
+        self.assert_no_relative_library_paths(folder)
+
+    def assert_no_relative_library_paths(self, folder):
+        """The loader would look there from the working directory. An empty path is one."""
+        files = [*folder.rglob("bin/*"), *folder.rglob("*.so*")]
+        sections = subprocess.run(["readelf", "--dynamic", *files], capture_output=True, text=True)
+        lists = re.findall(r"Library r(?:un)?path: \[(.*)\]", sections.stdout)
+        self.assertGreaterEqual(len(lists), 3)
+        for path in ":".join(lists).split(":"):
+            self.assertRegex(path, r"^(/|\$ORIGIN)")
 
     def assert_has_the_manual(self, prefix):
         manual = prefix / "share/doc/Holdfast"
@@ -41,6 +52,9 @@ class Install(PageTest):
         self.assert_ring(run_job(sys.executable, RING, launcher=launcher, env=env))
         self.assert_self_contained(unpacked)
         self.assert_has_the_manual(unpacked / "usr")
+
+    def test_the_build_loads_nothing_from_the_working_directory(self):
+        self.assert_no_relative_library_paths(BUILD)
 
     def test_only_the_c_api_is_exported(self):
         symbols = shell("nm", "--dynamic", "--defined-only", "-j", BUILD / "lib/libholdfast.so")

@@ -65,7 +65,7 @@ void RollCall::check_restarts() {
   std::erase_if(*unknown, [&](const Restart& each) {
     const auto [rank, incarnation] = each.member;
     return rank.value >= view.layout().size() || incarnation < view.next_incarnation(rank) ||
-           context_.host.has_exited(each.member, each.address);
+           context_.host.has_exited(each.member, each.address, each.listener);
   });
   done_in_ = unknown->empty() ? std::optional(view.epoch()) : std::nullopt;
   if (!done_in_) context_.count("roll_stopped_by_restart");

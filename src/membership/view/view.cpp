@@ -28,7 +28,8 @@ bool all_listed(const RangeState& range, const auto& predicate) {
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
-                     std::span<const Kernel> kernels, SavePlan plan, bool codes_blocks) {
+                     std::span<const Kernel> kernels, SavePlan plan, bool codes_blocks,
+                     std::span<const ListenerId> listeners) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -36,6 +37,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   view->ranges_.reserve(addresses.size());
   for (uint32_t index = 0; index < addresses.size(); ++index) {
     view->ranks_.push_back({.address = addresses[index]});
+    if (index < listeners.size()) view->ranks_.back().listener = listeners[index];
     RangeState range{first_generation, first_generation};
     for (const Rank rank : place(*layout, {index}, everyone)) range.holders.push_back({rank});
     view->ranges_.push_back(std::move(range));

@@ -35,7 +35,7 @@ class View {
                         Generation first_generation = {1}, bool restoring = false,
                         std::span<const uint64_t> budgets = {},
                         std::span<const Kernel> kernels = {}, SavePlan plan = {},
-                        bool codes_blocks = false);
+                        bool codes_blocks = false, std::span<const ListenerId> listeners = {});
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also

@@ -186,7 +186,8 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
                         .address = join.address,
                         .nonce = join.nonce,
                         .since = epoch_,
-                        .kernel = join.kernel};
+                        .kernel = join.kernel,
+                        .listener = join.listener};
   // Votes are about one view only, so the new process can take the seat from the next one on.
   std::ranges::replace(council_, join.replaces, member(rank));
 

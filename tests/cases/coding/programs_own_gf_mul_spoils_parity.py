@@ -6,15 +6,9 @@ But the parity is wrong, so once one node has died its blocks cannot be read, an
 
 Promise: docs/guarantees.md, docs/concepts.md and CHANGELOG.md (any 10 of 10+6 suffice). No page
 reserves these names, and the static library keeps them to itself (docs/install.md).
-Cause (shown by nm -D, and by the control): RowProduct in src/base/erasure.cpp takes its factors from
-ISA-L's `gf_mul` and `gf_inv`, which libholdfast.so leaves undefined and without a version. The
-linker so exports the program's function, and the loader prefers it to ISA-L's. Nothing checks the
-field or the parity.
 With --control the program's function is named `aes_mul`.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2006.
 
 import subprocess
 import time

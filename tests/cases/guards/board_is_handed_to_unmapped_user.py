@@ -7,15 +7,12 @@ That holds keys and small values, and the descriptor is open for writing. The sc
 
 Promise: docs/startup.md (every connection proves the secret; guests and commands must be the job's
 user's).
-Cause (read; the control shows that the id decides): is_of_own_user in src/runtime/local_socket.cpp
-compares SO_PEERCRED's uid with geteuid(), and NodeBoards::hand_out asks for no other proof.
 With --control the ranks have id 1000 in their namespaces.
 Needs: root and unshare. All runs in a network namespace of the script's own, so the only local
 sockets that it can see or reach are those of its own job.
 """
 
 # Needs: root.
-# Expected to fail: bug 2081.
 
 from job import CONTROL, opened, run
 from network import Host

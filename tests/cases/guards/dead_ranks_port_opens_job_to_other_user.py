@@ -8,8 +8,6 @@ admitted, it gets one key.
 
 Promise: docs/startup.md (every connection proves the secret) and docs/startup.md (guests must be
 the job's user's).
-Cause (read): Handshake::sign in src/runtime/handshake.cpp covers neither end's address, and nothing
-after the proof depends on the secret. JobSearch::dial says hello to kAnyone, so any rank accepts it.
 With --control the listener has a port that the job never had. In both it first greets a rank by
 itself, which must fail.
 Needs: root and libxxhash, for a frame's checksum. All runs in a network namespace of the script's
@@ -17,7 +15,6 @@ own, so the only ports that it can reach are those of its own job.
 """
 
 # Needs: root.
-# Expected to fail: bug 2079.
 
 import time
 

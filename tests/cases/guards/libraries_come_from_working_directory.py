@@ -6,14 +6,9 @@ It is the tree in build/, which the quick start and the manual's examples use. B
 script, an installed tree has no such entry.
 
 Promise: docs/startup.md (only the job's user is trusted), and README.md.
-Cause (shown by readelf -d): their RPATH has empty entries, which the loader takes for the working
-directory. CMake pads it with colons to leave room for the INSTALL_RPATH that cmake/Install.cmake
-and bindings/python/CMakeLists.txt set.
 With --control the copies lie in a folder below the working directory.
 Needs: ldd.
 """
-
-# Expected to fail: bug 2080.
 
 import glob
 import os

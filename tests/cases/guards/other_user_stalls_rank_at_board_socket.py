@@ -6,15 +6,12 @@ that the visitor does not use.
 
 Promise: docs/guarantees.md (every call ends within 2 s) and docs/startup.md (only the job's user
 takes part).
-Cause (read): NodeBoards::hand_out in src/rank/node_boards.cpp accepts until the queue is empty, with
-no bound, and checks the user only then. Listener::on_work accepts eight connections a slice.
 With --control the same visitor connects as fast to a socket of its own.
 Needs: root, gcc and four cores. All runs in a network namespace of the script's own, so the only
 local sockets that it can see or reach are those of its own job.
 """
 
 # Needs: root.
-# Expected to fail: bug 2082.
 
 import os
 import subprocess

@@ -5,15 +5,11 @@ same HOLDFAST_PORTS, then starts there. A monitor that repeats after `Unavailabl
 With --plain the program is a small TCP server that answers with an error line, and not Holdfast.
 
 Promise: the manual (a guest's calls end `Closed` if all ranks of a job on its machine were killed).
-Cause (read; the control shows that the port decides): have_all_exited in src/guest/guest.cpp asks
-is_vacant_here for each contact, so any listener counts as a live rank. Guest::has_job_ended ignores
-that the listener has just failed to prove the job's secret.
 With --control the other program listens on a port that the job never had.
 Needs: root, for a network namespace in which the ports are the script's own.
 """
 
 # Needs: root.
-# Expected to fail: bug 2038.
 
 import socket
 import sys

@@ -7,11 +7,6 @@ Promise: docs/recovery.md ("`open` waits if the old process may still hold the l
 keys", docs/recovery.md), docs/guarantees.md (all returns if ranks were only cut off) and the
 manual. No process with data dies.
 
-Cause (read; the effect is shown): `Rejoining::join` in src/bootstrap/rejoining.cpp sets `exited` if
-it has the old address, or if `is_vacant_here` can bind it. That proves an exit only on the same
-kernel and network stack, which it does not check. `View::admission_of` then passes by
-`holds_last_copy`.
-
 All holders of one key are cut off, and each rank is started again on a spare. The key is `Lost`
 from then on. The spares are switched off, so that no address is used twice, and the old machines
 return. It passes if the key is then read. In the control the spares have addresses of their own. It
@@ -19,7 +14,6 @@ needs root.
 """
 
 # Needs: root.
-# Expected to fail: bug 2008.
 
 import time
 
@@ -44,11 +38,7 @@ def scenario(job):
     spares = {}
     for rank in holders:
         name = f"s{rank}"
-        machines.add(name)
-        if not CONTROL:  # It takes the hardware address over too, as a machine that moves does.
-            link = machines.hosts[f"n{rank}"].sh("ip", "-brief", "link", "show", "eth0").split()
-            machines.hosts[name].ip("addr flush dev eth0", f"link set eth0 address {link[2]}")
-            machines.hosts[name].connect(machines.ip(f"n{rank}") + "/16")
+        machines.add(name, None if CONTROL else f"n{rank}")
         spares[rank] = machines.spawn(rank, SIZE, name, log="off", timeout=8)
     answers = {rank: spare.answer() for rank, spare in spares.items()}
     for rank, answer in answers.items():

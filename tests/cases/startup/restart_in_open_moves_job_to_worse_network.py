@@ -47,7 +47,8 @@ def scenario(job):
     moved = [line for line in job.tool("events")[1].splitlines() if "the job uses eth0" in line]
 
     def links_at(address):
-        return machines.hosts["n1"].sh("ss", "-Htn", "state", "established").count(f"{address}:")
+        links = machines.hosts["n1"].sh("ss", "-Htn", "state", "established")
+        return links.replace("]", "").count(f"{address}:")  # Accepted ones are [::ffff:IP]:PORT.
 
     until(lambda: links_at("10.88.0.2") or links_at("10.91.1.2"), "rank 1 has a link")
     is_on_ib0 = links_at("10.88.0.2") and not moved

@@ -25,12 +25,11 @@ class Holdfast(CMakePackage):
     depends_on("abseil-cpp@20220623:")
     depends_on("cli11@2.1:", type="build")
     depends_on("fmt@9:")
-    depends_on("isa-l@2.30:")
     depends_on("libsodium")
+    depends_on("libyaml@0.2.5:")
     depends_on("nlohmann-json@3.11:", type="build")
     depends_on("utf8proc")
     depends_on("xxhash@0.8:")
-    depends_on("yaml-cpp@0.7:")
 
     with when("+python"):
         extends("python@3.9:")

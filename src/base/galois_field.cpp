@@ -1,22 +1,15 @@
-// The four functions that we use of ISA-L, for the static library. Debian and conda-forge have no
-// archive of ISA-L, so without these a program could not link with -static.
+#include "base/galois_field.h"
 
-#include <array>
-#include <cstddef>
-#include <cstdint>
 #include <cstring>
 
 #if defined(__x86_64__)
 #include <immintrin.h>
 #endif
 
+namespace holdfast::core {
 namespace {
 
-// A factor's table has its products with each low half of a byte, and then with each high half.
-constexpr size_t kHalfTableBytes = 16;
-constexpr size_t kTableBytes = 2 * kHalfTableBytes;
-
-// Powers and logarithms of 2 in GF(256), with ISA-L's polynomial.
+// Powers and logarithms of 2 in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1.
 struct Logarithms {
   std::array<uint8_t, 512> power{};
   std::array<uint8_t, 256> of{};
@@ -33,7 +26,7 @@ constexpr Logarithms kLogarithms;
 
 // One target row: the sum of each source times its factor.
 struct RowSum {
-  const uint8_t* tables;
+  const FactorTable* tables;
   const uint8_t* const* sources;
   size_t source_count;
   uint8_t* target;
@@ -44,9 +37,9 @@ void sum_bytes(const RowSum& row, size_t from) {
   for (size_t at = from; at < row.size; ++at) {
     uint8_t sum = 0;
     for (size_t source = 0; source < row.source_count; ++source) {
-      const uint8_t* table = row.tables + source * kTableBytes;
+      const FactorTable& table = row.tables[source];
       const uint8_t byte = row.sources[source][at];
-      sum ^= table[byte & 15] ^ table[kHalfTableBytes + (byte >> 4)];
+      sum ^= table.low[byte & 15] ^ table.high[byte >> 4];
     }
     row.target[at] = sum;
   }
@@ -81,11 +74,11 @@ HOLDFAST_VECTOR_CODE size_t sum_vectors(RowSum row) {
   for (; at + sizeof(ByteVector) <= row.size; at += sizeof(ByteVector)) {
     ByteVector sum{};
     for (size_t source = 0; source < row.source_count; ++source) {
-      const uint8_t* table = row.tables + source * kTableBytes;
+      const FactorTable& table = row.tables[source];
       ByteVector bytes{};
       std::memcpy(&bytes, row.sources[source] + at, sizeof bytes);
-      sum ^= look_up_halves(table, bytes & 15);
-      sum ^= look_up_halves(table + kHalfTableBytes, bytes >> 4);
+      sum ^= look_up_halves(table.low.data(), bytes & 15);
+      sum ^= look_up_halves(table.high.data(), bytes >> 4);
     }
     std::memcpy(row.target + at, &sum, sizeof sum);
   }
@@ -94,30 +87,23 @@ HOLDFAST_VECTOR_CODE size_t sum_vectors(RowSum row) {
 
 }  // namespace
 
-extern "C" {
-
-uint8_t gf_mul(uint8_t a, uint8_t b) {
+uint8_t field_product(uint8_t a, uint8_t b) {
   return a == 0 || b == 0 ? 0 : kLogarithms.power[kLogarithms.of[a] + kLogarithms.of[b]];
 }
 
-uint8_t gf_inv(uint8_t a) { return a == 0 ? 0 : kLogarithms.power[255 - kLogarithms.of[a]]; }
+uint8_t field_inverse(uint8_t a) { return a == 0 ? 0 : kLogarithms.power[255 - kLogarithms.of[a]]; }
 
-void ec_init_tables(int sources, int targets, const uint8_t* factors, uint8_t* tables) {
-  for (int factor = 0; factor < sources * targets; ++factor, tables += kTableBytes) {
-    for (size_t half = 0; half < kHalfTableBytes; ++half) {
-      tables[half] = gf_mul(factors[factor], static_cast<uint8_t>(half));
-      tables[kHalfTableBytes + half] = gf_mul(factors[factor], static_cast<uint8_t>(half << 4));
-    }
+FactorTable::FactorTable(uint8_t factor) {
+  for (size_t half = 0; half < low.size(); ++half) {
+    low[half] = field_product(factor, static_cast<uint8_t>(half));
+    high[half] = field_product(factor, static_cast<uint8_t>(half << 4));
   }
 }
 
-void ec_encode_data(int size, int source_count, int target_count, const uint8_t* tables,
-                    uint8_t** sources, uint8_t** targets) {
-  RowSum row{tables, sources, static_cast<size_t>(source_count), {}, static_cast<size_t>(size)};
-  for (int target = 0; target < target_count; ++target) {
-    row.target = targets[target];
-    sum_bytes(row, has_vectors() ? sum_vectors(row) : 0);
-    row.tables += row.source_count * kTableBytes;
-  }
+void sum_of_products(std::span<const FactorTable> factors, const uint8_t* const* sources,
+                     std::span<uint8_t> target) {
+  const RowSum row{factors.data(), sources, factors.size(), target.data(), target.size()};
+  sum_bytes(row, has_vectors() ? sum_vectors(row) : 0);
 }
-}
+
+}  // namespace holdfast::core

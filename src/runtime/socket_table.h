@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "runtime/descriptor.h"
+
+// What the kernel knows of its listening sockets. Nothing is sent to them, so neither a firewall
+// nor another user can forge an answer.
+namespace holdfast::core {
+
+// Names this thread's network namespace in this boot of the machine. 0 if that cannot be read.
+uint64_t network_stack();
+
+ListenerId id_of_listener(const Descriptor& socket);
+
+// Whether `listener`, which was at `address`, is known to be closed. Only its own network stack can
+// know that: another machine may have the same address.
+bool has_closed(ListenerId listener, const Address& address);
+
+struct LocalListener {
+  std::string path;  // As it was bound.
+  uid_t owner = 0;
+};
+// The Unix sockets that listen, or may be about to. None before Linux 5.3, which does not tell
+// their owners.
+std::vector<LocalListener> local_listeners();
+
+}  // namespace holdfast::core
