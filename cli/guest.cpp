@@ -49,7 +49,7 @@ core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last) {
                                   last ? last->shared_layout() : nullptr);
   } catch (const core::Failure& failure) {
     if (failure.status != HOLDFAST_UNAVAILABLE) throw;
-    throw std::runtime_error("no rank answers; the job has ended, is paused or is cut off");
+    throw NoRankAnswers("no rank answers; the job has ended, is paused or is cut off");
   }
 }
 

@@ -45,6 +45,10 @@ Answer ask_for(core::Endpoint& job, core::Call call) {
   return std::move(*answer);
 }
 
+struct NoRankAnswers : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Pass the last view, if any, to save working out the layout again.
 core::ViewPtr fetch_view(core::Endpoint& job, const core::ViewPtr& last = nullptr);
 // How long to wait before fetching the view again. A large job's view costs more to send.

@@ -6,6 +6,7 @@
 #include "runtime/presence.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
+#include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/nesting.h"
 #include "tools/launcher/respawn.h"
@@ -28,7 +29,7 @@ int shell_code(const tools::Exit& exit) {
 }
 
 // Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
-// fail it. A rank that crashed or reported an error does.
+// fail it, if the store went on to close. A rank that crashed or reported an error does.
 class ExitCode {
  public:
   void note(const tools::Exit& exit) {
@@ -39,8 +40,18 @@ class ExitCode {
     if (first == 0) first = code;
   }
 
-  [[nodiscard]] int get() const {
-    return first_failure_ != 0 || any_finished_ ? first_failure_ : first_kill_;
+  [[nodiscard]] int get(const std::filesystem::path& directory, uint64_t earlier_launch) const {
+    if (first_failure_ != 0) return first_failure_;
+    if (!any_finished_) return first_kill_;
+    std::optional<core::JobRecord> record = core::Directory(directory).read_job();
+    if (record && record->launch().value == earlier_launch) record.reset();
+    if (first_kill_ != 0 && !(record && record->finished)) {
+      tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
+      return first_kill_;
+    }
+    const std::string unsaved = record ? tools::why_unsaved(*record, record->secret) : "";
+    if (!unsaved.empty()) throw std::runtime_error(unsaved);
+    return 0;
   }
 
  private:
@@ -193,7 +204,7 @@ int run(const Arguments& arguments) {
     }
     start.review(job.directory());
   }
-  return code.get();
+  return code.get(job.directory(), start.earlier_launch());
 }
 
 void declare(CLI::App& app, Arguments& arguments) {
@@ -207,7 +218,8 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.footer(
       "Once it has started, the job goes on when ranks die. The exit code is that of the first "
       "rank\n"
-      "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count only if no rank finished.");
+      "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count unless others closed\n"
+      "the store. It is 1 if the job lacks its last snapshot.");
 }
 
 const Command kRun("run", "Run a whole job on this machine", declare, run);

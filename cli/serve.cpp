@@ -1,6 +1,4 @@
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <thread>
 
@@ -13,8 +11,8 @@
 #include "holdfast/store.h"
 #include "peer/peer.h"
 #include "policy/sigterm_hold.h"
-#include "runtime/address.h"
 #include "snapshot/series.h"
+#include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
 #include "tools/launcher/stand_ins.h"
@@ -55,44 +53,13 @@ std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gat
   return record;
 }
 
-// The servers say so a moment after the job has closed.
-bool servers_confirm_save(const std::string& dir, uint64_t launch) {
-  const auto deadline = Clock::now() + kTimeToAgree;
-  while (!tools::JobNotes(dir).is_noted_saved(launch)) {
-    if (Clock::now() > deadline) return false;
-    std::this_thread::sleep_for(50ms);
-  }
-  return true;
-}
-
-// The job on `record` has closed or no longer answers, and `view` is the last that was seen, if
-// any.
-void check_last_snapshot(const std::string& dir, const core::JobRecord& record,
-                         const core::ViewPtr& view) {
-  if (!view || view->plan().lineage.launch != record.launch().value) return;
-  const core::SavePlan& plan = view->plan();
-  if (!plan.series.saves_itself()) return;
-  const core::LastSave& last = view->last_save();
-  if (last.stage == core::LastSave::Stage::kSettled) {
-    if (last.failure.empty()) return;
-    throw std::runtime_error("the job has closed, but without its last snapshot: " + last.failure);
-  }
-  if (access(plan.series.directory.c_str(), R_OK | X_OK) == 0) {
-    if (core::has_last_snapshot(plan, view->epoch(), last)) return;
-  } else if (record.host != core::host_name()) {
-    return;  // This host may lack that file system.
-  }
-  // The series may have been moved since, or have another name here.
-  if (servers_confirm_save(dir, plan.lineage.launch)) return;
-  throw std::runtime_error(fmt::format(
-      "the job no longer answers, and its last snapshot is not in {:?}; see `holdfast events`",
-      plan.series.directory));
+void fail_if(const std::string& unsaved) {
+  if (!unsaved.empty()) throw std::runtime_error(unsaved);
 }
 
 // So that the next job of a script finds that snapshot. A job in which other ranks still work saves
 // later, and one of them may be the caller.
-void await_last_snapshot(const std::string& dir, core::Endpoint& job, const core::JobRecord& record,
-                         core::ViewPtr view) {
+void await_last_snapshot(const std::string& dir, core::Endpoint& job, core::ViewPtr view) {
   if (!view->plan().series.saves_itself()) return;
   tools::WorkWatch work(job, view->epoch());
   for (auto answered = Clock::now();
@@ -106,14 +73,13 @@ void await_last_snapshot(const std::string& dir, core::Endpoint& job, const core
     if (work.goes_on(*view)) return;
     answered = Clock::now();
   }
-  check_last_snapshot(dir, record, view);
+  fail_if(tools::why_unsaved(dir, *view));
 }
 
 // The note reaches the ranks that share the directory, even without a council. The view reaches
 // all. Only one job is stopped, though a script may start the next at once.
 int stop_servers(const std::string& dir) {
   const core::Directory files(dir);
-  const core::ViewPtr before = tools::view_of_job(dir);  // The note may end it before another look.
   std::optional<core::JobRecord> stopped;
   bool was_gathering = false;  // When `stopped` was chosen. It may then be a job that was killed.
   std::unique_ptr<core::Endpoint> job;
@@ -126,7 +92,7 @@ int stop_servers(const std::string& dir) {
     }
     std::optional<core::JobRecord> record = files.read_job();
     if (record && record->has_finished(stopped->secret)) {
-      check_last_snapshot(dir, *stopped, before);
+      fail_if(tools::why_unsaved(*record, stopped->secret));
       return 0;
     }
     if (was_gathering && record && record->secret != stopped->secret) {
@@ -144,7 +110,7 @@ int stop_servers(const std::string& dir) {
     job->run({.op = core::Op::kStop});
     const core::ViewPtr view = tools::view_in(job->run({.op = core::Op::kView}));
     if (!view || (!view->servers_stop() && !view->closing())) continue;
-    await_last_snapshot(dir, *job, *stopped, view);
+    await_last_snapshot(dir, *job, view);
     return 0;
   }
   throw std::runtime_error(
@@ -183,13 +149,6 @@ bool is_told_to_stop(Store& store) {
   return stops;
 }
 
-// A rank that has only left must not report success either, if the job then closed unsaved.
-void leave_in_good_order(Store& store) {
-  const std::shared_ptr<core::Session> session = store.raw()->session;
-  store.leave();
-  session->check_last_snapshot();
-}
-
 // Nothing while the rank is in the job.
 std::optional<int> exit_code_if_out(Store& store) {
   std::optional<int> code;
@@ -211,19 +170,6 @@ std::optional<int> exit_code_if_out(Store& store) {
 int exit_code_of(const Result& closed) {
   if (closed.status() != Status::kClosed) closed.check();
   return 0;
-}
-
-// For a `--stop` that has missed the closing view.
-void note_if_saved(core::Session& session, const std::string& dir) {
-  std::optional<uint64_t> launch;
-  dynamic_cast<core::LocalRank&>(session.endpoint()).inspect([&](const core::Peer& peer) {
-    const core::View& view = peer.view();
-    const core::LastSave& last = view.last_save();
-    if (view.closing() && last.stage == core::LastSave::Stage::kSettled && last.failure.empty()) {
-      launch = view.plan().lineage.launch;
-    }
-  });
-  if (launch) tools::JobNotes(dir).note_saved(*launch);
 }
 
 // Whether the store has resumed from a snapshot that was taken after that process left.
@@ -267,41 +213,43 @@ int serve(const Arguments& arguments) {
   holdfast_store* opened = nullptr;
   Result(holdfast_open(&raw, &opened)).check();
   Store store(opened);
-  const absl::Cleanup report = [&, session = store.raw()->session] {
-    note_if_saved(*session, arguments.dir);
-  };
 
   const std::filesystem::path note = tools::JobNotes(arguments.dir).stop_note();
-  for (Clock::time_point next_look; interrupts.take() == 0; std::this_thread::sleep_for(100ms)) {
+  std::optional<Clock::time_point> signalled_at;
+  const auto is_signalled = [&] {
+    if (!signalled_at && interrupts.take() != 0) {
+      if (interrupts.last().si_signo == SIGTERM) core::await_end_of_hold(interrupts.last().si_pid);
+      signalled_at = Clock::now();
+    }
+    return signalled_at.has_value();
+  };
+  for (Clock::time_point next_look; !is_signalled(); std::this_thread::sleep_for(100ms)) {
     if (const std::optional<int> code = exit_code_if_out(store)) {
       if (code != 0) tools::say("holdfast: the job has replaced rank {}\n", store.rank());
-      leave_in_good_order(store);
+      store.leave();
       return *code;
     }
-    if (is_told_to_stop(store)) {
-      return exit_code_of(store.close());
-    }
+    if (is_told_to_stop(store)) break;
     if (Clock::now() < next_look) continue;
     next_look = Clock::now() + store.size() * kPollPerRank;
     // Opening the directory gets past an NFS client's memory of a name that was missing.
     std::error_code ignored;
     const std::filesystem::directory_iterator afresh(arguments.dir, ignored);
-    if (exists(note, ignored)) {
-      return exit_code_of(store.close());
-    }
+    if (exists(note, ignored)) break;
   }
-  if (interrupts.last().si_signo == SIGTERM) core::await_end_of_hold(interrupts.last().si_pid);
-  gives_up = [&, deadline = Clock::now() + kTimeToAgree] {
+  // The first signal means the same whether it comes before a stop or during one.
+  gives_up = [&] {
+    if (!is_signalled()) return false;
     const bool all_close = others_are_closing(store);
     // A kill may follow the signal, so the last snapshot must not wait for a drained rank's
     // restart.
     if (all_close && awaits_drained_rank(store)) rank_of(store).run({.op = core::Op::kStop});
-    return interrupts.take() != 0 || (Clock::now() > deadline && !all_close);
+    return interrupts.take() != 0 || (Clock::now() > *signalled_at + kTimeToAgree && !all_close);
   };
   const Result closed = store.close();
   if (closed.status() != Status::kInterrupted) return exit_code_of(closed);
   gives_up = [&] { return interrupts.take() != 0; };
-  leave_in_good_order(store);
+  store.leave();
   return 0;
 }
 

@@ -11,9 +11,11 @@
 #include "cli/guest.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "tools/launcher/job_end.h"
 #include "tools/status/health_metrics.h"
 #include "tools/status/health_text.h"
 #include "tools/system/files.h"
+#include "tools/system/say.h"
 
 namespace holdfast::cli::status_command {
 namespace {
@@ -60,20 +62,25 @@ void print(const Arguments& arguments, tools::HealthReport health, const core::R
 }
 
 // Empty if the job has closed. Its ranks then stop answering, which says nothing about its health.
+// A job that is only silent may carry on, and is waited for.
 std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::ViewPtr& last,
                                                const std::string& dir) {
-  try {
-    core::Reading reading = core::read_job(job, fetch_view(job, last));
-    const bool all_answered = std::ranges::all_of(reading.answered, std::identity{});
-    const core::ViewPtr after = all_answered ? reading.view : fetch_view(job, reading.view);
-    if (!after->closing()) return reading;
-  } catch (const core::Failure& failure) {
-    if (failure.status != HOLDFAST_CLOSED) throw;
-    if (const auto record = core::Directory(dir).read_job(); !record || !record->finished) {
-      throw std::runtime_error("the job is gone, and its record does not say that it closed");
+  for (bool is_silent = false;; std::this_thread::sleep_for(poll_pause(*last))) {
+    try {
+      core::Reading reading = core::read_job(job, fetch_view(job, last));
+      const bool all_answered = std::ranges::all_of(reading.answered, std::identity{});
+      const core::ViewPtr after = all_answered ? reading.view : fetch_view(job, reading.view);
+      return after->closing() ? std::nullopt : std::optional(std::move(reading));
+    } catch (const NoRankAnswers& silence) {
+      if (!std::exchange(is_silent, true)) tools::say("holdfast: {}\n", silence.what());
+    } catch (const core::Failure& failure) {
+      if (failure.status != HOLDFAST_CLOSED) throw;
+      if (const auto record = core::Directory(dir).read_job(); !record || !record->finished) {
+        throw std::runtime_error("the job is gone, and its record does not say that it closed");
+      }
+      return std::nullopt;
     }
   }
-  return std::nullopt;
 }
 
 int exit_code_of(const tools::HealthReport& health) {
@@ -92,7 +99,12 @@ int status(const Arguments& arguments) {
     std::optional<core::Reading> now =
         arguments.watch ? read_unless_ended(*job, earlier.view, arguments.guest.dir)
                         : core::read_job(*job, fetch_view(*job, earlier.view));
-    if (!now) break;
+    if (!now) {
+      const std::string unsaved = tools::why_unsaved(arguments.guest.dir, *earlier.view);
+      if (unsaved.empty()) break;
+      tools::say("holdfast: {}\n", unsaved);
+      return kExitNotSaved;
+    }
     const tools::HealthReport health = core::assess(earlier, *now);
     print(arguments, health, earlier, *now);
     exit_code = exit_code_of(health);

@@ -56,7 +56,7 @@ holdfast_result holdfast_open_sized(const holdfast_options* options, size_t size
                                     holdfast_store** store) {
   return create(store, [&] {
     const auto session = open_session(or_default(options, size), knows_lost(size));
-    hand_over_at_exit(session);
+    end_stores_at_exit();
     return new holdfast_store{session};
   });
 }
@@ -64,7 +64,9 @@ holdfast_result holdfast_open_sized(const holdfast_options* options, size_t size
 holdfast_result holdfast_attach_sized(const holdfast_options* options, size_t size,
                                       holdfast_store** store) {
   return create(store, [&] {
-    return new holdfast_store{attach_session(or_default(options, size), knows_lost(size))};
+    const auto session = attach_session(or_default(options, size), knows_lost(size));
+    end_stores_at_exit();
+    return new holdfast_store{session};
   });
 }
 
@@ -101,9 +103,9 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
 
 void holdfast_close_implicitly(holdfast_store* store) {
   const auto close = [](void* own) {
-    const holdfast_result result =
-        holdfast_close(static_cast<holdfast_store*>(own), HOLDFAST_FOREVER);
-    if (result.status == HOLDFAST_FAILED) fail_at_exit(result.message);
+    end_handle(static_cast<holdfast_store*>(own), [](Session& session) {
+      session.close(checked_timeout(HOLDFAST_FOREVER), Session::Told::kNobody);
+    });
   };
   if (store != nullptr && !store->is_confined && defer_until_exit_status(close, store)) {
     store->ends_at_exit = true;
@@ -111,6 +113,8 @@ void holdfast_close_implicitly(holdfast_store* store) {
     close(store);
   }
 }
+
+int holdfast_will_fail_at_exit() { return will_fail_at_exit() ? 1 : 0; }
 
 void holdfast_leave(holdfast_store* store) {
   end_handle(store, [](Session& session) {

@@ -7,7 +7,10 @@ namespace holdfast::core {
 
 void OpenCheckpoints::await_turn(PutQueue::Place place) {
   saved_.check_may_put(place.part);
-  const auto is_turn = [&](Duration slice) { return queue_.wait_for_turn(place, slice); };
+  queue_.excuse_earlier_lives();
+  const auto is_turn = [&](Duration slice) {
+    return wait_until([&] { return queue_.is_turn_of(place); }, slice);
+  };
   while (!session_.block_cancellably(std::chrono::hours(1), is_turn)) continue;
   report_failure();
 }
@@ -17,10 +20,25 @@ void OpenCheckpoints::start_put(PutQueue::Place place, ArrayShape shape, PartBuf
   finish_puts_at_exit();
   queue_.add(place, std::move(shape), elements, [&] {
     session_.spawn(Need::kOptional, [self = shared_from_this()]() mutable {
-      std::exchange(self, nullptr)->queue_.work();
+      const auto own = std::move(self);
+      own->queue_.work([&] { own->ends_.raise(); });
       return 0;
     });
   });
+}
+
+bool OpenCheckpoints::wait_for(Duration timeout) {
+  return wait_until([&] { return !is_under_way(); }, timeout);
+}
+
+bool OpenCheckpoints::wait_until(absl::FunctionRef<bool()> is_ready, Duration timeout) {
+  for (const auto deadline = Clock::now() + timeout;;) {
+    const uint32_t seen = ends_.count();
+    if (is_ready()) return true;
+    const Duration left = time_until(deadline);
+    if (left <= Duration{}) return false;
+    ends_.sleep(seen, left);
+  }
 }
 
 void OpenCheckpoints::report_failure() {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/session.h"
+#include "api/wakeups.h"
 #include "recipes/checkpoint_queue.h"
 
 namespace holdfast::core {
@@ -23,14 +24,18 @@ class OpenCheckpoints final : public PendingWork,
   // Takes `elements`, unless it throws.
   void start_put(PutQueue::Place place, ArrayShape shape, PartBuffer& elements);
 
-  bool wait_for(Duration timeout) override { return queue_.wait_for_all(timeout); }
+  bool wait_for(Duration timeout) override;
   void report_failure() override;
-  bool is_pending() override { return queue_.is_pending(); }
+  [[nodiscard]] bool is_under_way() const override { return queue_.is_under_way(); }
+  [[nodiscard]] bool has_failure() const override { return queue_.has_failure(); }
 
  private:
+  bool wait_until(absl::FunctionRef<bool()> is_ready, Duration timeout);
+
   Session& session_;
   Checkpoints saved_;
   PutQueue queue_{saved_};
+  Wakeups ends_;  // Of its puts.
 };
 
 }  // namespace holdfast::core

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "api/process_exit.h"
 #include "api/session.h"
 #include "config/launcher.h"
 #include "directory/directory.h"
@@ -75,6 +76,19 @@ std::vector<std::shared_ptr<Session>> noted_sessions() {
     if (auto session = each.lock()) sessions.push_back(std::move(session));
   }
   return sessions;
+}
+
+// From the last, as entries only ever move towards the first.
+void visit_noted_sessions(absl::FunctionRef<void(Session&)> visit) {
+  auto& [mutex, all] = opened_sessions();
+  for (size_t left = SIZE_MAX;;) {
+    std::unique_lock lock = lock_unless_stuck(mutex);
+    left = lock ? std::min(left, all.size()) : 0;
+    if (left == 0) return;
+    const std::shared_ptr<Session> session = all[--left].lock();
+    lock.unlock();
+    if (session) visit(*session);
+  }
 }
 
 std::vector<OpenStore> open_stores() {

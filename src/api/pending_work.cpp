@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "api/failure.h"
+#include "api/process_exit.h"
 
 namespace holdfast::core {
 
 void PendingWorkList::add(std::shared_ptr<PendingWork> work) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(listed_, [&](const std::shared_ptr<PendingWork>& old) {
-    return old == work || (old.use_count() == 1 && !old->is_pending());
+    return old == work || (old.use_count() == 1 && !old->is_under_way() && !old->has_failure());
   });
   listed_.push_back(std::move(work));
 }
@@ -25,12 +26,21 @@ bool PendingWorkList::wait_for(Duration timeout) {
   });
 }
 
-void PendingWorkList::report_failure() {
-  try {
-    for (const std::shared_ptr<PendingWork>& work : all()) work->report_failure();
-  } catch (const Failure& failure) {
-    throw Failure(HOLDFAST_FAILED, failure.what());
+std::vector<std::string> PendingWorkList::take_failures() {
+  std::vector<std::string> failures;
+  for (const std::shared_ptr<PendingWork>& work : all()) {
+    try {
+      work->report_failure();
+    } catch (const Failure& failure) {
+      failures.emplace_back(failure.what());
+    }
   }
+  return failures;
+}
+
+bool PendingWorkList::may_have(bool (PendingWork::*state)() const) {
+  const std::unique_lock lock = lock_unless_stuck(mutex_);
+  return !lock || std::ranges::any_of(listed_, state);
 }
 
 }  // namespace holdfast::core

@@ -3,11 +3,13 @@
 #include <absl/functional/function_ref.h>
 #include <cxxabi.h>
 #include <dlfcn.h>
+#include <pthread.h>
 #include <unwind.h>
 
 #include <bit>
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "api/boundary.h"
 #include "api/open_stores.h"
@@ -16,12 +18,11 @@
 namespace holdfast::core {
 namespace {
 
-// The list is never freed and has no lock, so it is whole at exit and in a forked child.
-struct Opened {
-  std::weak_ptr<Session> session;
-  const Opened* earlier;
-};
-std::atomic<const Opened*> last_opened;
+// How long an exit waits for background puts that its own thread may be holding up.
+constexpr Duration kWaitFromWithinCall = std::chrono::seconds(5);
+constexpr Duration kExitPoll = std::chrono::milliseconds(1);
+
+std::atomic<bool> has_opened = false;
 std::atomic<Leaving> exit_leaving = Leaving::kNo;
 std::atomic<bool> knows_exit_status = false;
 std::atomic<bool> has_untold_failure = false;
@@ -34,14 +35,16 @@ ThreadSlot<const InsideLibrary>& innermost_call() {
 }
 
 void for_each_session(absl::FunctionRef<void(Session&)> visit) {
-  for (const Opened* opened = last_opened; opened != nullptr; opened = opened->earlier) {
-    const std::shared_ptr<Session> session = opened->session.lock();
-    if (session && !session->forked()) visit(*session);
-  }
+  if (!has_opened) return;
+  visit_noted_sessions([&](Session& session) {
+    if (!session.forked()) visit(session);
+  });
 }
 
 // A signal handler that exits never returns to the call that it has interrupted.
 void abandon_interrupted_call() {
+  if (innermost_call().get() == nullptr) return;
+  const CallerState caller;
   for_each_session([](Session& session) {
     if (innermost_call().get() == nullptr || !session.abandon_own_wait()) return;
     innermost_call().set(nullptr);
@@ -49,36 +52,62 @@ void abandon_interrupted_call() {
   });
 }
 
-// Unlike an atexit handler, this runs after all of the program's own, which may still make calls.
-// dlclose does not run it, as the library is linked so that it is never unloaded.
-[[gnu::destructor]] void hand_over_all() {
-  if (last_opened == nullptr) return;
-  [[maybe_unused]] const bool can_throw = prepare_to_throw();  // It must go on regardless.
-  const CallerState caller;
-  abandon_interrupted_call();
-  if (innermost_call().get() != nullptr) return;
-  const InsideLibrary inside;
-  const Leaving how = std::max(exit_leaving.load(), Leaving::kInGoodOrder);
-  for_each_session([&](Session& session) { session.way_out().ask_to_leave(how); });
-  for_each_session([](Session& session) {
-    while (!session.way_out().wait_for(Session::kSlice)) continue;
+// It takes no lock, as a signal handler may have called exit from anywhere.
+void await_all_puts() {
+  const bool may_hold_them_up = innermost_call().get() != nullptr || CallMutex::is_any_held();
+  const auto deadline =
+      may_hold_them_up ? Clock::now() + kWaitFromWithinCall : Clock::time_point::max();
+  for_each_session([&](Session& session) {
+    while (!session.closing() && session.before_close().may_be_under_way() &&
+           Clock::now() < deadline) {
+      std::this_thread::sleep_for(kExitPoll);
+    }
   });
 }
 
-// quick_exit does not tell its status, and its caller is in a hurry.
-void hand_over_quickly() {
+// Unlike an atexit handler, this runs after all of the program's own, which may still make calls.
+// dlclose does not run it, as the library is linked so that it is never unloaded.
+[[gnu::destructor]] void end_all_stores() {
+  if (!has_opened) return;
+  [[maybe_unused]] const bool can_throw = prepare_to_throw();  // It must go on regardless.
+  const CallerState caller;
+  abandon_interrupted_call();
+  if (exit_awaits_puts && exit_leaving != Leaving::kAfterError) await_all_puts();
+  if (innermost_call().get() == nullptr) {
+    const InsideLibrary inside;
+    const Leaving how = std::max(exit_leaving.load(), Leaving::kInGoodOrder);
+    for_each_session([&](Session& session) { session.way_out().ask_to_leave(how); });
+    for_each_session([&](Session& session) { session.leave_at_exit(how); });
+  }
+  for_each_session([](Session& session) {
+    PendingWorkList& puts = session.before_close();
+    if (puts.may_be_under_way() || puts.may_have_failed()) {
+      fail_at_exit("the process has ended before a background put could store its part");
+    }
+  });
+}
+
+// quick_exit does not tell its status, which may be 0. Its caller is in a hurry to hand over.
+void end_all_stores_quickly() {
+  abandon_interrupted_call();
+  await_all_puts();
   exit_leaving = Leaving::kAfterError;
-  hand_over_all();
+  end_all_stores();
+  if (has_untold_failure.exchange(false)) std::quick_exit(EXIT_FAILURE);
+}
+
+void note_exit_status(int status) {
+  knows_exit_status = true;
+  if (status != 0) exit_leaving = Leaving::kAfterError;
+  abandon_interrupted_call();
 }
 
 [[maybe_unused]] void on_exit_status(int status, void* /*unused*/) {
+  note_exit_status(status);
+  if (status != 0 || !has_untold_failure.exchange(false)) return;
+  await_all_puts();  // The program has not failed, so one store's failure must not cost another's.
   // glibc lets a handler call exit: the remaining ones run, and the later status counts.
-  // NOLINTNEXTLINE(concurrency-mt-unsafe)
-  if (status == 0 && has_untold_failure.exchange(false)) std::exit(EXIT_FAILURE);
-  knows_exit_status = true;
-  if (status != 0) exit_leaving = Leaving::kAfterError;
-  const CallerState caller;
-  abandon_interrupted_call();
+  std::exit(EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
 }
 
 void watch_exit_status(void* /*unused*/ = nullptr) {
@@ -89,10 +118,11 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 
 [[maybe_unused]] void finish_all_puts(int status, void* /*unused*/) {
   exit_awaits_puts = false;  // A later exit handler may start another put.
-  if (status != 0 || innermost_call().get() != nullptr) return;
-  guarded([] {
-    for (const auto& session : noted_sessions()) session->finish_background_puts();
-  });
+  note_exit_status(status);
+  if (status != 0) return;
+  await_all_puts();
+  if (innermost_call().get() != nullptr) return;
+  guarded([] { for_each_session([](Session& session) { session.print_verdict(); }); });
 }
 
 // A static program has no names. In one that is not position-independent, &exit may be a stub's.
@@ -108,7 +138,7 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
 bool exits_with_unknown_status() {
   bool is_in_exit = false;
 #ifdef __GLIBC__
-  if (last_opened == nullptr || knows_exit_status) return false;
+  if (!has_opened || knows_exit_status) return false;
   const auto look = [](_Unwind_Context* frame, void* found) {
     if (!is_exit(_Unwind_GetRegionStart(frame))) return _URC_NO_REASON;
     *static_cast<bool*>(found) = true;
@@ -121,12 +151,11 @@ bool exits_with_unknown_status() {
 
 }  // namespace
 
-void hand_over_at_exit(const std::shared_ptr<Session>& session) {
-  auto* opened = new Opened{session, last_opened};
-  while (!last_opened.compare_exchange_weak(opened->earlier, opened)) continue;
+void end_stores_at_exit() {
   calls_since_open = 0;
-  if (opened->earlier != nullptr) return;
-  std::at_quick_exit(hand_over_quickly);
+  if (has_opened.exchange(true)) return;
+  pthread_atfork(nullptr, nullptr, [] { has_untold_failure = false; });
+  std::at_quick_exit(end_all_stores_quickly);
   watch_exit_status();
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
   // destructors of its thread, and a handler that one of those adds is the latest of all.
@@ -143,6 +172,19 @@ void fail_at_exit(const char* message) {
   std::fprintf(stderr, "holdfast: %s\n", message);
   has_untold_failure = true;
   watch_exit_status();  // A global's destructor runs after all the handlers that open has added.
+}
+
+bool will_fail_at_exit() { return has_untold_failure; }
+
+bool is_exiting() { return knows_exit_status || leaving_at_exit() != Leaving::kNo; }
+
+std::unique_lock<std::mutex> lock_unless_stuck(std::mutex& mutex) {
+  constexpr int kTries = 1000;
+  std::unique_lock lock(mutex, std::defer_lock);
+  for (int tries = 0; tries < kTries && !lock.try_lock(); ++tries) {
+    std::this_thread::sleep_for(kExitPoll);
+  }
+  return lock;
 }
 
 // The thread that exits may not be the one that opened. A handler cannot be removed, so this adds

@@ -1,21 +1,24 @@
 #pragma once
 
-#include <memory>
+#include <mutex>
 
 #include "api/way_out.h"
 
 namespace holdfast::core {
 
-class Session;
-
-// Has the process hand the rank's copies over when it exits, if it has not closed or left by then.
-void hand_over_at_exit(const std::shared_ptr<Session>& session);
+// Has the process's exit end every store that has not closed or left by then. Call it on opening.
+void end_stores_at_exit();
 
 // Has an exit with the status 0 wait for the background puts of every store that is still open.
 void finish_puts_at_exit();
 
 // Says why on stderr, and turns an exit status of 0 into 1.
 void fail_at_exit(const char* message);
+[[nodiscard]] bool will_fail_at_exit();
+[[nodiscard]] bool is_exiting();
+
+// For an exit from a signal handler, whose own thread may hold the mutex. Empty after a second.
+std::unique_lock<std::mutex> lock_unless_stuck(std::mutex& mutex);
 
 // Every call of the program's does this first. It keeps the handler that learns the exit status
 // ahead of those that the program adds after open, such as the destructor of a static store.

@@ -1,14 +1,10 @@
 #include "api/session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "api/failure.h"
-#include "api/process_exit.h"
-#include "peer/peer.h"
 #include "runtime/caller_state.h"
 #include "wire/codec.h"
 
@@ -89,7 +85,8 @@ ViewPtr Session::fetch_view() {
   return View::from_image(fetch_image(call_options_.retry_for));
 }
 
-bool Session::forked() const { return getpid() != process_; }
+// In another PID namespace a child may have its parent's number. A bare clone counts no fork.
+bool Session::forked() const { return fork_depth() != fork_depth_ || getpid() != process_; }
 
 void Session::check_not_forked() const {
   if (forked()) throw ForkedError();
@@ -149,118 +146,6 @@ std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> j
   }
   jobs_.splice(jobs_.end(), started);
   return result;
-}
-
-void Session::close(Duration timeout) {
-  if (forked() || stopped_) return;
-  // An exit handler or a destructor is calling, and the other ranks may be waiting for this one.
-  if (leaving_at_exit() != Leaving::kNo) return leave();
-  const auto deadline = Clock::now() + timeout;
-  const bool gave_up_before = way_out_.is_leaving();
-  const auto left = [&] { return std::max(time_until(deadline), Duration(1)); };
-  if (autosaver_) autosaver_->expect_end();
-  bool closed = false;
-  bool has_put_all = false;
-  try {
-    // Background puts make the user's calls, which closing would refuse.
-    has_put_all = gave_up_before ||
-                  block(timeout, [&](Duration slice) { return before_close_.wait_for(slice); });
-    closing_ = true;
-    if (gave_up_before) {
-      closed = stop_when_let_go(left(), /*interruptible=*/true);
-    } else if (has_put_all && finish_work(left())) {
-      client_.give_up_seat();
-      way_out_.ask_to_close(left());
-      closed = stop_when_let_go(left(), /*interruptible=*/true);
-    }
-  } catch (...) {
-    closing_ = true;
-    way_out_.ask_to_leave(Leaving::kInGoodOrder);
-    throw;
-  }
-  if (closed) {
-    bool was_put_out = false;
-    if (autosaver_) {
-      local_->inspect(
-          [&](const Peer& peer) { was_put_out = peer.replaced() && !peer.job_ended(); });
-    }
-    if (!was_put_out) {
-      check_last_snapshot();
-      return before_close_.report_failure();
-    }
-    throw Failure(HOLDFAST_CLOSED,
-                  "this rank was drained or replaced, so the job goes on without it, and has yet "
-                  "to save its last snapshot");
-  }
-  way_out_.ask_to_leave(Leaving::kInGoodOrder);
-  if (!has_put_all) {
-    throw Failure(HOLDFAST_TIMEOUT,
-                  "background puts did not end in time, and are given up, as this process is "
-                  "leaving; give close a longer timeout");
-  }
-  throw Failure(HOLDFAST_TIMEOUT,
-                gave_up_before ? "this rank is still handing its copies over; wait for longer"
-                : autosaver_   ? "not every rank called close in time, or the last snapshot is not "
-                                 "yet whole, so this one is leaving; give close a longer timeout"
-                               : "not every rank called close in time, so this one is leaving; "
-                                 "give close a longer timeout");
-}
-
-bool Session::finish_work(Duration timeout) const {
-  return block(timeout, [&](Duration slice) {
-    if (work_ > 0) std::this_thread::sleep_for(std::min<Duration>(slice, 5ms));
-    return work_ == 0;
-  });
-}
-
-void Session::finish_background_puts(bool interruptible) {
-  if (forked() || closing_) return;
-  const auto have_ended = [&](Duration slice) { return before_close_.wait_for(slice); };
-  try {
-    while (!(interruptible ? block(1h, have_ended) : have_ended(kSlice))) continue;
-    before_close_.report_failure();
-  } catch (const std::exception&) {
-    const holdfast_result failure = result_of_exception();
-    if (failure.status == HOLDFAST_INTERRUPTED) throw;
-    fail_at_exit(failure.message);
-  }
-}
-
-void Session::leave(Leaving how, bool interruptible) {
-  if (forked()) return;
-  if (autosaver_ && !stopped_) autosaver_->expect_end();
-  const Leaving way = std::max(how, leaving_at_exit());
-  const bool may_work_on = !stopped_ && way == Leaving::kInGoodOrder;
-  {
-    const absl::Cleanup leaves_even_if_interrupted = [&] {
-      closing_ = true;
-      way_out_.ask_to_leave(way);
-    };
-    if (may_work_on) finish_background_puts(interruptible);
-  }
-  while (!stop_when_let_go(1h, interruptible)) continue;
-  try {
-    if (may_work_on && note_left_) note_left_();
-  } catch (const std::bad_alloc&) {
-    return;  // The rank has left all the same, and a destructor may be calling.
-  }
-}
-
-// The only place that stops the rank.
-bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
-  const auto deadline = Clock::now() + timeout;
-  const auto is_let_go = [&](Duration slice) { return way_out_.wait_for(slice); };
-  if (!(interruptible ? block(timeout, is_let_go) : is_let_go(kSlice))) return false;
-  const std::scoped_lock lock(mutex_);
-  if (stopped_.exchange(true)) return true;
-  if (local_ != nullptr) local_->stop_within(time_until(deadline));
-  endpoint_->shutdown();
-  if (writer_) writer_->stop();
-  if (autosaver_) autosaver_->stop();
-  caretaker_.reset();
-  for (const Job& job : jobs_) job.result.wait();
-  jobs_.clear();
-  return true;
 }
 
 void Session::start_tidying() {

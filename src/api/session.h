@@ -21,6 +21,7 @@
 #include "policy/caretaker.h"
 #include "rank/rank.h"
 #include "runtime/background_tasks.h"
+#include "runtime/descriptor.h"
 #include "runtime/thread.h"
 #include "snapshot/writer.h"
 
@@ -99,21 +100,20 @@ class Session {
   std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
 
   [[nodiscard]] PendingWorkList& before_close() { return before_close_; }
-  // For an orderly end that can return no error. A put's failure goes to fail_at_exit.
-  void finish_background_puts(bool interruptible = false);
+
+  // The ways out, in session_end.cpp. All end with the same verdict: the failures of background
+  // puts, and of the last snapshot. What no caller can be told goes to fail_at_exit.
+  enum class Told : uint8_t { kCaller, kNobody };
   // If it fails, the rank goes on to hand its copies over. Another close, or leave, waits for that.
-  void close(Duration timeout);
+  void close(Duration timeout, Told told = Told::kCaller);
   // Hands this rank's copies over, and stops. With `interruptible`, the user can end the wait,
   // which throws Failure. The rank then serves on.
   void leave(Leaving how = Leaving::kInGoodOrder, bool interruptible = false);
-  // Once this rank has stopped: throws SnapshotError if the job has ended without its last
-  // snapshot.
-  void check_last_snapshot() const {
-    if (autosaver_) autosaver_->check_last_snapshot();
-  }
-  // For the process's exit, which stops nothing, so that other threads can still make calls.
+  // Stops nothing while the job runs, so that other threads can still make calls.
+  void leave_at_exit(Leaving how);
+  void print_verdict() noexcept;  // As far as it is known.
   [[nodiscard]] WayOut& way_out() { return way_out_; }
-  bool abandon_own_wait() { return local_ != nullptr && local_->abandon_own_wait(); }
+  bool abandon_own_wait() { return endpoint_->abandon_own_wait(); }
 
  private:
   struct Job {
@@ -123,7 +123,12 @@ class Session {
 
   [[nodiscard]] ViewImage fetch_image(Duration retry_for) const;
   [[nodiscard]] bool finish_work(Duration timeout) const;
+  void close_with_others(Duration timeout);
+  void hand_over(Leaving how, bool interruptible);
   bool stop_when_let_go(Duration timeout, bool interruptible);
+  void give_verdict(Told told);
+  std::string last_save_failure(bool repeats);
+  [[nodiscard]] bool has_job_ended() const;
 
   std::unique_ptr<Endpoint> endpoint_;
   std::shared_ptr<SnapshotWriter> writer_;
@@ -132,6 +137,7 @@ class Session {
   uint32_t size_;
   std::function<bool()> interrupted_;
   int process_;
+  uint32_t fork_depth_ = fork_depth();
   WayOut way_out_{*endpoint_, local_ == nullptr};
   CallOptions call_options_;
   OpenStore place_;
@@ -148,6 +154,8 @@ class Session {
   BackgroundTasks without_threads_;
   std::unique_ptr<Autosaver> autosaver_;
   std::unique_ptr<Caretaker> caretaker_;
+  std::mutex verdict_mutex_;
+  std::optional<std::string> last_save_failure_;  // Once it has been told. Empty for success.
 };
 
 }  // namespace holdfast::core

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "api/wakeups.h"
 #include "runtime/endpoint.h"
 
 namespace holdfast::core {
@@ -14,7 +15,9 @@ class WayOut {
  public:
   // `endpoint` must be shut down before this is destroyed. A guest holds nothing, so its gate is
   // always open.
-  WayOut(Endpoint& endpoint, bool is_guest) : endpoint_(endpoint), open_(is_guest ? 1 : 0) {}
+  WayOut(Endpoint& endpoint, bool is_guest) : endpoint_(endpoint) {
+    if (is_guest) opened_.raise();
+  }
 
   void ask_to_close(Duration timeout);
   void ask_to_leave(Leaving how) noexcept;
@@ -25,11 +28,12 @@ class WayOut {
   [[nodiscard]] bool is_leaving() const { return wanted_ != Leaving::kNo; }
 
  private:
+  [[nodiscard]] bool is_open() const { return opened_.count() != 0; }
   void send_leave() noexcept;
   bool open_on(const Outcome& outcome);
 
   Endpoint& endpoint_;
-  std::atomic<uint32_t> open_;  // A futex.
+  Wakeups opened_;
   std::atomic<Leaving> wanted_ = Leaving::kNo;
   std::atomic<Leaving> sent_ = Leaving::kNo;
   std::atomic<Duration> refused_close_{};  // Its timeout, if the rank had no memory for it.

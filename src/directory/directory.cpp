@@ -27,6 +27,7 @@ constexpr std::string_view kFormat = "holdfast 2\n";
 constexpr size_t kMaxFileBytes = size_t{16} << 10;
 constexpr size_t kMaxFurtherContacts = 32;
 constexpr size_t kMaxJobsRemembered = 16;
+constexpr size_t kMaxFailureBytes = 2000;
 constexpr int kMaxRevisions = 100;
 
 std::string collector_file(Rank rank) { return fmt::format("{}.{}", kMeetingFile, rank.value); }
@@ -131,11 +132,20 @@ Contact contact_of(const View& view, Rank rank) {
   return {rank, state.address, true, state.incarnation, state.listener};
 }
 
+SaveState save_state_of(const View& view) {
+  const SavePlan& plan = view.plan();
+  if (!plan.series.saves_itself()) return {};
+  SaveState state{plan.series.directory, plan.lineage.launch, view.epoch(), view.last_save()};
+  state.last.failure.resize(std::min(state.last.failure.size(), kMaxFailureBytes));
+  return state;
+}
+
 // An even sample of the ranks that are up shows whether most of the job has died. It can miss a
 // small domain, which may be all that survives, so further contacts cover those. A suspended holder
 // may survive too, even one that is taken for dead, as a firewall refuses connections as well.
 JobRecord record_of(const Secret& secret, const View& view) {
   JobRecord record{.secret = secret, .host = host_name(), .finished = view.closing()};
+  if (view.plan().series.saves_itself()) record.saving = save_state_of(view);
   const auto add = [&](Rank rank, bool is_in_sample) {
     record.contacts.push_back(contact_of(view, rank));
     record.contacts.back().up = is_in_sample;
@@ -165,6 +175,8 @@ std::optional<Meeting> Directory::read_meeting(Names names) const {
 std::optional<JobRecord> Directory::read_job() const {
   const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
   std::optional<JobRecord> job = sealed ? decode_value<JobRecord>(*sealed) : std::nullopt;
+  // A directory may still have the record of a release that wrote all but the last two fields.
+  if (sealed && !job) job = decode<JobRecord>(std::string(sealed->bytes()).append(2, '\0'));
   if (job || !sealed) return job;
   throw StartError(
       fmt::format("{:?} is of another version of Holdfast, whose job may still be running; if it "
@@ -189,6 +201,8 @@ bool Directory::revise_job(Revision revise) const {
       std::vector<Secret>& before = job->finished_before = old->finished_before;
       if (old->finished && old->secret != job->secret) before.insert(before.begin(), old->secret);
       before.resize(std::min(before.size(), kMaxJobsRemembered));
+      job->unsaved_before = before;
+      std::erase_if(job->unsaved_before, [&](const Secret& each) { return old->has_saved(each); });
     }
     if (path_.empty() || job == old || swap_job(old, *job)) return true;
   }

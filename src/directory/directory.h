@@ -45,19 +45,31 @@ struct JobRecord {
   std::optional<JobIdentity> identity;
   // The last jobs that finished in this directory, for ranks that they left behind.
   std::vector<Secret> finished_before;
+  // The commands' exit codes go by these two: this job's last snapshot, if it saves itself, and
+  // those of `finished_before` that did not record theirs as whole.
+  std::optional<SaveState> saving;
+  std::vector<Secret> unsaved_before;
 
   [[nodiscard]] LaunchId launch() const { return launch_of(secret); }
   [[nodiscard]] bool has_finished(const Secret& job) const {
     return job == secret ? finished : std::ranges::count(finished_before, job) > 0;
   }
+  // Whether it has finished, with its last snapshot if it owed one.
+  [[nodiscard]] bool has_saved(const Secret& job) const {
+    if (job != secret) return has_finished(job) && std::ranges::count(unsaved_before, job) == 0;
+    return finished && (!saving || (saving->last.stage == LastSave::Stage::kSettled &&
+                                    saving->last.failure.empty()));
+  }
   [[nodiscard]] bool superseded_by(const BatchJob& job) const {
     return identity && job.supersedes(identity->batch_job);
   }
   bool operator==(const JobRecord&) const = default;
-  HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before)
+  HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before, saving,
+                  unsaved_before)
 };
 
 Contact contact_of(const View& view, Rank rank);
+SaveState save_state_of(const View& view);
 JobRecord record_of(const Secret& secret, const View& view);
 
 // A file that is missing, cut short or not in our format reads as nothing. A directory that cannot

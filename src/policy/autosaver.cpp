@@ -290,23 +290,4 @@ void Autosaver::report(Epoch sealed_in, const std::string& failure) {
   if (rank_.run(call).status == Status::kOk) reported_ = sealed_in;
 }
 
-void Autosaver::check_last_snapshot() {
-  bool has_ended = false;
-  Epoch own_view;
-  LastSave last;
-  rank_.inspect([&](const Peer& peer) {
-    has_ended = peer.job_ended();
-    own_view = peer.view().epoch();
-    last = peer.view().last_save();
-  });
-  if (!has_ended) return;
-  const bool is_settled = last.stage == LastSave::Stage::kSettled;
-  // This rank may have been cut off, or the council may have died.
-  if (is_settled ? last.failure.empty() : has_last_snapshot(plan_, own_view, last)) return;
-  throw SnapshotError(
-      fmt::format("the job has closed, but without its last snapshot: {}",
-                  is_settled ? last.failure
-                             : "most of the council's ranks had died, so it could not be saved"));
-}
-
 }  // namespace holdfast::core

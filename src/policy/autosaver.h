@@ -25,8 +25,6 @@ class Autosaver {
   void stop();
 
   void expect_end();  // This rank is closing or leaving, so it looks at the view more often.
-  // Throws SnapshotError if the job has ended without its last snapshot.
-  void check_last_snapshot();
 
  private:
   using Instant = std::chrono::steady_clock::time_point;

@@ -340,7 +340,6 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   void inspect(const std::function<void(const Peer&)>& look) override {
     loop().locked([&] { look(machine().peer()); });
   }
-  bool abandon_own_wait() override { return loop().abandon_own_wait(); }
   void stop_within(Duration time) override { machine().stop_within(time); }
   std::vector<Rank> down_ranks() override {
     std::vector<Rank> down;

@@ -15,8 +15,6 @@ class LocalRank : public Endpoint {
  public:
   // Runs `look` while the rank stands still. It must be quick, and must not call the rank.
   virtual void inspect(const std::function<void(const Peer&)>& look) = 0;
-  // As in Loop.
-  virtual bool abandon_own_wait() = 0;
   // Limits how long shutdown waits for the job's directory.
   virtual void stop_within(Duration time) = 0;
   [[nodiscard]] virtual std::vector<Rank> down_ranks() = 0;

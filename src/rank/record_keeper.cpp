@@ -96,7 +96,12 @@ class RecordKeeper::Writer {
       const std::vector<Incarnation>& next = draft_->next_incarnations;
       return each.rank.value < next.size() && each.incarnation >= next[each.rank.value];
     };
-    if (old.finished || std::ranges::any_of(old.contacts, is_news)) return std::nullopt;
+    // A rank that only heard of the end may have recorded it first, without the last snapshot's
+    // fate.
+    const bool knows_more =
+        record.finished && record.saving && old.saving && old.saving->epoch < record.saving->epoch;
+    if ((old.finished && !knows_more) || std::ranges::any_of(old.contacts, is_news))
+      return std::nullopt;
     return record;
   }
 
@@ -132,6 +137,8 @@ bool RecordKeeper::is_keeper(const View& view) const {
 void RecordKeeper::review(const View& view) {
   if (config_.dir.empty() || !is_keeper(view)) return posted_.reset();
   JobRecord record = record_of(identity_.secret, view);
+  // A new epoch alone is not worth a write.
+  if (posted_ && posted_->saving) posted_->saving->epoch = view.epoch();
   if (record == posted_) return;
   posted_ = record;
   post(std::move(record), view);

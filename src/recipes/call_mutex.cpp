@@ -52,6 +52,8 @@ void CallMutex::unlock() {
   mutex_.unlock();
 }
 
+bool CallMutex::is_any_held() { return innermost().get() != nullptr; }
+
 bool CallMutex::puts_off_interruption() {
   CallMutex* outermost = innermost().get();
   if (outermost == nullptr) return false;

@@ -18,6 +18,7 @@ class CallMutex {
 
   // To be asked before each run of the callback.
   static bool puts_off_interruption();
+  static bool is_any_held();  // By this thread.
 
  private:
   void refuse_if_held();

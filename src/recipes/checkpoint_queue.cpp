@@ -19,16 +19,21 @@ void PutQueue::add(Place place, ArrayShape shape, PartBuffer& elements,
   added.front().elements = std::move(elements);
   puts_.splice(puts_.end(), added);
   places_.merge(its_place);
+  is_under_way_ = true;
 }
 
-void PutQueue::work() {
+void PutQueue::work(absl::FunctionRef<void()> after_each) {
   std::unique_lock lock(mutex_);
   while (!puts_.empty()) {
     Put& put = puts_.front();
     lock.unlock();
     std::exception_ptr cause;
+    bool was_refused = false;
     try {
       put_patiently(put);
+    } catch (const CallFailed& failed) {
+      cause = std::current_exception();
+      was_refused = failed.outcome.status == Status::kConflict;
     } catch (const std::exception&) {
       cause = std::current_exception();
     }
@@ -36,19 +41,23 @@ void PutQueue::work() {
     lock.lock();
     const uint64_t life = put.writer->life();
     const Place place = put.place;
+    const bool counts = cause && !(was_refused && put.is_excused);
     size_t ended = 0;
     do {
       places_.erase(places_.find(puts_.front().place));
       puts_.pop_front();
       ++ended;
     } while (cause && !puts_.empty() && puts_.front().writer->life() == life);
-    if (cause && failed_ && failed_life_ == life) {
+    if (counts && failed_) {
       failed_->others += ended;
-    } else if (cause) {
+      if (!was_refused || refused_life_ != life) refused_life_.reset();
+    } else if (counts) {
       failed_ = {place, std::move(cause), ended - 1};
-      failed_life_ = life;
+      refused_life_ = was_refused ? std::optional(life) : std::nullopt;
+      has_failure_ = true;
     }
-    has_ended_.notify_all();
+    is_under_way_ = !puts_.empty();
+    after_each();
   }
 }
 
@@ -66,28 +75,27 @@ void PutQueue::put_patiently(const Put& put) {
   }
 }
 
-bool PutQueue::wait_for_turn(Place place, Duration timeout) {
-  std::unique_lock lock(mutex_);
-  return has_ended_.wait_for(lock, timeout, [&] {
-    return places_.empty() || (places_.begin()->step == place.step &&
-                               places_.rbegin()->step == place.step && !places_.contains(place));
-  });
+bool PutQueue::is_turn_of(Place place) {
+  const std::scoped_lock lock(mutex_);
+  return places_.empty() || (places_.begin()->step == place.step &&
+                             places_.rbegin()->step == place.step && !places_.contains(place));
 }
 
-bool PutQueue::wait_for_all(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  return has_ended_.wait_for(lock, timeout, [&] { return puts_.empty(); });
+void PutQueue::excuse_earlier_lives() {
+  const std::scoped_lock lock(mutex_);
+  for (Put& put : puts_) {
+    if (!saved_.has_resumed_since(put.writer->life())) break;
+    put.is_excused = true;
+  }
+  if (!failed_ || !refused_life_ || !saved_.has_resumed_since(*refused_life_)) return;
+  failed_.reset();
+  has_failure_ = false;
 }
 
 std::optional<PutQueue::Failed> PutQueue::take_failure() {
   const std::scoped_lock lock(mutex_);
-  if (saved_.has_resumed_since(failed_life_)) failed_.reset();
+  has_failure_ = false;
   return std::exchange(failed_, std::nullopt);
-}
-
-bool PutQueue::is_pending() {
-  const std::scoped_lock lock(mutex_);
-  return !puts_.empty() || failed_;
 }
 
 }  // namespace holdfast::core

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 #include <exception>
 #include <functional>
 #include <list>
@@ -35,17 +35,19 @@ class PutQueue {
            absl::FunctionRef<void()> start_worker);
   // Until no put is left. One that fails takes along those of its life that wait behind it, as
   // their step cannot become whole.
-  void work();
+  void work(absl::FunctionRef<void()> after_each = [] {});
 
-  // Whether a put may begin, after at most `timeout`. Only other parts of its step may be queued,
-  // which keeps a part's puts in order, and the copies to those of one step.
-  bool wait_for_turn(Place place, Duration timeout);
-  bool wait_for_all(Duration timeout);
-  // Hands over the first failure since the last call. Those of lives that the handle has left do
-  // not count, as its resume has told it which step was saved.
+  // Whether a put may begin. Only other parts of its step may be queued, which keeps a part's puts
+  // in order, and the copies to those of one step.
+  [[nodiscard]] bool is_turn_of(Place place);
+  // The handle puts again after a resume, so it carries on from the step that was saved. The puts
+  // that were refused only because their life was over then no longer count as failures.
+  void excuse_earlier_lives();
+  // Hands over the first failure since the last call.
   std::optional<Failed> take_failure();
-  // Whether a put is under way, or has a failure to report.
-  [[nodiscard]] bool is_pending();
+  // These two take no lock. A put's failure shows before its end does.
+  [[nodiscard]] bool is_under_way() const { return is_under_way_; }
+  [[nodiscard]] bool has_failure() const { return has_failure_; }
 
  private:
   struct Put {
@@ -53,17 +55,19 @@ class PutQueue {
     std::shared_ptr<CheckpointWriter> writer;
     ArrayShape shape;
     PartBuffer elements;
+    bool is_excused = false;
   };
 
   void put_patiently(const Put& put);
 
   Checkpoints& saved_;
-  std::mutex mutex_;  // For the rest. It is never held across a call.
-  std::condition_variable has_ended_;
+  std::atomic<bool> is_under_way_ = false;
+  std::atomic<bool> has_failure_ = false;
+  std::mutex mutex_;     // For the rest. It is never held across a call.
   std::list<Put> puts_;  // The first is under way.
   std::multiset<Place> places_;
   std::optional<Failed> failed_;
-  uint64_t failed_life_ = 0;
+  std::optional<uint64_t> refused_life_;  // If failed_ says only that this life was over.
 };
 
 }  // namespace holdfast::core

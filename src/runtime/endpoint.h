@@ -27,6 +27,7 @@ class Endpoint {
   // Serves the job on the calling thread until `ready()` or `timeout`, and returns ready().
   // `ready` is evaluated under the lock that `done` callbacks run under.
   virtual bool drive(const std::function<bool()>& ready, Duration timeout) = 0;
+  virtual bool abandon_own_wait() { return false; }  // As in Loop.
   // Sends what is queued, ends the thread and closes the sockets; so does the destructor. Pending
   // writes end kUnknown; other pending calls, and all later ones, end kClosed.
   virtual void shutdown() = 0;

@@ -33,6 +33,7 @@ class LoopEndpoint : public Interface {
   bool drive(const std::function<bool()>& ready, Duration timeout) override {
     return loop().drive(ready, timeout);
   }
+  bool abandon_own_wait() override { return loop().abandon_own_wait(); }
   void shutdown() override {
     if (!forked()) loop_->shutdown();
   }

@@ -187,13 +187,32 @@ SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
   }
 }
 
-bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last) {
-  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
-    if (entry.is_partial || !is_saved_by(entry, plan.lineage.launch)) return false;
+std::string why_unsaved(const SaveState& state, bool has_closed) {
+  constexpr std::string_view kClosed = "the job has closed, but without its last snapshot";
+  const LastSave& last = state.last;
+  if (state.series.empty()) return {};
+  if (last.stage == LastSave::Stage::kSettled) {
+    return last.failure.empty() ? "" : fmt::format("{}: {}", kClosed, last.failure);
+  }
+  // The rank that had this view may have been cut off, or the council may have died.
+  const auto is_last = [&](const SeriesEntry& entry) {
+    if (entry.is_partial || !is_saved_by(entry, state.launch)) return false;
     const uint64_t sealed_in = entry.origin->sealed_in;
-    return sealed_in > own_view.value ||
+    return sealed_in > state.epoch.value ||
            (last.stage != LastSave::Stage::kOwed && sealed_in == last.sealed_in.value);
-  });
+  };
+  try {
+    if (std::ranges::any_of(list_series(state.series), is_last)) return {};
+  } catch (const std::runtime_error& error) {
+    return fmt::format("the job has ended, and may lack its last snapshot: {}", error.what());
+  }
+  if (has_closed) {
+    return fmt::format("{}: most of the council's ranks had died, so it could not be saved",
+                       kClosed);
+  }
+  return fmt::format(
+      "the job no longer answers, and its last snapshot is not in {:?}; see `holdfast events`",
+      state.series);
 }
 
 bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor) {

@@ -14,9 +14,9 @@ namespace holdfast::core {
 SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
                               const SaveHooks& hooks = {});
 
-// Whether the series has the job's last snapshot, for one who has not seen the closing view.
-// `own_view` is the latest that it has seen, and `last` is from that.
-bool has_last_snapshot(const SavePlan& plan, Epoch own_view, const LastSave& last);
+// For a job that has ended, of which `state` is the latest news. Empty only if that or the series
+// proves its last snapshot whole, or if it owes none.
+std::string why_unsaved(const SaveState& state, bool has_closed);
 
 // Whether the store that saved `entry` began with what `ancestor` holds, at any remove.
 bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor);

@@ -89,7 +89,18 @@ struct LastSave {
   Stage stage = Stage::kOwed;
   Epoch sealed_in;
   std::string failure;
+  bool operator==(const LastSave&) const = default;
   HOLDFAST_FIELDS(stage, sealed_in, failure)
+};
+
+// How far a job had come with its last snapshot, in one view.
+struct SaveState {
+  std::string series;  // Empty if the job does not save itself.
+  uint64_t launch = 0;
+  Epoch epoch;
+  LastSave last;
+  bool operator==(const SaveState&) const = default;
+  HOLDFAST_FIELDS(series, launch, epoch, last)
 };
 
 // A rank has saved the job as it was sealed in that view, or says why it cannot.

@@ -210,7 +210,7 @@ TEST(QueuedPuts, AreSavedOrReportedOnce) {
     model.queue.work();
     const bool is_saved = model.report() == Status::kOk;
     EXPECT_EQ(ModelProcess(job, 2).latest(), is_saved ? 1 : 0);
-    EXPECT_FALSE(model.queue.is_pending());
+    EXPECT_FALSE(model.queue.is_under_way() || model.queue.has_failure());
     EXPECT_LT(job.time, Time(std::chrono::seconds(40)));
   });
 }
@@ -231,6 +231,7 @@ TEST(QueuedPuts, StayInTheLifeInWhichTheyWereStarted) {
     model.process.before_call = nullptr;
     restart();
     EXPECT_EQ(other.put(1, 2, {2}), Status::kOk);
+    model.queue.excuse_earlier_lives();  // As each put of a handle does.
     EXPECT_EQ(model.put(1, 0, {2}), Status::kOk);
     EXPECT_THAT(other.lives_in(1), IsEmpty());
     EXPECT_EQ(model.report(), Status::kOk);
@@ -246,12 +247,12 @@ TEST(QueuedPuts, HoldCopiesOfOneStepOnly) {
   model.resume(1);
   for (const int part : {0, 1}) model.start(1, part, {1});
   EXPECT_EQ(model.workers, 1);
-  EXPECT_TRUE(model.queue.wait_for_turn({1, 2}, {}));
-  EXPECT_FALSE(model.queue.wait_for_turn({1, 1}, {}));
-  EXPECT_FALSE(model.queue.wait_for_turn({2, 2}, {}));
+  EXPECT_TRUE(model.queue.is_turn_of({1, 2}));
+  EXPECT_FALSE(model.queue.is_turn_of({1, 1}));
+  EXPECT_FALSE(model.queue.is_turn_of({2, 2}));
   job.room = 0;
   model.queue.work();
-  EXPECT_TRUE(model.queue.wait_for_turn({2, 2}, {}));
+  EXPECT_TRUE(model.queue.is_turn_of({2, 2}));
   EXPECT_EQ(model.report(), Status::kFull);
 }
 

@@ -5,6 +5,7 @@
 
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "wire/view_image.h"
 
@@ -352,7 +353,14 @@ bool Supervisor::run_round() {
   look_for_stranded_ranks(evidence);
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
-  const std::vector<std::string> lines = dispatch(roster_, evidence);
+  std::vector<std::string> lines = dispatch(roster_, evidence);
+  if (roster_.exit_code == 0U && evidence.store.launch != 0) {
+    const std::optional<core::JobRecord> job = core::Directory(board_.job_directory()).read_job();
+    if (std::string unsaved = job ? why_unsaved(*job, job->secret) : ""; !unsaved.empty()) {
+      lines.push_back(std::move(unsaved));
+      roster_.exit_code = 1;
+    }
+  }
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
   const JobNotes notes(board_.job_directory());

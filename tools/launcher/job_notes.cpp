@@ -24,7 +24,6 @@ constexpr std::string_view kUnsettled = "unsettled";
 constexpr std::string_view kStranded = "stranded";
 constexpr std::string_view kHeldUp = "held-up";
 constexpr std::string_view kStop = "stop";
-constexpr std::string_view kSaved = "saved";
 
 struct DrainNote {
   fs::path path;
@@ -254,12 +253,5 @@ bool JobNotes::ask_servers_to_stop() const {
   if (!path.empty()) write_file(path, "");
   return !path.empty();
 }
-
-void JobNotes::note_saved(uint64_t launch) const {
-  if (!exists_afresh(note(kStop, launch))) return;
-  const std::ofstream file(note(kSaved, launch), std::ios::app);
-}
-
-bool JobNotes::is_noted_saved(uint64_t launch) const { return exists_afresh(note(kSaved, launch)); }
 
 }  // namespace holdfast::tools

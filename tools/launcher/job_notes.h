@@ -61,10 +61,6 @@ class JobNotes {
   // False if no job has started.
   [[nodiscard]] bool ask_servers_to_stop() const;
   [[nodiscard]] std::filesystem::path stop_note() const;  // Empty if no job has started.
-  // A server has seen that launch close with its last snapshot. Noted only if a stop was asked for,
-  // and a failure to write is ignored.
-  void note_saved(uint64_t launch) const;
-  [[nodiscard]] bool is_noted_saved(uint64_t launch) const;
 
  private:
   [[nodiscard]] std::optional<core::JobRecord> own_job() const;

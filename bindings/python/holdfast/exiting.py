@@ -1,4 +1,4 @@
-"""What a rank needs in order to serve on after its program has ended."""
+"""How the program has ended, and what a store needs in order to end after it."""
 
 from __future__ import annotations
 
@@ -9,15 +9,49 @@ import os
 import signal
 import sys
 import threading
-import traceback
 from collections.abc import Callable
-from multiprocessing import active_children
+from multiprocessing import active_children, parent_process
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
+from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import Any
 
-from .errors import Error
+from ._native import will_fail_at_exit
+
+
+def is_failure(error: BaseException | None) -> bool:
+    return error is not None and not (isinstance(error, SystemExit) and not error.code)
+
+
+def fatal_error() -> BaseException | None:
+    """The exception that is ending the program. One that was handled, or inherited, is not that."""
+    _, error, trace = sys.exc_info()
+    if trace and trace.tb_frame.f_globals.get("__name__") == BaseProcess.__module__:
+        return error  # It has come out of a child's `run`.
+    trace = getattr(sys, "last_traceback", None)
+    if trace and trace.tb_frame.f_back is None and not hasattr(sys, "ps1"):
+        return getattr(sys, "last_value", None)  # It has come out of the outermost frame.
+    return exit_watch.failure
+
+
+def pass_failure_to_exit() -> None:
+    """The library changes the status in C's exit, which a child of multiprocessing may skip."""
+    if will_fail_at_exit() and parent_process() is not None:
+        Finalize(None, _fail_child, exitpriority=-sys.maxsize)  # After all others.
+
+
+def _fail_child() -> None:
+    if is_failure(fatal_error()):
+        return  # It has a status of its own.
+    main = threading.main_thread()
+    if threading.current_thread() is main and main.is_alive():
+        sys.exit(1)
+    # Python ignores a sys.exit by now.
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        sys.stdout.flush()
+        sys.stderr.flush()
+    os._exit(1)
 
 
 class Closer(threading.Thread):
@@ -38,13 +72,9 @@ class Closer(threading.Thread):
             threading.main_thread().join()
         while threads := working_threads():
             threads[0].join()
-        try:
-            self._close()
-        except Error:
-            traceback.print_exc()
-            sys.stdout.flush()
-            sys.stderr.flush()
-            os._exit(1)  # The process would do so next, with 0.
+        self._close()
+        if will_fail_at_exit() and parent_process() is not None:
+            _fail_child()
 
 
 def working_threads() -> list[threading.Thread]:

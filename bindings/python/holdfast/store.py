@@ -6,7 +6,7 @@ import json
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from functools import partial
 from multiprocessing import parent_process
 from multiprocessing.util import Finalize
@@ -19,7 +19,16 @@ from .arrays import Array, Stat, dense, described, read_array, stat_of, whole_nu
 from .calls import ADD, ERASE, ERASE_IF, GET, GET_INTO, PUT, PUT_IF, SETTLE, WAIT, Buffer, Call, Key
 from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
-from .exiting import Closer, exit_watch, outlive_handled_signals, working_children, working_threads
+from .exiting import (
+    Closer,
+    exit_watch,
+    fatal_error,
+    is_failure,
+    outlive_handled_signals,
+    pass_failure_to_exit,
+    working_children,
+    working_threads,
+)
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 from .log import Log
 from .paths import Path, encoded
@@ -50,6 +59,7 @@ class Store:
         self._capsule = store.capsule()
         self.rank = store.rank()
         self.size = store.size()
+        self._has_verdict = False  # The program has had it from close.
         # Unlike atexit, these also run in a process that multiprocessing started.
         if parent is not None:
             self._ending = Finalize(self, store.close, (None,))
@@ -270,18 +280,25 @@ class Store:
 
     def close(self, timeout: float | None = None) -> None:
         """Serves until every rank that is up has called close. On Timeout, it is leaving."""
-        self._store.close(timeout)
+        try:
+            self._store.close(timeout)
+        except Error as error:
+            self._has_verdict = type(error) is Error
+            raise
         self._ending.cancel()
 
     def leave(self) -> None:
         """Hands this rank's copies over and stops, without waiting for the others to finish."""
-        self._store.leave(False)
-        self._ending.cancel()
+        self._leave(after_error=False)
 
     def leave_after_error(self) -> None:
         """Leaves, but after 5 s only waits until it holds no range's last copy."""
-        self._store.leave(True)
+        self._leave(after_error=True)
+
+    def _leave(self, after_error: bool) -> None:
+        self._store.leave(after_error)
         self._ending.cancel()
+        pass_failure_to_exit()
 
     def __enter__(self) -> Store:
         return self
@@ -292,16 +309,19 @@ class Store:
         error: BaseException | None,
         trace: TracebackType | None,
     ) -> None:
-        # After an error the other ranks may be waiting for this one, so closing could hang.
-        if error is None or (isinstance(error, SystemExit) and not error.code):
-            self.close()
-        else:
+        # After an error the other ranks may be waiting for this one, so closing could hang. A
+        # generator cannot tell why its caller has stopped.
+        if isinstance(error, GeneratorExit):
+            self.leave()
+        elif is_failure(error):
             self.leave_after_error()
+        elif not self._has_verdict:
+            self.close()
 
     def _at_exit(self) -> None:
         """A rank that forgets to close must not take its share of the data along."""
-        error = sys.exc_info()[1] or getattr(sys, "last_value", None) or exit_watch.failure
-        has_ended_well = error is None or (isinstance(error, SystemExit) and not error.code)
+        error = fatal_error()
+        has_ended_well = not is_failure(error)
         # Python waits for the children next. Those that are ranks wait for this one to close.
         ranks, workers = working_children() if has_ended_well and self.rank >= 0 else ([], [])
         # Only an interpreter that is shutting down goes on to C's exit, which knows the status of a
@@ -317,12 +337,17 @@ class Store:
         # workers may be guests, and a manager ends only in a finalizer that is yet to run.
         has_threads = has_ended_well and is_child and bool(working_threads())
         if has_threads or workers:
-            closer = Closer(self.close, workers, awaits_main=has_threads and not ranks)
+            closer = Closer(
+                self._store.close_implicitly, workers, awaits_main=has_threads and not ranks
+            )
             closer.start()
             if not has_threads:
                 Finalize(None, closer.join, exitpriority=-1)
-            return
-        _end_or_fail(partial(self.__exit__, None, error, None))
+        elif has_ended_well:
+            self._store.close_implicitly()
+            pass_failure_to_exit()
+        else:
+            self.leave_after_error()
 
     def __repr__(self) -> str:
         return f"<holdfast.Store, rank {self.rank} of {self.size}>"
@@ -332,19 +357,9 @@ def _end_guest(guest: weakref.ref[Store], native: _native.Store) -> None:
     """Runs at exit, or once nothing refers to the guest or to its handles."""
     if (store := guest()) is not None:
         store._at_exit()
-    elif parent_process() is None:
+    else:
         native.close_implicitly()
-    else:  # A child of multiprocessing may never reach C's exit.
-        _end_or_fail(partial(native.close, None))
-
-
-def _end_or_fail(end: Callable[[], None]) -> None:
-    try:
-        end()
-    except Error:
-        # multiprocessing only prints a finalizer's error. This one runs after all others.
-        Finalize(None, sys.exit, (1,), exitpriority=-sys.maxsize)
-        raise
+        pass_failure_to_exit()
 
 
 def _gets(keys: Iterable[Key]) -> Iterable[Call]:

@@ -1,0 +1,166 @@
+// Every way in which a store ends.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "api/failure.h"
+#include "api/process_exit.h"
+#include "api/session.h"
+#include "directory/directory.h"
+#include "peer/peer.h"
+#include "snapshot/series.h"
+
+namespace holdfast::core {
+
+using namespace std::chrono_literals;
+
+void Session::close(Duration timeout, Told told) {
+  if (forked()) return;
+  // In an exit handler it must not wait for the other ranks, as they may be waiting for this one.
+  const bool closes = !stopped_ && leaving_at_exit() == Leaving::kNo;
+  if (closes) {
+    close_with_others(timeout);  // If this throws, the verdict is left to the next way out.
+  } else {
+    hand_over(Leaving::kInGoodOrder, /*interruptible=*/false);
+  }
+  give_verdict(told);
+  if (!closes || !autosaver_ || has_job_ended()) return;
+  throw Failure(HOLDFAST_CLOSED,
+                "this rank was drained or replaced, so the job goes on without it, and has yet "
+                "to save its last snapshot");
+}
+
+void Session::leave(Leaving how, bool interruptible) {
+  if (forked()) return;
+  hand_over(how, interruptible);
+  print_verdict();
+}
+
+void Session::leave_at_exit(Leaving how) {
+  const ReserveAccess access(Need::kVital);
+  way_out_.ask_to_leave(how);
+  while (!way_out_.wait_for(kSlice)) continue;
+  try {
+    if (has_job_ended()) endpoint_->shutdown();  // This puts the job's end on record.
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the verdict is still owed.
+  }
+  print_verdict();
+}
+
+void Session::close_with_others(Duration timeout) {
+  const auto deadline = Clock::now() + timeout;
+  const bool gave_up_before = way_out_.is_leaving();
+  const auto left = [&] { return std::max(time_until(deadline), Duration(1)); };
+  if (autosaver_) autosaver_->expect_end();
+  absl::Cleanup leaves_unless_closed = [&] {
+    closing_ = true;
+    way_out_.ask_to_leave(Leaving::kInGoodOrder);
+  };
+  // Background puts make the user's calls, which closing would refuse.
+  if (!gave_up_before &&
+      !block(timeout, [&](Duration slice) { return before_close_.wait_for(slice); })) {
+    throw Failure(HOLDFAST_TIMEOUT,
+                  "background puts did not end in time, and are given up, as this process is "
+                  "leaving; give close a longer timeout");
+  }
+  closing_ = true;
+  const bool asks = !gave_up_before && finish_work(left());
+  if (asks) {
+    client_.give_up_seat();
+    way_out_.ask_to_close(left());
+  }
+  if ((asks || gave_up_before) && stop_when_let_go(left(), /*interruptible=*/true)) {
+    return std::move(leaves_unless_closed).Cancel();
+  }
+  throw Failure(HOLDFAST_TIMEOUT,
+                gave_up_before ? "this rank is still handing its copies over; wait for longer"
+                : autosaver_   ? "not every rank called close in time, or the last snapshot is not "
+                                 "yet whole, so this one is leaving; give close a longer timeout"
+                               : "not every rank called close in time, so this one is leaving; "
+                                 "give close a longer timeout");
+}
+
+bool Session::finish_work(Duration timeout) const {
+  return block(timeout, [&](Duration slice) {
+    if (work_ > 0) std::this_thread::sleep_for(std::min<Duration>(slice, 5ms));
+    return work_ == 0;
+  });
+}
+
+void Session::hand_over(Leaving how, bool interruptible) {
+  if (autosaver_ && !stopped_) autosaver_->expect_end();
+  const Leaving way = std::max(how, leaving_at_exit());
+  const bool may_work_on = !stopped_ && way == Leaving::kInGoodOrder;
+  {
+    const absl::Cleanup leaves_even_if_interrupted = [&] {
+      closing_ = true;
+      way_out_.ask_to_leave(way);
+    };
+    const auto has_put_all = [&](Duration slice) {
+      return !may_work_on || closing_ || before_close_.wait_for(slice);
+    };
+    while (!(interruptible ? block(1h, has_put_all) : has_put_all(kSlice))) continue;
+  }
+  while (!stop_when_let_go(1h, interruptible)) continue;
+  try {
+    if (may_work_on && note_left_) note_left_();
+  } catch (const std::bad_alloc&) {
+    return;  // The rank has left all the same, and a destructor may be calling.
+  }
+}
+
+bool Session::stop_when_let_go(Duration timeout, bool interruptible) {
+  const auto deadline = Clock::now() + timeout;
+  const auto is_let_go = [&](Duration slice) { return way_out_.wait_for(slice); };
+  if (!(interruptible ? block(timeout, is_let_go) : is_let_go(kSlice))) return false;
+  const std::scoped_lock lock(mutex_);
+  if (stopped_.exchange(true)) return true;
+  if (local_ != nullptr) local_->stop_within(time_until(deadline));
+  endpoint_->shutdown();
+  if (writer_) writer_->stop();
+  if (autosaver_) autosaver_->stop();
+  caretaker_.reset();
+  for (const Job& job : jobs_) job.result.wait();
+  jobs_.clear();
+  return true;
+}
+
+// A put's failure is told once. That of the last snapshot is also told to every later close, whose
+// OK would mean that the job is saved.
+void Session::give_verdict(Told told) {
+  const ReserveAccess access(Need::kVital);
+  std::string unsaved = last_save_failure(/*repeats=*/told == Told::kCaller);
+  std::vector<std::string> failures = before_close_.take_failures();
+  if (!unsaved.empty()) failures.insert(failures.begin(), std::move(unsaved));
+  if (failures.empty()) return;
+  const std::string all = fmt::format("{}", fmt::join(failures, "; also, "));
+  // An exit handler has no good way to change the status itself.
+  if (told == Told::kNobody || is_exiting()) fail_at_exit(all.c_str());
+  if (told == Told::kCaller) throw Failure(HOLDFAST_FAILED, all);
+}
+
+void Session::print_verdict() noexcept {
+  try {
+    give_verdict(Told::kNobody);
+  } catch (const std::exception&) {
+    fail_at_exit(result_of_exception().message);
+  }
+}
+
+std::string Session::last_save_failure(bool repeats) {
+  if (!autosaver_ || !has_job_ended()) return {};
+  const std::scoped_lock lock(verdict_mutex_);
+  if (last_save_failure_) return repeats ? *last_save_failure_ : "";
+  SaveState state;
+  local_->inspect([&](const Peer& peer) { state = save_state_of(peer.view()); });
+  return last_save_failure_.emplace(why_unsaved(state, /*has_closed=*/true));
+}
+
+bool Session::has_job_ended() const {
+  bool has_ended = false;
+  if (local_ != nullptr) local_->inspect([&](const Peer& peer) { has_ended = peer.job_ended(); });
+  return has_ended;
+}
+
+}  // namespace holdfast::core
