@@ -126,6 +126,7 @@ class Session {
   void close_with_others(Duration timeout);
   void hand_over(Leaving how, bool interruptible);
   bool stop_when_let_go(Duration timeout, bool interruptible);
+  void give_claims_back(Duration timeout, bool interruptible);
   void give_verdict(Told told);
   std::string last_save_failure(bool repeats);
   [[nodiscard]] bool has_job_ended() const;

@@ -15,6 +15,14 @@ namespace holdfast::core {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+Duration patience_for(Leaving how) {
+  return how == Leaving::kAfterError ? kCallDeadline : SessionClient::kPatienceOfTasks;
+}
+
+}  // namespace
+
 void Session::close(Duration timeout, Told told) {
   if (forked()) return;
   // In an exit handler it must not wait for the other ranks, as they may be waiting for this one.
@@ -39,6 +47,7 @@ void Session::leave(Leaving how, bool interruptible) {
 
 void Session::leave_at_exit(Leaving how) {
   const ReserveAccess access(Need::kVital);
+  give_claims_back(patience_for(how), /*interruptible=*/false);
   way_out_.ask_to_leave(how);
   while (!way_out_.wait_for(kSlice)) continue;
   try {
@@ -66,6 +75,7 @@ void Session::close_with_others(Duration timeout) {
   }
   closing_ = true;
   const bool asks = !gave_up_before && finish_work(left());
+  give_claims_back(left(), /*interruptible=*/true);
   if (asks) {
     client_.give_up_seat();
     way_out_.ask_to_close(left());
@@ -102,12 +112,31 @@ void Session::hand_over(Leaving how, bool interruptible) {
     };
     while (!(interruptible ? block(1h, has_put_all) : has_put_all(kSlice))) continue;
   }
+  give_claims_back(patience_for(way), interruptible);
   while (!stop_when_let_go(1h, interruptible)) continue;
   try {
     if (may_work_on && note_left_) note_left_();
   } catch (const std::bad_alloc&) {
     return;  // The rank has left all the same, and a destructor may be calling.
   }
+}
+
+// Those that cannot be given back are left to their leases, as after a crash.
+void Session::give_claims_back(Duration timeout, bool interruptible) {
+  if (stopped_ || client_.held_claims().empty()) return;
+  const auto deadline = Clock::now() + std::min(timeout, SessionClient::kPatienceOfTasks);
+  do {
+    try {
+      SessionClient own(*this, SessionClient::Caller::kTask);
+      own.hurry_from(std::min(deadline, Clock::now() + kCallDeadline));
+      return client_.held_claims().give_back(own);
+    } catch (const CallFailed& failed) {
+      if (!ran_out_of_time(failed.outcome)) return;
+    } catch (const std::exception&) {
+      return;
+    }
+    if (interruptible && is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);
+  } while (Clock::now() < deadline);
 }
 
 bool Session::stop_when_let_go(Duration timeout, bool interruptible) {

@@ -13,6 +13,7 @@
 #include "recipes/call_mutex.h"
 #include "recipes/crew.h"
 #include "recipes/finish_turns.h"
+#include "recipes/held_claims.h"
 #include "recipes/recent_heads.h"
 #include "recipes/unfinished_uploads.h"
 #include "recipes/unsettled_writes.h"
@@ -125,6 +126,7 @@ class Client {
     return key_mutexes_[UnsettledWrites::hash_of(key) % key_mutexes_.size()];
   }
   UntoldAppends& untold_appends() { return untold_appends_; }
+  HeldClaims& held_claims() { return held_claims_; }
   UntoldClaims& untold_claims() { return untold_claims_; }
   RecentHeads& recent_heads() { return recent_heads_; }
   FinishTurns& finish_turns() { return finish_turns_; }
@@ -151,6 +153,7 @@ class Client {
   UnfinishedUploads unfinished_uploads_;
   UnsettledWrites unsettled_;
   UntoldAppends untold_appends_;
+  HeldClaims held_claims_;
   UntoldClaims untold_claims_;
   FinishTurns finish_turns_;
   RecentHeads recent_heads_;

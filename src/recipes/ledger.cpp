@@ -275,7 +275,9 @@ std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_liste
   next.slots[place] = {TaskSlot::Stage::kClaimed, claim.id, takeovers_.claimant(), lease_ms_};
   try {
     if (is_listed && !takeovers_.second_tries().enter(claim.id, lease_ms_)) return std::nullopt;
+    if (!self_.is_rank) client_.held_claims().add(claim.id, page_.key());
     if (!page_.replace(std::move(next))) {
+      client_.held_claims().remove(claim.id);
       SecondTries::leave(client_, claim.id);
       return std::nullopt;
     }
@@ -354,6 +356,7 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
     // The page cannot tell, once the ledger is retired.
     const bool has_won =
         client_.has_happened(record.fate) || store_result(claim, result, record, has_tried);
+    client_.held_claims().remove(claim.id);
     record.fate = {};
     record.is_untold = false;
     return has_won;

@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
 #include <barrier>
@@ -376,6 +377,17 @@ TEST(OneJob, TheRecordListsSuspendedHoldersUntilTheyAreGone) {
     EXPECT_TRUE(lists_far_after({.dead = {far}})) << size;
     EXPECT_FALSE(lists_far_after({.exited = {far}})) << size;
   }
+}
+
+TEST(OneJob, AJobStartsOverTheFinishedRecordOfTheLastRelease) {
+  const TestJob job(1);
+  std::filesystem::create_directory(job.dir());
+  std::ofstream(Directory(job.dir()).job_path()) << absl::HexStringToBytes(
+      "686f6c646661737420320a652a44919741b8390ee9f7be2cf11a0373762cf3abead330f1b08c2c5c4f003ca03dda"
+      "09af02766d010000000000000000000000ffff7f0000019bb802010001010000002430353661656135322d636330"
+      "342d346334382d623039312d31643661303266386131623200");
+  EXPECT_TRUE(Directory(job.dir()).read_job().value().finished);
+  EXPECT_NO_THROW(job.start(0).get());
 }
 
 TEST(OneJob, NoJobStartsOverAWholeRecordOfAnotherVersion) {

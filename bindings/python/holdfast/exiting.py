@@ -13,7 +13,7 @@ from collections.abc import Callable
 from multiprocessing import active_children, parent_process
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
-from multiprocessing.util import Finalize
+from multiprocessing.util import Finalize, is_exiting
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +39,14 @@ def pass_failure_to_exit() -> None:
     """The library changes the status in C's exit, which a child of multiprocessing may skip."""
     if will_fail_at_exit() and parent_process() is not None:
         Finalize(None, _fail_child, exitpriority=-sys.maxsize)  # After all others.
+        end_late_if_need_be(lambda: None)
+
+
+def end_late_if_need_be(end: Callable[[], None]) -> None:
+    """For a thread that outlasts a child's `run`: a finalizer that it adds may never be called."""
+    is_late = is_exiting() and threading.current_thread() is not threading.main_thread()
+    if is_late and parent_process() is not None:
+        Closer(end, [], awaits_main=True).start()
 
 
 def _fail_child() -> None:

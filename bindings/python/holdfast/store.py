@@ -21,6 +21,7 @@ from .ensemble import Checkpoints, Ledger
 from .errors import Error, InvalidArgument
 from .exiting import (
     Closer,
+    end_late_if_need_be,
     exit_watch,
     fatal_error,
     is_failure,
@@ -68,6 +69,8 @@ class Store:
             exit_watch.start_with_mpi()  # See _at_exit.
         else:
             self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
+        if parent is None:
+            end_late_if_need_be(store.close_implicitly)
 
     def confined(self, prefix: Key = "", *, read_only: bool = False) -> Store:
         """Another handle, which puts `prefix` before every key and name, and may refuse writes.

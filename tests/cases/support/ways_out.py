@@ -129,7 +129,8 @@ def main():
     if way.endswith("drop"): work()
     if way.endswith("leave"): work().leave()
     if way.endswith("break"): next(steps())
-    if way.endswith("thread"): threading.Thread(target=lambda: work().leave()).start()
+    if way.endswith("thread"): threading.Timer(0.2, lambda: work().leave()).start()
+    if way.endswith("late"): threading.Timer(0.2, lambda: globals().update(kept=work())).start()
     if way.endswith("with"):
         with contextlib.suppress(holdfast.Closed), work(): pass
     if way.endswith("raise"):
@@ -150,6 +151,7 @@ WAYS = {
     " close_at_exit signal",
     "cpp": "destructor static static_and_other_thread hasty_throw",
     "f90": "return close leave",
-    "py": "return drop leave break with hasty_raise child_return child_drop child_leave child_thread",
+    "py": "return drop leave break with hasty_raise child_return child_drop child_leave"
+    " child_thread child_late",
 }
 SOURCES = {"c": C, "cpp": CPP, "f90": FORTRAN}
