@@ -4,13 +4,9 @@ The job was only paused, as by `scontrol suspend` or a cut of the watcher's own 
 The watcher is gone from then on, so whatever reads its lines hears of no later trouble.
 
 Promise: docs/command.md, "`--watch` repeats that until the job ends" (docs/command.md).
-Cause (read): cli/guest.cpp, fetch_view, turns one Unavailable into an error, and read_unless_ended
-in cli/status.cpp lets it through.
 The case pauses all ranks for 5 s. The control pauses only one.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2042.
 
 import subprocess
 import time

@@ -7,13 +7,8 @@ wait, and docs/checkpoints.md has an exit with 0 wait for background puts or mak
 docs/api.md says only that a `with` block leaves after an exception, and `leave` is promised to wait
 too.
 
-Cause (read): `Store.__exit__` (bindings/python/holdfast/store.py) excuses only `SystemExit(0)`. It takes
-the `GeneratorExit` by which Python ends a generator for a failure, and calls `leave_after_error`.
-
 With --control the generator runs to its end, at the same step. Needs NumPy.
 """
-
-# Expected to fail: bug 2023.
 
 import subprocess
 import sys

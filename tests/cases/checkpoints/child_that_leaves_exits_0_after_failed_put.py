@@ -4,16 +4,9 @@ parent takes the step for saved.
 Promise: checkpoints.h, and docs/checkpoints.md: "`leave` and an exit with 0 wait for them too, and
 a failure makes the exit code 1." It is the rest of bug 1430.
 
-Cause (read): `Session::finish_background_puts` (src/api/session.cpp) hands the failure to
-`fail_at_exit` (src/api/process_exit.cpp), which changes the code only from one of C's exit handlers.
-A child that was forked ends by `os._exit`, and runs none. `Store.leave`
-(bindings/python/holdfast/store.py) also cancels the finalizer that would have called `sys.exit(1)`.
-
 The put fails because another handle has resumed. With --control the child calls `close` instead, or
 only returns, and exits with 1. Needs NumPy.
 """
-
-# Expected to fail: bug 2026.
 
 import multiprocessing
 import os

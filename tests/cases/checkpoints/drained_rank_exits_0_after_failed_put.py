@@ -5,15 +5,9 @@ Promise: checkpoints.h and docs/checkpoints.md: "`leave` and an exit with 0 wait
 failure makes the exit code 1." Also __init__.py: a close that fails at exit, or in the destructor,
 exits with 1.
 
-Cause (read): for such a rank `Session::close` (src/api/session.cpp) throws CLOSED before it calls
-`before_close_.report_failure()`. `holdfast_close_implicitly` (src/api/c_store.cpp) acts only on
-FAILED, and `Session::finish_background_puts` then skips a session that is closing.
-
 One model is in Python and one in C++; both end without `close`. With --control the job saves no
 snapshots, and both exit with 1. Needs g++ and NumPy.
 """
-
-# Expected to fail: bug 2025.
 
 import subprocess
 import sys

@@ -8,14 +8,10 @@ which is the one exception in holdfast.h.
 
 Promise: checkpoints.h, "So do ... an exit with 0; they print a failure to stderr, and the process
 then exits with 1".
-Cause (read): src/api/process_exit.cpp, finish_all_puts, returns without a word while the thread is
-inside a call. abandon_interrupted_call clears that only for ranks, and only for some of their waits.
 The other ranks are paused for a second, so that the put is surely under way. In the control the
 signal comes in sleep(). A put that is lost with a message or another exit code is no fault.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2027.
 
 import subprocess
 import time

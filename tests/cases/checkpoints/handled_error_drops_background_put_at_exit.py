@@ -7,14 +7,8 @@ Promise: checkpoints.h and docs/checkpoints.md: "`leave` and an exit with 0 wait
 failure makes the exit code 1." Also __init__.py: Python's exit closes, unless the program ends in
 an error.
 
-Cause (read): `Store._at_exit` (bindings/python/holdfast/store.py) takes `sys.exc_info()` or
-`sys.last_value` for the program's end. A forked child inherits the exception that its parent is
-handling. So it calls `leave_after_error`, which neither waits for background puts nor reports them.
-
 With --control the child is forked after the `except` block, and the session has no error. Needs NumPy.
 """
-
-# Expected to fail: bug 2024.
 
 import multiprocessing
 import os

@@ -4,14 +4,9 @@ The rank hands its copies over as at any exit, but the last step of its checkpoi
 
 Promise: checkpoints.h; docs/checkpoints.md, "`leave` and an exit with 0 wait for them too, and a
 failure makes the exit code 1"; the manual, by which quick_exit leaves.
-Cause (read): src/api/process_exit.cpp. finish_puts_at_exit registers only with on_exit, and
-hand_over_quickly takes every quick_exit for an error, which waits for no put. A guest has no
-quick_exit handler at all.
 The control calls exit(0). A put that is lost with a message or another exit code is no fault.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2028.
 
 import subprocess
 

@@ -7,13 +7,9 @@ ended `Full` before the close, is not saved.
 Promise: checkpoints.h, the error comes from the next put, the wait, "or else holdfast_close, as
 FAILED", and "holdfast_free and an exit with 0 ... print a failure to stderr, and the process then
 exits with 1".
-Cause (read): Session::close in src/api/session.cpp asks before_close_ for a failure only if the job
-has closed, and finish_background_puts returns at once when closing_ is set.
 The control frees the store with no close. Any word of the put, or another exit code, is no fault.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2029.
 
 import subprocess
 

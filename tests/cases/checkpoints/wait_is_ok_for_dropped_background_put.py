@@ -5,14 +5,9 @@ Promise: checkpoints.h, docs/checkpoints.md ("A failure is raised by `wait()`, t
 `close`") and checkpoints.h ("OK once the handle's background puts have stored their parts"). The
 header says that a resume does not wait, but not that it cancels the report.
 
-Cause (read): `PutQueue::take_failure` (src/recipes/checkpoint_queue.cpp) forgets the failure of any
-life that the handle has left, whatever the failure was, and `holdfast_checkpoints_wait` then gives OK.
-
 Two puts are tried. One is still under way when the handle resumes, and is dropped by that. The other
 has long ended `Full`. With --control the handle waits before it resumes. Needs NumPy.
 """
-
-# Expected to fail: bug 2039.
 
 from job import CONTROL, run
 

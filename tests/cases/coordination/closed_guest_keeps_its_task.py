@@ -3,14 +3,9 @@ other process's loop over the ledger waits for ever.
 
 Promise: ensemble.h and docs/ensembles.md; ensemble.h ("A guest's tasks are taken over only after
 their lease, or its close").
-Cause (read): Crew::has_stopped in src/recipes/crew.cpp is never true of a guest, so Takeovers::judge
-waits for the lease. A guest's close (SessionClient::give_up_seat) only tells its gateway not to
-count a crash, and gives no task back.
 With --control the owner that closes is a rank.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2036.
 
 from job import CONTROL, run
 

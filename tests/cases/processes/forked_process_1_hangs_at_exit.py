@@ -4,15 +4,11 @@ The rank is its container's first process, and runs a step in a sandbox: unshare
 fork. The child makes no call, and ends with exit(0). It never goes, so the rank waits for ever.
 
 Promise: holdfast.h and the manual (a forked child has no part in its parent's store).
-Cause (read; the control shows that the number decides): Session::forked in src/api/session.cpp compares
-getpid() with the parent's. The child takes the store for its own, and at exit waits for a rank's thread
-that it does not have. fork_depth() in src/runtime/descriptor.cpp counts forks, and is right.
 With --control the child stays in the rank's namespace, and so has another number.
 Needs: root and unshare.
 """
 
 # Needs: root.
-# Expected to fail: bug 2037.
 
 from job import CONTROL, opened, run
 

@@ -7,13 +7,9 @@ exits with 0. The job never closed and saved no last snapshot, so `run ... && ne
 Promise: docs/command.md, "Killed ranks count only if none finished": a drained rank has not
 finished (the manual: its calls end Closed, and `launch` restarts it). Also docs/snapshots.md, by
 which 0 means saved.
-Cause (shown by the control): ExitCode::note in cli/run.cpp sets any_finished_ for any exit with 0, and
-never asks whether the job closed. `launch` has Dispatcher::is_done for this.
 Control: no drain. `run` then exits with 137.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2021.
 
 import os
 import signal

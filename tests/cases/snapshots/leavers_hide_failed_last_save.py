@@ -8,14 +8,9 @@ and a Python program by store.leave().
 Promise: docs/snapshots.md (a failed last snapshot is reported, and fails the ranks); holdfast.h
 says that a leaver "serves on, as in holdfast_close". The same was fixed for implicit closes
 (tests/cases/snapshots/implicit_close_hides_failed_last_save.py), and for `serve` when it leaves.
-Cause (shown by the control): only Session::close and cli/serve.cpp call check_last_snapshot.
-Session::leave in src/api/session.cpp and hand_over_all in src/api/process_exit.cpp do not, and the
-launchers go by exit codes alone.
 Control: the same fault, but the programs call close. They fail.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2018.
 
 import os
 

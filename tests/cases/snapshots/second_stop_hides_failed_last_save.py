@@ -5,14 +5,9 @@ or an operator who mends the disk and tries again, is then told that all is well
 was closed by SIGTERM before `--stop` ran. The next job starts from the older snapshot.
 
 Promise: docs/command.md, "`serve --stop` ... closes the job, and fails if its last snapshot does".
-Cause (read, and the two runs agree): stop_servers in cli/serve.cpp learns the job's plan only from a
-live view. For a finished job `before` is null, and check_last_snapshot returns at `if (!view ...)`.
-The job's record does not say whether the last save failed.
 Control: the file system stays, so the last snapshot is saved.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2020.
 
 import os
 

@@ -6,13 +6,9 @@ interrupted and exits with 1, so a launcher reports a job as failed that has sav
 
 Promise: docs/command.md, "`serve --stop`, or SIGTERM to all ranks, closes the job, and fails if its
 last snapshot does".
-Cause (read): the two `return exit_code_of(store.close())` in the loop of serve() in cli/serve.cpp leave
-`gives_up` as it was for `open`, so any signal interrupts that close, and exit_code_of throws.
 Control: no SIGTERM.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2041.
 
 import slow_disk
 from saving import CONTROL, HOLDFAST, main, until

@@ -4,16 +4,11 @@ The snapshots' file system goes away, so the last save fails for 20 s and every 
 `--stop` waits all that time, and then succeeds if its host is not that of the job's record.
 
 Promise: docs/command.md, "`serve --stop` ... closes the job, and fails if its last snapshot does".
-Cause (shown by the control): await_last_snapshot in cli/serve.cpp looks every 100 ms, and so nearly
-always misses the view with the failure. check_last_snapshot then cannot open the series, and returns
-at `record.host != core::host_name()` ("This host may lack that file system") without asking the
-servers' note, as it does on the job's own host.
 Control: the same fault, but `--stop` runs under the job's own host name, and fails.
 Needs: root, for a host name of its own.
 """
 
 # Needs: root.
-# Expected to fail: bug 2019.
 
 import os
 
