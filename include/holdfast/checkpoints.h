@@ -103,7 +103,8 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_put_file(holdfast_checkpoints*
  * nothing but give its error; so does holdfast_checkpoints_wait, or else holdfast_close, as FAILED.
  * Close waits for them, also if the handle is freed. So do holdfast_leave, holdfast_free and an
  * exit with 0; they print a failure to stderr, and the process then exits with 1. An end after an
- * error, or a resume in a new life, does not wait. */
+ * error, or a resume in a new life, does not wait, and the puts that it cuts off have failed. Only
+ * if the handle has resumed and put again is the CONFLICT of its earlier life not reported. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_start_put(holdfast_checkpoints* checkpoints,
                                                             int64_t step, int64_t part,
                                                             const struct holdfast_array* array);

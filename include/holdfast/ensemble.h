@@ -114,7 +114,8 @@ typedef struct holdfast_claim {
  * down, restarted or closed, and any task that it has neither finished nor renewed for `lease`
  * seconds.
  *
- * A guest's tasks are taken over only after their lease, or its close. After `holdfast recover
+ * A guest's tasks are taken over only after their lease, or once it closes, leaves or exits. After
+ * `holdfast recover
  * --reset-lost`, tasks whose record or result is gone are handed out and finished once more. If the
  * reset took the ledger's own key, and the job was restored at another size or from the first
  * release with ledgers, its calls may end LOST: give it a new name. */

@@ -149,7 +149,11 @@ HOLDFAST_API holdfast_result holdfast_open_snapshot(const char* path, holdfast_s
  * for 30 s, and a job without a council may need `holdfast recover` first (docs/recovery.md).
  * Collective, like MPI_Finalize, except for a guest. New calls end with HOLDFAST_CLOSED at once,
  * and so does holdfast_wait; other calls under way finish first. After a timeout or an interruption
- * the rank begins to leave, and another close waits for that. Closing a closed store does nothing.
+ * the rank begins to leave, and another close waits for that. Closing a closed store does nothing,
+ * but is FAILED again if the job lacks its last snapshot.
+ *
+ * However a store ends, a failure of that snapshot or of a background put that no call has returned
+ * goes to stderr, and an exit with 0 becomes one with 1. So does one that an exit handler is told.
  */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
