@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "api/boundary.h"
+#include "api/last_thread.h"
 #include "api/open_stores.h"
 #include "base/thread_slot.h"
 
@@ -152,6 +153,7 @@ bool exits_with_unknown_status() {
 }  // namespace
 
 void end_stores_at_exit() {
+  exit_after_programs_last_thread();
   calls_since_open = 0;
   if (has_opened.exchange(true)) return;
   pthread_atfork(nullptr, nullptr, [] { has_untold_failure = false; });

@@ -2,6 +2,7 @@
 
 #include <link.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cfenv>
 #include <chrono>
@@ -35,6 +36,8 @@ size_t thread_local_bytes() {
   return total;
 }
 
+std::atomic<size_t> running_threads = 0;
+
 struct Launch {
   const char* name;
   std::function<void()> body;
@@ -48,7 +51,9 @@ void* run_launch(void* argument) noexcept {
   share_heaps_if_short();
   while (!prepare_to_throw()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   const ReserveAccess access(Need::kOptional);
+  ++running_threads;
   launch->body();
+  --running_threads;
   return nullptr;
 }
 
@@ -56,6 +61,8 @@ void* run_launch(void* argument) noexcept {
 
 Thread::Thread(const char* name, std::function<void()> body, Need need) {
   static const size_t stack_bytes = kStackBytes + thread_local_bytes();
+  [[maybe_unused]] static const int watches_forks =
+      pthread_atfork(nullptr, nullptr, [] { running_threads = 0; });
   const SignalsBlocked blocked;
   auto launch = std::make_unique<Launch>(Launch{name, std::move(body)});
   pthread_attr_t attributes;
@@ -84,6 +91,8 @@ Thread& Thread::operator=(Thread&& other) noexcept {
 void Thread::join() {
   if (const auto handle = std::exchange(handle_, {})) pthread_join(*handle, nullptr);
 }
+
+size_t Thread::running() { return running_threads; }
 
 void Thread::detach() {
   if (const auto handle = std::exchange(handle_, {})) pthread_detach(*handle);

@@ -25,6 +25,8 @@ class Thread {
   void join();
   void detach();
 
+  static size_t running();  // Of this process. None counts before or after its body.
+
  private:
   std::optional<pthread_t> handle_;
 };
