@@ -196,6 +196,23 @@ int stand_in(const Arguments& arguments, const std::string& life) {
   return is_saved ? 0 : tools::kExitLeaveNotSaved;
 }
 
+// Gives an exit code if the rank is out of the job instead.
+std::optional<int> serve_until_stopped(Store& store, const std::string& dir,
+                                       absl::FunctionRef<bool()> is_signalled) {
+  const std::filesystem::path note = tools::JobNotes(dir).stop_note();
+  for (Clock::time_point next_look; !is_signalled(); std::this_thread::sleep_for(100ms)) {
+    if (const std::optional<int> code = exit_code_if_out(store)) return code;
+    if (is_told_to_stop(store)) break;
+    if (Clock::now() < next_look) continue;
+    next_look = Clock::now() + store.size() * kPollPerRank;
+    // Opening the directory gets past an NFS client's memory of a name that was missing.
+    std::error_code ignored;
+    const std::filesystem::directory_iterator afresh(dir, ignored);
+    if (exists(note, ignored)) break;
+  }
+  return std::nullopt;
+}
+
 int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
@@ -214,7 +231,6 @@ int serve(const Arguments& arguments) {
   Result(holdfast_open(&raw, &opened)).check();
   Store store(opened);
 
-  const std::filesystem::path note = tools::JobNotes(arguments.dir).stop_note();
   std::optional<Clock::time_point> signalled_at;
   const auto is_signalled = [&] {
     if (!signalled_at && interrupts.take() != 0) {
@@ -223,19 +239,10 @@ int serve(const Arguments& arguments) {
     }
     return signalled_at.has_value();
   };
-  for (Clock::time_point next_look; !is_signalled(); std::this_thread::sleep_for(100ms)) {
-    if (const std::optional<int> code = exit_code_if_out(store)) {
-      if (code != 0) tools::say("holdfast: the job has replaced rank {}\n", store.rank());
-      store.leave();
-      return *code;
-    }
-    if (is_told_to_stop(store)) break;
-    if (Clock::now() < next_look) continue;
-    next_look = Clock::now() + store.size() * kPollPerRank;
-    // Opening the directory gets past an NFS client's memory of a name that was missing.
-    std::error_code ignored;
-    const std::filesystem::directory_iterator afresh(arguments.dir, ignored);
-    if (exists(note, ignored)) break;
+  if (const std::optional<int> code = serve_until_stopped(store, arguments.dir, is_signalled)) {
+    if (code != 0) tools::say("holdfast: the job has replaced rank {}\n", store.rank());
+    store.leave();
+    return *code;
   }
   // The first signal means the same whether it comes before a stop or during one.
   gives_up = [&] {

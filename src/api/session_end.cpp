@@ -30,6 +30,7 @@ void Session::close(Duration timeout, Told told) {
   if (closes) {
     close_with_others(timeout);  // If this throws, the verdict is left to the next way out.
   } else {
+    client_.give_up_seat();
     hand_over(Leaving::kInGoodOrder, /*interruptible=*/false);
   }
   give_verdict(told);

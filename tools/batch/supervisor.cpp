@@ -89,6 +89,17 @@ std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Ros
   return moved;
 }
 
+// Ranks on lost nodes do not count, so their exit codes alone do not prove that the job is saved.
+void demand_last_snapshot(const std::string& directory, Roster& roster,
+                          std::vector<std::string>& lines) {
+  if (roster.exit_code != 0U) return;
+  const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
+  std::string unsaved = job ? why_unsaved(*job, job->secret) : "";
+  if (unsaved.empty()) return;
+  lines.push_back(std::move(unsaved));
+  roster.exit_code = 1;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster)
@@ -354,13 +365,7 @@ bool Supervisor::run_round() {
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);
-  if (roster_.exit_code == 0U && evidence.store.launch != 0) {
-    const std::optional<core::JobRecord> job = core::Directory(board_.job_directory()).read_job();
-    if (std::string unsaved = job ? why_unsaved(*job, job->secret) : ""; !unsaved.empty()) {
-      lines.push_back(std::move(unsaved));
-      roster_.exit_code = 1;
-    }
-  }
+  if (evidence.store.launch != 0) demand_last_snapshot(board_.job_directory(), roster_, lines);
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
   const JobNotes notes(board_.job_directory());
