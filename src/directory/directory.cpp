@@ -50,6 +50,34 @@ std::optional<Record> unseal(std::string_view bytes) {
   return value ? decode_value<Record>(*value) : std::nullopt;
 }
 
+// A directory may still have the record of a job that an earlier release ran there.
+struct EarlierContact {
+  Rank rank;
+  Address address;
+  bool up = false;
+  Incarnation incarnation;
+  HOLDFAST_FIELDS(rank, address, up, incarnation)
+};
+struct EarlierRecord {
+  Secret secret{};
+  std::string host;
+  std::vector<EarlierContact> contacts;
+  bool finished = false;
+  std::optional<JobIdentity> identity;
+  std::vector<Secret> finished_before;
+  HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before)
+};
+
+std::optional<JobRecord> from_earlier_release(const Value& sealed) {
+  const std::optional<EarlierRecord> old = decode_value<EarlierRecord>(sealed);
+  if (!old) return std::nullopt;
+  JobRecord job{old->secret, old->host, {}, old->finished, old->identity, old->finished_before};
+  for (const EarlierContact& each : old->contacts) {
+    job.contacts.push_back({each.rank, each.address, each.up, each.incarnation});
+  }
+  return job;
+}
+
 // Files are opened outside the lock on descriptors, so that a stalled file system never holds up a
 // fork or a socket.
 Descriptor adopt_opened(int opened) {
@@ -175,8 +203,7 @@ std::optional<Meeting> Directory::read_meeting(Names names) const {
 std::optional<JobRecord> Directory::read_job() const {
   const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
   std::optional<JobRecord> job = sealed ? decode_value<JobRecord>(*sealed) : std::nullopt;
-  // A directory may still have the record of a release that wrote all but the last two fields.
-  if (sealed && !job) job = decode<JobRecord>(std::string(sealed->bytes()).append(2, '\0'));
+  if (sealed && !job) job = from_earlier_release(*sealed);
   if (job || !sealed) return job;
   throw StartError(
       fmt::format("{:?} is of another version of Holdfast, whose job may still be running; if it "
