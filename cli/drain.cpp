@@ -101,8 +101,8 @@ size_t ranges_left(const core::Drain& drain, const core::View& view) {
 bool may_need_fragments(core::Endpoint& job, const core::Drain& drain, const core::ViewPtr& view) {
   const auto is_gone = [&](core::Member who) { return view->is_gone(who); };
   if (!view->codes_blocks() || std::ranges::all_of(drain.members, is_gone)) return false;
-  const core::BlockStats blocks = core::blocks_in(core::read_job(job, view));
-  return blocks.unsafe + blocks.uncounted > 0;
+  const core::Safety safety = core::read_safety(job, view);
+  return !safety.are_blocks_counted() || safety.blocks().unsafe + safety.blocks().uncounted > 0;
 }
 
 bool is_done(const core::Drain& drain, const core::View& view) {

@@ -138,38 +138,69 @@ std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
 
 struct BlockReport {
   core::BlockStats left;
+  bool is_counted = true;
   uint64_t erased = 0;
 };
 
-// Waits until the primaries have counted their blocks, and erases the lost ones if told to. Each is
-// erased by its version, so one that has been written again stays.
+// Each is erased by its version, so one that has been written again stays.
+uint64_t erase_lost(core::Endpoint& job, const core::BlockStats& blocks) {
+  std::vector<core::Call> erases;
+  erases.reserve(blocks.lost_keys.size());
+  for (const auto& [key, version] : blocks.lost_keys) {
+    erases.push_back({.op = core::Op::kEraseIf, .key = key, .argument = version});
+  }
+  std::vector<core::Outcome> outcomes(erases.size());
+  job.run(erases, outcomes);
+  return std::ranges::count(outcomes, core::Status::kOk, &core::Outcome::status);
+}
+
+// Whether the primaries will soon know more, with no help from the user. A block that is out of
+// reach though no rank can return is in the middle of a rewrite.
+bool is_count_pending(const BlockReport& report, const core::View& view) {
+  const auto is_gone = [&](Rank rank) { return view.is_gone(view.member(rank)); };
+  const core::Outage outage = core::outage_of(view);
+  return report.left.uncounted > 0 || (!report.is_counted && outage.unavailable == outage.lost) ||
+         (report.left.out_of_reach > 0 && report.left.lost == 0 &&
+          std::ranges::all_of(view.suspended(), is_gone));
+}
+
+// Waits until the primaries have counted their blocks, and erases the lost ones if told to.
 BlockReport settle_blocks(core::Endpoint& job, core::ViewPtr view, const Arguments& arguments) {
   BlockReport report;
   auto last_progress = std::chrono::steady_clock::now();
   for (; view->codes_blocks() && !view->closing(); view = fetch_view(job, view)) {
-    report.left = core::blocks_in(core::read_job(job, view));
-    std::vector<core::Call> erases;
-    for (const auto& [key, version] : report.left.lost_keys) {
-      if (arguments.reset_lost)
-        erases.push_back({.op = core::Op::kEraseIf, .key = key, .argument = version});
-    }
+    const core::Safety safety = core::read_safety(job, view);
+    report.left = safety.blocks();
+    report.is_counted = safety.are_blocks_counted() && report.left.uncounted == 0;
+    const bool erases = arguments.reset_lost && report.left.lost > 0;
     const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - last_progress;
-    if ((erases.empty() && report.left.uncounted == 0) || waited.count() >= arguments.timeout)
-      break;
-    std::vector<core::Outcome> outcomes(erases.size());
-    job.run(erases, outcomes);
-    const auto erased = std::ranges::count(outcomes, core::Status::kOk, &core::Outcome::status);
-    report.erased += erased;
-    if (erased > 0) {
+    if ((!erases && !is_count_pending(report, *view)) || waited.count() >= arguments.timeout) {
+      return report;
+    }
+    if (const uint64_t erased = erases ? erase_lost(job, report.left) : 0; erased > 0) {
+      report.erased += erased;
       last_progress = std::chrono::steady_clock::now();
     } else {
       std::this_thread::sleep_for(poll_pause(*view));
     }
   }
+  report.is_counted = true;  // A job that closes has nothing left to count.
   return report;
 }
 
-void check_blocks(const core::BlockStats& blocks) {
+// Checkpoints and ledgers look for missing values after each reset that a view shows. Blocks that
+// were lost after they had looked may have been erased since, so they must look again.
+void announce_erasures(core::Endpoint& job, core::Recovery recovery) {
+  recovery.dead.clear();
+  const core::Status status =
+      job.run({.op = core::Op::kRecover, .value = core::encode_value(recovery)}).status;
+  if (status == core::Status::kOk || status == core::Status::kClosed) return;
+  throw std::runtime_error(
+      "lost blocks were erased, but the job did not confirm the end of the reset; run this again");
+}
+
+void check_blocks(const Arguments& arguments, const BlockReport& report) {
+  const core::BlockStats& blocks = report.left;
   if (blocks.out_of_reach > 0) {
     throw std::runtime_error(fmt::format(
         "{} blocks need fragments of ranks that are down but may return; if those that `holdfast "
@@ -181,6 +212,12 @@ void check_blocks(const core::BlockStats& blocks) {
         "the recovery took effect, but {} blocks are lost; restart from a snapshot, or add "
         "--reset-lost to carry on without those",
         blocks.lost));
+  }
+  if (!report.is_counted) {
+    throw std::runtime_error(fmt::format(
+        "the recovery took effect, but not all blocks have been counted after {} s, so some may be "
+        "lost; run this again",
+        arguments.timeout));
   }
 }
 
@@ -300,8 +337,9 @@ int recover(const Arguments& arguments) {
   const core::ViewPtr after = await_ranges(*job, before, arguments.timeout);
   const BlockReport blocks = settle_blocks(*job, after, arguments);
   report(arguments, recovery, *before, *after, blocks);
+  if (blocks.erased > 0) announce_erasures(*job, recovery);
   check_all_serve(arguments, *after);
-  check_blocks(blocks.left);
+  check_blocks(arguments, blocks);
   return 0;
 }
 

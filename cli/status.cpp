@@ -83,8 +83,8 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
   }
 }
 
-int exit_code_of(const tools::HealthReport& health) {
-  if (health["ranges"]["unavailable"] != 0) return kExitKeysUnusable;
+int exit_code_of(const core::Reading& now, const tools::HealthReport& health) {
+  if (!core::safety_in(now).is_usable()) return kExitKeysUnusable;
   const tools::HealthReport& snapshots = health["snapshots"];
   return snapshots["failing"] == true || snapshots["overdue"] == true ? kExitNotSaved : 0;
 }
@@ -107,7 +107,7 @@ int status(const Arguments& arguments) {
     }
     const tools::HealthReport health = core::assess(earlier, *now);
     print(arguments, health, earlier, *now);
-    exit_code = exit_code_of(health);
+    exit_code = exit_code_of(*now, health);
     earlier = std::move(*now);
   } while (arguments.watch);
   return exit_code;

@@ -1,6 +1,7 @@
 #include "policy/health.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -12,7 +13,7 @@ namespace {
 
 // The hardware to name to `recover`: ranks that are silent, and ranks that refuse connections and
 // hold last copies. A whole domain or node is named if none of its ranks answers.
-HealthReport silent_hardware(const Reading& now) {
+HealthReport silent_hardware(const Reading& now, const Safety& safety) {
   const Layout& layout = now.view->layout();
   std::vector<bool> node_answers(layout.node_count());
   std::vector<bool> domain_answers(layout.domain_count());
@@ -26,7 +27,7 @@ HealthReport silent_hardware(const Reading& now) {
   std::set<NodeId> lone_nodes;
   std::vector<uint32_t> ranks;
   const std::vector<Rank> doubtful = doubtful_holders(*now.view);
-  const bool lacks_fragments = blocks_in(now).out_of_reach > 0;
+  const bool lacks_fragments = safety.blocks().out_of_reach > 0;
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (now.answered[rank.value]) continue;
     const Member member = now.view->member(rank);
@@ -92,12 +93,12 @@ bool domains_known(const Layout& layout) {
   return !layout.on_one_host();
 }
 
-const char* verdict_on(uint32_t lost, uint32_t unavailable, uint32_t weak) {
-  if (lost > 0) return "lost";
-  return unavailable > 0 ? "unavailable" : weak > 0 ? "degraded" : "safe";
+const char* verdict_on(const Safety& safety) {
+  constexpr std::array kNames{"safe", "degraded", "unavailable", "lost"};
+  return kNames.at(static_cast<size_t>(safety.state()));
 }
 
-void assess_ranges(const Reading& now, HealthReport& health) {
+void assess_ranges(const Reading& now, const Safety& safety, HealthReport& health) {
   const View& view = *now.view;
   const Layout& layout = view.layout();
   std::set<NodeId> nodes_up;
@@ -113,43 +114,25 @@ void assess_ranges(const Reading& now, HealthReport& health) {
   size_t missing = 0;
   size_t fewest_copies = layout.copies();
   size_t fewest_domains = layout.copies();
-  // What was promised at launch: `recover` and moves lower the floor, but not the promise.
-  const Floor promised = full_floor(layout.at_launch());
-  std::set<std::set<NodeId>> replica_sets;
+  std::set<std::vector<NodeId>> replica_sets;
   for (RangeId range; range.value < layout.size(); range = range.next()) {
-    // Only holders that have just answered count: a job with no majority cannot update its view.
-    std::set<NodeId> nodes;
-    std::set<DomainId> domains;
-    bool serves = view.serves_all(range) && !view.restoring();
-    for (const Member holder : view.range(range).holders) {
-      if (view.is_up(holder) && now.answered[holder.rank.value]) {
-        nodes.insert(layout.node_of(holder.rank));
-        domains.insert(layout.domain_of(holder.rank));
-      } else {
-        serves = false;
-      }
-    }
-    // A filler is no copy of the older keys, but every call waits for it.
-    serves &= std::ranges::all_of(view.range(range).fillers, [&](const Filler& filler) {
-      return now.answered[filler.member.rank.value];
-    });
+    Safety::Copies copies = safety.copies_of(range);
     filling += static_cast<uint32_t>(view.is_filling(range));
     lost += view.has_lost_keys(range) ? 1 : 0;
     refusing_values += view.stores_values(range) ? 0 : 1;
-    unavailable += serves ? 0 : 1;
-    short_of_copies += nodes.size() < layout.copies() ? 1 : 0;
-    in_one_domain += domains.size() == 1 && promised.domains > 1 ? 1 : 0;
-    missing += layout.copies() - std::min<size_t>(nodes.size(), layout.copies());
-    fewest_copies = std::min(fewest_copies, nodes.size());
-    fewest_domains = std::min(fewest_domains, domains.size());
-    replica_sets.insert(std::move(nodes));
+    unavailable += copies.serves ? 0 : 1;
+    short_of_copies += copies.is_short ? 1 : 0;
+    in_one_domain += copies.is_in_one_domain ? 1 : 0;
+    missing += layout.copies() - std::min<size_t>(copies.nodes.size(), layout.copies());
+    fewest_copies = std::min(fewest_copies, copies.nodes.size());
+    fewest_domains = std::min(fewest_domains, copies.domains);
+    replica_sets.insert(std::move(copies.nodes));
   }
   const auto node_count = static_cast<uint32_t>(nodes_up.size());
   const uint32_t five_percent = five_percent_of(node_count);
   double chance = 0;
   for (const auto& set : replica_sets) chance += chance_of_hits(node_count, set.size(), set.size());
 
-  health["verdict"] = verdict_on(lost, unavailable, short_of_copies + in_one_domain + filling);
   health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},
                       {"unavailable", unavailable},         {"lost", lost},
                       {"refusing_values", refusing_values}, {"fewest_copies", fewest_copies},
@@ -167,7 +150,8 @@ void assess_ranges(const Reading& now, HealthReport& health) {
 HealthReport assess(const Reading& earlier, const Reading& now) {
   const Layout& layout = now.view->layout();
   const auto& council = now.view->council();
-  HealthReport health{{"verdict", ""}};
+  const Safety safety = safety_in(now);
+  HealthReport health{{"verdict", verdict_on(safety)}};
   health["job"] = {{"ranks", layout.size()},           {"nodes", layout.node_count()},
                    {"domains", layout.domain_count()}, {"copies", layout.copies()},
                    {"view", now.view->epoch().value},  {"closing", now.view->closing()}};
@@ -175,13 +159,13 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   health["job"]["domains_known"] = domains_known(layout);
   health["job"]["on_one_host"] = layout.on_one_host();
   health["ranks"] = assess_ranks(now);
-  health["silent"] = silent_hardware(now);
+  health["silent"] = silent_hardware(now, safety);
   health["council"] = {{"seats", council.size()},
                        {"up", std::ranges::count_if(council, [&](Member member) {
                           return now.view->is_up(member) && now.answered[member.rank.value];
                         })}};
-  assess_ranges(now, health);
-  assess_blocks(now, health);
+  assess_ranges(now, safety, health);
+  assess_blocks(now, safety, health);
   assess_figures(earlier, now, health);
   return health;
 }

@@ -18,8 +18,8 @@ HealthReport assess_nodes(const Reading& earlier, const Reading& now);
 HealthReport assess_keys(const Reading& now, size_t most);
 // The part of `assess` that comes from the ranks' figures and not from the view.
 void assess_figures(const Reading& earlier, const Reading& now, HealthReport& health);
-// Adds the coded blocks, and lowers the verdict and what the job survives to theirs.
-void assess_blocks(const Reading& now, HealthReport& health);
+// Adds the coded blocks, and lowers what the job survives to theirs.
+void assess_blocks(const Reading& now, const Safety& safety, HealthReport& health);
 
 // Sets `name` if `bytes` are UTF-8, else `name`_base64.
 void set_bytes(HealthReport& object, const std::string& name, std::string_view bytes);

@@ -32,7 +32,8 @@ double chance_of_losing_a_block(const Reading& now) {
     uint32_t silent = 0;
     for (const Rank rank : layout.crew_of(range)) {
       const Rank primary = now.view->primary({rank.value}).value_or(Member{rank}).rank;
-      spare = std::min(spare, now.nodes[layout.node_of(primary).value].sum.blocks.fewest_spare);
+      const BlockStats& blocks = now.nodes[layout.node_of(primary).value].sum.blocks;
+      spare = blocks.lost > 0 ? 0 : std::min(spare, blocks.fewest_spare);
       keepers += answers(now.nodes[layout.node_of(rank).value]) ? 1 : 0;
       silent += now.view->is_up(rank) && !now.answered[rank.value] ? 1 : 0;
     }
@@ -45,9 +46,9 @@ double chance_of_losing_a_block(const Reading& now) {
 
 }  // namespace
 
-void assess_blocks(const Reading& now, HealthReport& health) {
+void assess_blocks(const Reading& now, const Safety& safety, HealthReport& health) {
   if (!now.view->codes_blocks()) return;
-  const BlockStats blocks = blocks_in(now);
+  const BlockStats& blocks = safety.blocks();
   health["blocks"] = {{"coded", blocks.coded},
                       {"coded_bytes", blocks.coded_bytes},
                       {"fragments", blocks.fragments},
@@ -56,17 +57,14 @@ void assess_blocks(const Reading& now, HealthReport& health) {
                       {"unsafe", blocks.unsafe},
                       {"unavailable", blocks.out_of_reach},
                       {"lost", blocks.lost}};
-  if (blocks.coded == 0) return;
-  HealthReport& verdict = health["verdict"];
-  if (verdict == "safe" && blocks.unsafe + blocks.uncounted > 0) verdict = "degraded";
-  if (verdict != "lost" && blocks.out_of_reach > 0) verdict = "unavailable";
-  if (blocks.lost > 0) verdict = "lost";
+  const bool is_known = safety.are_blocks_counted() && blocks.uncounted == 0;
+  if (blocks.coded == 0 && is_known) return;
 
   const uint32_t silent = nodes_silent_but_up(now);
-  const uint32_t spare = blocks.uncounted > 0 ? 0 : blocks.fewest_spare;
+  const uint32_t spare = is_known && blocks.lost == 0 ? blocks.fewest_spare : 0;
   HealthReport& survives = health["survives"];
   survives["nodes"] = std::min(survives["nodes"].get<uint32_t>(), spare - std::min(spare, silent));
-  if (blocks.unsafe + blocks.uncounted + blocks.lost + silent > 0) survives["any_domain"] = false;
+  if (!is_known || blocks.unsafe + blocks.lost + silent > 0) survives["any_domain"] = false;
   HealthReport& chance = survives["five_percent_loss_chance"];
   chance = std::min(chance.get<double>() + chance_of_losing_a_block(now), 1.0);
 }

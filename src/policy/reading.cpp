@@ -81,10 +81,14 @@ Reading read_job(Endpoint& job, ViewPtr view) {
   return reading;
 }
 
-BlockStats blocks_in(const Reading& reading) {
+Safety safety_in(const Reading& reading) {
   BlockStats blocks;
   for (const NodeFigures& node : reading.nodes) blocks.add(node.sum.blocks);
-  return blocks;
+  return Safety(*reading.view, reading.answered, std::move(blocks));
+}
+
+Safety read_safety(Endpoint& job, const ViewPtr& view) {
+  return view->codes_blocks() ? safety_in(read_job(job, view)) : Safety(*view);
 }
 
 }  // namespace holdfast::core

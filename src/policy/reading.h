@@ -3,7 +3,7 @@
 #include <chrono>
 #include <vector>
 
-#include "membership/view/view.h"
+#include "membership/view/safety.h"
 #include "runtime/endpoint.h"
 #include "wire/survey.h"
 
@@ -21,6 +21,9 @@ struct Reading {
 // Surveys every rank that is up in `view`.
 Reading read_job(Endpoint& job, ViewPtr view);
 
-BlockStats blocks_in(const Reading& reading);  // Of the whole job.
+// These refer to the view, which must outlast them.
+Safety safety_in(const Reading& reading);
+// Surveys the job only if it codes blocks. Otherwise it believes the view.
+Safety read_safety(Endpoint& job, const ViewPtr& view);
 
 }  // namespace holdfast::core

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kMostSightings = 65536;
 constexpr uint64_t kNewSightingsPerEviction = 16;
-// Of a task's earlier owners that are still up, so many are remembered.
+// At most so many ranks run one task, and so many guests that still may are remembered.
 constexpr size_t kMostLiveTries = 16;
 // A rank that the store cannot spare leaves a task to the others for this long. It is also the time
 // that a silent owner has to turn out dead, as one that is writing a core file does.
@@ -40,6 +40,10 @@ size_t count_apart(const Crew& crew, std::span<const TaskTry> tries,
 size_t count_crashes(const Crew& crew, std::span<const TaskTry> tries) {
   return count_apart(crew, tries, [](const TaskTry& each) { return each.has_crashed; });
 }
+
+// A smaller job does not survive the two crashes that it takes to fail a task, whatever is done
+// here, and yet its tasks must be taken over.
+bool survives_two_crashes(const Crew& crew) { return crew.copies() >= kHoldersToServe; }
 
 }  // namespace
 
@@ -116,6 +120,33 @@ std::vector<TaskTry> Takeovers::review_tries(const Crew& crew, const TaskPage& p
   return tries;
 }
 
+// The other ranks that are up, and may still be running the task.
+std::vector<Member> Takeovers::fellows_in(const Crew& crew, std::span<const TaskTry> tries) const {
+  std::vector<Member> fellows;
+  for (const TaskTry& each : tries) {
+    if (each.owner.is_rank && !is_self(each.owner) && !crew.has_stopped(each.owner)) {
+      fellows.push_back(each.owner.member);
+    }
+  }
+  return fellows;
+}
+
+// No owner has crashed yet, but a slow task may crash all of them in the end.
+Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
+                                                         std::span<const TaskTry> tries) {
+  using enum Verdict::Action;
+  const std::vector<Member> fellows = fellows_in(crew, tries);
+  const auto is_own = [&](const TaskTry& each) { return is_self(each.owner); };
+  if (fellows.empty() || std::ranges::any_of(tries, is_own)) return kTake;
+  if (fellows.size() >= kMostLiveTries) return kLeave;
+  const SecondTries::Risk risk = second_tries_.look(fellows);
+  if (risk.margin == CrashMargin::kEnough) return kTakeListed;
+  // A job that cannot spare two ranks still relieves an owner that hangs, if that risks no data.
+  const bool takes_risk =
+      fellows.size() == 1 && (!risk.may_lose_data || !survives_two_crashes(crew));
+  return takes_risk && !risk.has_company ? kTakeListed : kLeave;
+}
+
 Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const TaskTry> tries,
                                             bool is_put_back, Duration waited) {
   using enum Verdict::Action;
@@ -124,15 +155,19 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   };
   const size_t silences = count_apart(crew, tries, is_silent);
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
-  if (!self_.is_rank || (!has_crashed && !is_put_back && silences == 0)) return kTake;
+  if (!self_.is_rank) return kTake;
+  if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries);
+  const std::vector<Member> fellows = fellows_in(crew, tries);
 
   // A silence never fails a task. But a task may freeze its owners, so each waits four times
   // longer. After a crash, a silence is most likely the next one.
   const bool has_waited = waited >= doubled(kWaitForSpareRank / 4, 2 * silences, Duration::max());
   if (silences + (has_crashed ? 1 : 0) > 1 && !has_waited) return kLeave;
   // A silent rank's copies are replaced only after 30 s, which is too long to wait for every pause.
-  const bool is_one_silence = silences == 1 && !has_crashed && !is_put_back;
-  if (is_one_silence && has_waited) return kTake;
+  const bool is_one_silence = silences == 1 && !has_crashed && !is_put_back && fellows.empty();
+  if (is_one_silence && has_waited) {
+    return survives_two_crashes(crew) && second_tries_.look({}).may_lose_data ? kLeave : kTake;
+  }
 
   // Until the owner is back or restarted, its domain may be going down node by node.
   const bool is_neighbour = std::ranges::any_of(tries, [&](const TaskTry& each) {
@@ -144,11 +179,14 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
     return !is_silent(each) || crew.is_silent_with_neighbours(each.owner);
   });
   if (is_one_silence && is_hardware) return kTake;
-  const CrashMargin margin = second_tries_.look();
+  const SecondTries::Risk risk = second_tries_.look(fellows);
   // Tasks that one process had together are kept apart, as only one of them may be to blame.
   if (defers && second_tries_.has_own()) return kLeave;
-  if (margin == CrashMargin::kEnough) return kTakeListed;
-  if (margin != CrashMargin::kNone || waited < kWaitForSpareRank) return kLeave;
+  if (risk.margin == CrashMargin::kEnough) return kTakeListed;
+  if (risk.margin != CrashMargin::kNone || waited < kWaitForSpareRank) return kLeave;
+  if (risk.may_lose_data && survives_two_crashes(crew)) {
+    return (has_crashed || is_put_back) && !risk.has_company ? kSetAside : kLeave;
+  }
 
   // A job that has no margin after a single failure must take the risk, or that failure would fail
   // innocent tasks. The crash would stop some ranges, but lose no data.
@@ -161,9 +199,8 @@ void Takeovers::add_own_try(const Crew& crew, std::vector<TaskTry>& tries, size_
   TaskTry own{static_cast<uint8_t>(place), claimant()};
   std::erase_if(tries,
                 [&](const TaskTry& each) { return each.owner.fields() == own.owner.fields(); });
-  const auto is_live = [&](const TaskTry& each) {
-    return !each.has_crashed && !crew.is_silent(each.owner);
-  };
+  // Ranks are all remembered, as their number is what limits further tries.
+  const auto is_live = [](const TaskTry& each) { return !each.has_crashed && !each.owner.is_rank; };
   // The oldest stay, as they would be the first to crash.
   if (std::cmp_greater_equal(std::ranges::count_if(tries, is_live), kMostLiveTries)) {
     tries.erase(std::prev(std::find_if(tries.rbegin(), tries.rend(), is_live).base()));

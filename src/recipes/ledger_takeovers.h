@@ -44,6 +44,9 @@ class Takeovers {
   std::vector<TaskTry> review_tries(const Crew& crew, const TaskPage& page, size_t place);
   Verdict::Action weigh(const Crew& crew, std::span<const TaskTry> tries, bool is_put_back,
                         Duration waited);
+  [[nodiscard]] std::vector<Member> fellows_in(const Crew& crew,
+                                               std::span<const TaskTry> tries) const;
+  Verdict::Action weigh_lapsed_lease(const Crew& crew, std::span<const TaskTry> tries);
   void add_own_try(const Crew& crew, std::vector<TaskTry>& tries, size_t place);
 
   Client& client_;

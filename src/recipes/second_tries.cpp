@@ -1,20 +1,26 @@
 #include "recipes/second_tries.h"
 
 #include <algorithm>
+#include <set>
 
+#include "flow/deadlines.h"
+#include "kademlia/codes.h"
 #include "recipes/hidden_keys.h"
+#include "wire/stats.h"
 
 namespace holdfast::core {
 namespace {
 
-// Repair makes new views as it goes, and begins within 30 s of a silence. If it has made none for
-// this long it is stuck, as in a full store.
+// Repair makes new views or rewrites blocks, and begins within 30 s of a silence. If it has done
+// neither for this long it is stuck, as in a full store.
 constexpr Duration kStuckRepair = seconds(60);
 // An entry whose program has dropped the task ends with its lease. A short lease may also run out
 // while the task still runs, so an entry counts for at least this long.
 constexpr uint64_t kShortestListingMs = 60'000;
 // A rank's ranges are among so many that are nearest to it, but for very uneven domains.
 constexpr size_t kNearRanges = 32;
+// A search judges many tasks in a row, which share one count of the blocks.
+constexpr Duration kBlockCountLife = milliseconds(200);
 
 // Those who will hold the range once repair is done, if the silent come back.
 Members future_holders(const View& view, RangeId id) {
@@ -45,6 +51,8 @@ CrashMargin margin_of_range(const View& view, RangeId id, Member self,
     return CrashMargin::kAfterOthers;
   }
   const Members& holders = view.range(id).holders;
+  // A filler or a reserve stands in for a holder that the range lacks.
+  if (view.range(id).counts_on(self) && !contains(holders, self)) return CrashMargin::kAfterRepair;
   const Members rest = holders_but(holders, [&](Member who) {
     return is_at_risk(who) || !view.is_up(who) || view.is_leaving(who.rank);
   });
@@ -68,9 +76,25 @@ CrashMargin margin_of_council(const View& view, Member self, std::span<const Mem
   return up + 1 < view.council().size() ? CrashMargin::kAfterRepair : CrashMargin::kNone;
 }
 
-}  // namespace
+// Every block must be left a fragment to spare, for an unrelated crash. That includes those that
+// are written while the tasks run.
+CrashMargin margin_of_blocks(const View& view, const Safety& safety, Member self,
+                             std::span<const Member> others) {
+  if (!view.codes_blocks()) return CrashMargin::kEnough;
+  const RangeId own{self.rank.value};
+  std::vector<Member> keepers{self};
+  std::ranges::copy_if(others, std::back_inserter(keepers), [&](Member who) {
+    return view.is_up(who) && std::ranges::count(view.layout().crew_of(own), who.rank) > 0;
+  });
+  const bool is_alone = keepers.size() == 1;
+  const auto next =
+      choose_code(view.layout(), own, [&](Rank rank) { return view.takes_roles(rank); });
+  if (!is_alone && next && keepers.size() >= next->code.parity) return CrashMargin::kAfterOthers;
+  if (safety.spare_fragments_without(keepers) > 0) return CrashMargin::kEnough;
+  return is_alone ? CrashMargin::kAfterRepair : CrashMargin::kAfterOthers;
+}
 
-CrashMargin crash_margin(const View& view, Member self, std::span<const Member> others) {
+CrashMargin margin_of_view(const View& view, Member self, std::span<const Member> others) {
   if (!view.is_up(self)) return CrashMargin::kAfterRepair;  // It gets its ranges when it is back.
   CrashMargin margin = margin_of_council(view, self, others);
   for (const RangeId id : view.ranges_of(self)) {
@@ -84,6 +108,8 @@ CrashMargin crash_margin(const View& view, Member self, std::span<const Member> 
   });
   return margin;
 }
+
+}  // namespace
 
 SharedRecord<SecondTries::List> SecondTries::list_of(Client& client) {
   return {client, hidden_key("", "second-tries")};
@@ -105,22 +131,70 @@ void SecondTries::read_running() {
   }
 }
 
-CrashMargin SecondTries::look() {
+// Only the ranges of a rank's crew have fragments on it.
+void SecondTries::count_blocks() {
+  if (client_.now() < blocks_due_) return;
+  const RangeId own{client_.member().value().rank.value};
+  std::set<Member> primaries;
+  ranges_asked_ = 0;
+  client_.inspect_view([&](const View& view) {
+    if (!view.codes_blocks()) return;
+    for (const Rank rank : view.layout().crew_of(own)) {
+      if (const std::optional<Member> primary = view.primary({rank.value})) {
+        primaries.insert(*primary);
+      } else if (!view.is_lost({rank.value})) {
+        ++ranges_asked_;
+      }
+    }
+    for (RangeId range; range.value < view.layout().size(); range = range.next()) {
+      const std::optional<Member> primary = view.primary(range);
+      ranges_asked_ += primary && primaries.contains(*primary) ? 1 : 0;
+    }
+  });
+  std::vector<Call> calls;
+  calls.reserve(primaries.size());
+  for (const Member primary : primaries) {
+    calls.push_back({.op = Op::kStats, .target = primary.rank.value});
+  }
+  blocks_ = {};
+  if (calls.empty()) return;
+  // One that does not answer leaves its ranges uncounted, and fails no claim.
+  const std::unique_ptr<Client::Flight> flight = client_.begin_flight();
+  flight->start(0, std::move(calls));
+  for (size_t left = primaries.size(); left > 0;) {
+    for (const auto& [index, outcome] : flight->collect(kCallDeadline)) {
+      if (const auto stats = decode_value<Stats>(outcome.value)) blocks_.add(stats->blocks);
+      --left;
+    }
+  }
+  blocks_due_ = client_.now() + kBlockCountLife;
+}
+
+SecondTries::Risk SecondTries::look(std::span<const Member> fellows) {
+  count_blocks();
   read_running();
   const Member self = client_.member().value();
-  std::vector<Member> others;
+  std::vector<Member> going{self};
+  going.insert(going.end(), fellows.begin(), fellows.end());
   for (const Entry& entry : running_) {
-    if (entry.owner.member != self) others.push_back(entry.owner.member);
+    if (std::ranges::count(going, entry.owner.member) == 0) going.push_back(entry.owner.member);
   }
+  const std::span<const Member> others = std::span(going).subspan(1);
   const Time now = client_.now();
-  CrashMargin margin = CrashMargin::kAfterRepair;
+  Risk risk{.has_company = others.size() > fellows.size()};
   client_.inspect_view([&](const View& view) {
-    margin = crash_margin(view, self, others);
-    if (std::exchange(epoch_, view.epoch()) != view.epoch()) epoch_seen_ = now;
+    const Safety safety(view, {}, blocks_, ranges_asked_);
+    risk.margin =
+        std::max(margin_of_view(view, self, others), margin_of_blocks(view, safety, self, others));
+    risk.may_lose_data = risk.margin != CrashMargin::kEnough && !safety.can_lose(going);
+    const std::pair repair(view.epoch(), blocks_.unsafe);
+    if (std::exchange(repair_, repair) != repair) repair_moved_ = now;
   });
-  epoch_seen_ = std::min(epoch_seen_, now);
-  const bool is_stuck = margin == CrashMargin::kAfterRepair && now - epoch_seen_ >= kStuckRepair;
-  return is_stuck ? CrashMargin::kNone : margin;
+  repair_moved_ = std::min(repair_moved_, now);
+  if (risk.margin == CrashMargin::kAfterRepair && now - repair_moved_ >= kStuckRepair) {
+    risk.margin = CrashMargin::kNone;
+  }
+  return risk;
 }
 
 bool SecondTries::has_own() const {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "membership/view/safety.h"
 #include "recipes/shared_record.h"
 
 namespace holdfast::core {
@@ -9,14 +10,12 @@ namespace holdfast::core {
 // Whether the store would keep serving if a rank crashed. Later values take precedence.
 enum class CrashMargin : uint8_t {
   kEnough,
-  kNone,         // Some range or the council needs the rank, and waiting will not change that.
+  kNone,  // Some range, block or the council needs the rank, and waiting will not change that.
   kAfterRepair,  // Not until copies or seats have been replaced, or their holders are back.
   kAfterOthers,  // Not while the other ranks may crash too.
 };
 
-CrashMargin crash_margin(const View& view, Member self, std::span<const Member> others);
-
-// The job's list of ranks that run a task whose earlier owner went down, and so may be about to
+// The job's list of ranks that run a task that they have taken over, and so may be about to
 // crash. All ledgers share it. A rank enters only if the store can lose everyone on the list at
 // once. Not thread-safe.
 class SecondTries {
@@ -26,8 +25,15 @@ class SecondTries {
 
   explicit SecondTries(Client& client) : client_(client), list_(list_of(client)) {}
 
-  // Reads the list, and gives the margin for this rank.
-  CrashMargin look();
+  struct Risk {
+    CrashMargin margin = CrashMargin::kAfterRepair;
+    bool may_lose_data = true;  // The crashes might not only stop the store.
+    bool has_company = false;   // Ranks run second tries of other tasks.
+  };
+
+  // Reads the list, and judges a crash of this rank together with those on it, and with the
+  // `fellows` that still run the same task.
+  Risk look(std::span<const Member> fellows);
   // These two go by what `look` has read. `enter` fails if the list has changed since.
   [[nodiscard]] bool has_own() const;
   bool enter(uint64_t claim, uint64_t lease_ms);
@@ -50,14 +56,19 @@ class SecondTries {
 
   static SharedRecord<List> list_of(Client& client);
   void read_running();
+  void count_blocks();
 
   Client& client_;
   SharedRecord<List> list_;
   std::vector<Entry> running_;                                // The entries that still count.
   std::map<std::pair<uint64_t, uint64_t>, Time> first_seen_;  // By claim and renewals.
   uint32_t conflicts_ = 0;                                    // Since this process last entered.
-  Epoch epoch_;
-  Time epoch_seen_ = kNever;
+  // As the primaries of this rank's crew last reported them.
+  BlockStats blocks_;
+  size_t ranges_asked_ = 0;
+  Time blocks_due_ = Time::min();
+  std::pair<Epoch, uint64_t> repair_;  // How far it has come: the view, and the unsafe blocks.
+  Time repair_moved_ = kNever;
 };
 
 }  // namespace holdfast::core

@@ -28,7 +28,7 @@ bool BlockCensus::is_current() const {
 
 Time BlockCensus::next_count_at() const {
   if (!last_ || !is_current()) return rested_at_;
-  if (last_->blocks.unsafe + last_->blocks.lost > 0) return rested_at_ + kRestInTrouble;
+  if (last_->blocks.unsafe + last_->lost.size() > 0) return rested_at_ + kRestInTrouble;
   const bool may_have_changed = last_->committed != replica_.committed() &&
                                 last_->blocks.fewest_spare != BlockStats{}.fewest_spare;
   return may_have_changed ? std::max(rested_at_, first_commit_at_) + kRestAfterWrites : kNever;
@@ -37,8 +37,19 @@ Time BlockCensus::next_count_at() const {
 void BlockCensus::on_commit(const Entry& entry) {
   if (last_ && last_->committed == replica_.committed()) first_commit_at_ = services_.context.now;
   const std::optional<Head> head = head_in(entry.value);
-  if (head && last_) note_spare_rows(*head, last_->blocks);
-  if (head && under_way_) note_spare_rows(*head, under_way_->blocks);
+  for (std::optional<Count>* each : {&last_, &under_way_}) {
+    if (!each->has_value()) continue;
+    Count& count = **each;
+    // A rewrite keeps the key's version, so an erase by a name that outlasted it would succeed.
+    if (!count.lost.empty()) {
+      for_each_key(entry, [&](const std::string& key) { count.lost.erase(key); });
+    }
+    if (head && stripes_.is_lost(*head)) {
+      count.lost[entry.key] = entry.result.version;
+    } else if (head) {
+      note_spare_rows(*head, count.blocks);
+    }
+  }
 }
 
 void BlockCensus::note_spare_rows(const Head& head, BlockStats& blocks) const {
@@ -57,11 +68,13 @@ void BlockCensus::begin() {
 }
 
 void BlockCensus::count(const Head& head, Fingerprint row, Count& count) const {
-  note_spare_rows(head, count.blocks);
-  if (stripes_.is_safe(head)) return;
-  if (stripes_.is_lost(head)) {
-    return count.blocks.add({.lost = 1, .lost_keys = {{std::move(row.key), row.version}}});
+  const bool is_safe = stripes_.is_safe(head);
+  if (!is_safe && stripes_.is_lost(head)) {
+    count.lost[std::move(row.key)] = row.version;
+    return;
   }
+  note_spare_rows(head, count.blocks);
+  if (is_safe) return;
   ++count.blocks.unsafe;
   KeeperNeed need = KeeperNeed::kForSafety;
   if (!stripes_.is_within_reach(head)) {
@@ -139,7 +152,16 @@ void BlockCensus::add_to(BlockStats& stats) const {
   stats.add({.coded = heads.keys().size(),
              .coded_bytes = heads.coded_bytes(),
              .uncounted = is_current() ? 0 : heads.keys().size()});
-  if (last_) stats.add(last_->blocks);
+  if (!last_) return;
+  BlockStats counted = last_->blocks;
+  counted.lost = last_->lost.size();
+  for (const auto& each : last_->lost) {
+    if (counted.lost_keys.size() == BlockStats::kMostLostKeys) break;
+    counted.lost_keys.emplace_back(each);
+  }
+  counted.counted_ranges = lacks_heads() ? 0 : 1;
+  counted.counted_in = last_->epoch;
+  stats.add(counted);
 }
 
 }  // namespace holdfast::core

@@ -34,6 +34,7 @@ class BlockCensus {
     std::map<Member, KeeperNeed> needs;
     StripeName next;
     Sequence committed = 0;
+    std::map<std::string, Version> lost;  // Kept up to date by every commit.
   };
   struct Question {
     NeedQuery query;

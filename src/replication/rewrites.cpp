@@ -42,6 +42,7 @@ Time Rewrites::begin_next() {
     if (const std::optional<Head> head = row->head()) {
       job.gather = services_.coding.gathers.begin(*head, Gather::Purpose::kRewrite, kNever);
       job.hold = stripes_.hold(*head);
+      job.notice = stripes_.note_rewrite(head->name);
     } else {
       write(job, row->value());
     }

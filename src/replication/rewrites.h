@@ -56,6 +56,7 @@ class Rewrites {
     std::shared_ptr<const Gather> gather;
     Stripes::Hold hold;
     std::weak_ptr<const void> write;  // It lasts until the write has committed or been given up.
+    Stripes::Hold notice;
   };
 
   [[nodiscard]] RowSet hopeful_rows(const Head& head);

@@ -28,6 +28,13 @@ Stripes::Hold Stripes::hold(const Head& head) {
   return hold;
 }
 
+Stripes::Hold Stripes::note_rewrite(StripeName name) {
+  Hold hold = std::make_shared<char>();
+  rewritten_ = name;
+  rewrite_ = hold;
+  return hold;
+}
+
 void Stripes::lend(const Head& head) {
   watch(head).lent_until = services_.context.now + kHoldUp + services_.context.slack();
 }
@@ -69,10 +76,19 @@ bool Stripes::is_lost_without(const Head& head, RowSet missing) const {
   return left.size() < head.data_rows;
 }
 
+bool Stripes::is_being_rewritten(StripeName name) const {
+  if (name == rewritten_ && !rewrite_.expired()) return true;
+  if (replica_.committed() >= pipeline_.inherited() || !is_in_table(name)) return false;
+  const std::string& key = replica_.table.heads().keys().at(name);
+  return std::ranges::any_of(
+      replica_.tail(), [&](const Entry& each) { return is_rewrite(each.id) && each.key == key; });
+}
+
 bool Stripes::is_lost(const Head& head) const {
   const auto found = reports_.find(head.name);
   const bool has_reports = found != reports_.end() && found->second.round <= pipeline_.confirmed();
-  return is_lost_without(head, has_reports ? found->second.renounced : RowSet{});
+  return is_lost_without(head, has_reports ? found->second.renounced : RowSet{}) &&
+         !is_being_rewritten(head.name);
 }
 
 void Stripes::on_denied(const Head& head, RowSet rows) {

@@ -27,6 +27,9 @@ class Stripes {
   // The stripe is not dropped while the result lasts. A new one must be held until its head has
   // committed.
   [[nodiscard]] Hold hold(const Head& head);
+  // The block is being rewritten while the result lasts, and may already be whole in this rank's
+  // memory. So it is not lost, whatever becomes of its keepers.
+  [[nodiscard]] Hold note_rewrite(StripeName name);
   // A reader is about to gather it, so it outlasts an overwrite for a moment if there is room.
   void lend(const Head& head);
 
@@ -70,6 +73,7 @@ class Stripes {
   }
   [[nodiscard]] bool has_only_tail();
   [[nodiscard]] bool is_lost_without(const Head& head, RowSet missing) const;
+  [[nodiscard]] bool is_being_rewritten(StripeName name) const;
   void note_listed(Member from, FragmentName name);
   void drop_unneeded(bool lacks_room);
 
@@ -79,6 +83,8 @@ class Stripes {
   Term term_;
   std::map<StripeName, Watched> watched_;
   std::map<StripeName, Reports> reports_;
+  StripeName rewritten_;
+  std::weak_ptr<const void> rewrite_;
   uint64_t undropped_bytes_ = 0;  // Of the blocks replaced since the last review.
   uint64_t denials_ = 0;
   Time review_at_;

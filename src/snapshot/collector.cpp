@@ -44,8 +44,6 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
 }
 
 bool PartCollector::collect() {
-  // A sealed store takes no writes, so the files that are under way will serve the next cut too.
-  const bool is_sealed = view_.last_save.stage != LastSave::Stage::kOwed;
   for (Retrier pace(Duration::max()); !pace.exhausted();) {
     for (size_t first = 0; first < pending_.size(); first += kPollWindow) {
       hooks_.on_step();
@@ -53,7 +51,8 @@ bool PartCollector::collect() {
     }
     if (!pending_.empty() && stall_.exhausted()) review_stall();
     std::erase_if(pending_, [](const Pending& pending) { return pending.is_over; });
-    if (needs_new_cut_ && !is_sealed) {
+    // A sealed store takes no writes, so the files that are under way will serve the next cut too.
+    if (needs_new_cut_ && !is_sealed()) {
       progress_.written.clear();
       return false;
     }
@@ -90,6 +89,16 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   }
   pending.silence.renew();
   const Version cut = cut_.version_of(pending.range);
+  // A new primary's writer finds the cut missing only after its other files. Until then the other
+  // ranges' cuts would hold memory that repair needs, for a snapshot that cannot succeed.
+  const bool may_have_moved =
+      primarys->generation != generation_of(cut) &&
+      std::exchange(pending.generation, primarys->generation) != primarys->generation;
+  if (may_have_moved && !is_sealed() && !pending.stand_in &&
+      primarys->state == PartState::kWriting && cut_.is_lost_by(pending.range)) {
+    needs_new_cut_ = pending.is_over = true;
+    return;
+  }
   std::vector<PartReport> reports{*std::move(primarys)};
   if (pending.stand_in) {
     const Outcome own = pending.stand_in->answer(pending.range, generation_of(cut), staging_);

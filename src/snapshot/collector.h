@@ -39,8 +39,10 @@ class PartCollector {
     uint64_t progress = 0;      // Of both writers.
     bool has_lost_cut = false;  // One of the two has.
     bool is_over = false;       // For this cut.
+    Generation generation;      // The last in which its primary was seen to have the cut.
   };
 
+  [[nodiscard]] bool is_sealed() const { return view_.last_save.stage != LastSave::Stage::kOwed; }
   void poll(std::span<Pending> window);
   void record(Pending& pending, const Outcome& outcome);
   void on_failure(Pending& pending, const std::string& error);

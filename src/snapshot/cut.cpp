@@ -54,6 +54,11 @@ void StoreCut::release(std::span<const RangeId> ranges) {
   if (!calls.empty()) endpoint_.run(calls, outcomes);
 }
 
+bool StoreCut::is_lost_by(RangeId range) {
+  const Call check{.op = Op::kCheckCut, .key = name_, .argument = attempt_, .target = range.value};
+  return endpoint_.run(Call(check)).status == Status::kConflict;
+}
+
 std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());

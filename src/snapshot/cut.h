@@ -24,6 +24,7 @@ class StoreCut {
   void release(std::span<const RangeId> ranges);  // Lets their primaries drop it.
   void forget() { attempt_ = 0; }                 // Every range has been released.
   void take(Duration patience);                   // Throws SnapshotError.
+  [[nodiscard]] bool is_lost_by(RangeId range);   // False if its primary does not answer.
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:

@@ -19,11 +19,15 @@ struct BlockStats {
   uint64_t out_of_reach = 0;  // Those of the unsafe with too few fragments on ranks that are up.
   uint64_t lost = 0;
   std::vector<std::pair<std::string, Version>> lost_keys;  // Some of those.
-  uint32_t fewest_spare = UINT32_MAX;  // Fragments that are up, beyond those that a block needs.
+  // Fragments that are up, beyond those that a block needs. Lost blocks do not count.
+  uint32_t fewest_spare = UINT32_MAX;
   uint64_t fragments = 0;
   uint64_t fragment_bytes = 0;
+  uint32_t counted_ranges =
+      0;             // Those whose primaries have all their heads, and have counted them.
+  Epoch counted_in;  // The oldest view of those counts.
   HOLDFAST_FIELDS(coded, coded_bytes, uncounted, unsafe, out_of_reach, lost, lost_keys,
-                  fewest_spare, fragments, fragment_bytes)
+                  fewest_spare, fragments, fragment_bytes, counted_ranges, counted_in)
 
   void add(const BlockStats& other) {
     using Self = BlockStats;
@@ -32,6 +36,10 @@ struct BlockStats {
           &Self::lost, &Self::fragments, &Self::fragment_bytes}) {
       this->*figure += other.*figure;
     }
+    if (other.counted_ranges > 0 && (counted_ranges == 0 || other.counted_in < counted_in)) {
+      counted_in = other.counted_in;
+    }
+    counted_ranges += other.counted_ranges;
     fewest_spare = std::min(fewest_spare, other.fewest_spare);
     for (const auto& key : other.lost_keys) {
       if (lost_keys.size() < kMostLostKeys) lost_keys.push_back(key);

@@ -7,7 +7,7 @@
 #include "guest/attach.h"
 #include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
-#include "wire/view_image.h"
+#include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
 namespace {
@@ -19,18 +19,6 @@ constexpr core::Duration kUrgentQueryInterval = 5s;
 constexpr core::Duration kEmptyStepInterval = 8s;
 // Without an answer from either the store or Slurm, which is asked twice meanwhile.
 constexpr core::Duration kCutOffAfter = 12s;
-
-void add_health(StoreNews& news, const core::ViewImage& view) {
-  const auto is_up = [&](core::Member who) {
-    const core::RankState& state = view.ranks.at(who.rank.value);
-    return state.incarnation == who.incarnation && state.standing == core::Standing::kUp;
-  };
-  news.is_sound = news.has_all_data = true;
-  for (const core::RangeState& range : view.ranges) {
-    news.is_sound &= range.fillers.empty() && std::ranges::all_of(range.holders, is_up);
-    news.has_all_data &= range.first_among(is_up) == core::kWholeLog;
-  }
-}
 
 void add_standings(StoreNews& news, const core::ViewImage& view) {
   for (uint32_t rank = 0; rank < view.ranks.size(); ++rank) {
@@ -161,6 +149,19 @@ bool Supervisor::is_cut_off_spare(const Slot& slot, const StoreNews& store) {
   return rounds->second >= kRoundsToJudge && rounds->second * orders_.period >= orders_.lost_after;
 }
 
+// A survey costs every rank a message, so it is made only when a decision may rest on it: that to
+// end silent ranks, or to requeue without a snapshot. Otherwise neither is allowed.
+void Supervisor::add_safety(StoreNews& news, const core::ViewImage& image) {
+  const bool has_spares = !roster_.spares.empty() || !roster_.reserves.empty();
+  news.is_sound = true;
+  if (!saves_.is_to_requeue() && (news.silent.empty() || !has_spares)) return;
+  const core::ViewPtr view = core::View::from_image(image, layout_);
+  layout_ = view->shared_layout();
+  const core::Safety safety = core::read_safety(*store_, view);
+  news.is_sound = safety.is_usable();
+  news.has_all_data = safety.can_lose({});
+}
+
 StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
   const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
@@ -173,6 +174,7 @@ StoreNews Supervisor::ask_store() {
   }
   const uint64_t launch = job->launch().value;
   if (launch != roster_.launch) store_.reset();
+  if (std::exchange(layout_launch_, launch) != launch) layout_.reset();
   if (job->finished) {
     return {.has_finished = true,
             .launch = launch,
@@ -192,8 +194,8 @@ StoreNews Supervisor::ask_store() {
   }
   StoreNews news{
       .is_running = !view->closing, .is_loading = !view->restore.shares.empty(), .launch = launch};
-  add_health(news, *view);
   add_standings(news, *view);
+  add_safety(news, *view);
   if (!news.absent.empty()) news.restarted = rejoined(roster_, JobNotes(directory));
   std::vector<core::Member> awaited;
   for (const uint32_t rank : roster_.awaited) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <list>
 
+#include "membership/view/view.h"
 #include "runtime/endpoint.h"
 #include "tools/batch/dispatch.h"
 #include "tools/batch/noticeboard.h"
@@ -36,6 +37,7 @@ class Supervisor {
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
+  void add_safety(StoreNews& news, const core::ViewImage& image);
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
   void follow_slurm();
@@ -52,6 +54,8 @@ class Supervisor {
   std::map<std::string, uint32_t> silent_rounds_;   // By node, once its ranks have been up.
   std::map<std::string, uint32_t> cut_off_rounds_;  // Of the nodes that report that they are.
   std::unique_ptr<core::Endpoint> store_;
+  std::shared_ptr<const core::Layout> layout_;  // Of the store `layout_launch_`.
+  uint64_t layout_launch_ = 0;
   Clock::time_point store_answered_ = Clock::now();
   Clock::time_point slurm_answered_ = Clock::now();
   std::map<uint32_t, uint32_t> rounds_since_failure_;

@@ -46,37 +46,6 @@ bool can_resume(const core::SavePlan& plan) {
   return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
 }
 
-// Whether every range that is not lost serves, and has as many copies, in as many domains, as it
-// can.
-bool is_settled(const core::View& view) {
-  const auto takes_roles = [&](Rank rank) { return view.takes_roles(rank); };
-  for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    if (view.is_lost(range)) continue;
-    const core::Members holders = view.range(range).list();
-    const core::Placement due = view.placement(range, takes_roles);
-    std::set<core::DomainId> held_in;
-    std::set<core::DomainId> due_in;
-    for (const core::Member who : holders) held_in.insert(view.layout().domain_of(who.rank));
-    for (const Rank rank : due) due_in.insert(view.layout().domain_of(rank));
-    if (!view.serves(range) || view.is_filling(range) || holders.size() < due.size() ||
-        held_in.size() < due_in.size()) {
-      return false;
-    }
-  }
-  return true;
-}
-
-size_t ranges_without_copy(const core::View& view, const std::vector<Rank>& dead) {
-  const auto may_run = [&](core::Member who) {
-    return !view.is_gone(who) && !std::ranges::binary_search(dead, who.rank);
-  };
-  size_t count = 0;
-  for (core::RangeId range; range.value < view.layout().size(); range = range.next()) {
-    count += view.range(range).first_among(may_run) != core::kWholeLog ? 1 : 0;
-  }
-  return count;
-}
-
 // What has become of a job's first processes, by the launcher's notes.
 struct Census {
   std::vector<Rank> running;  // Those that have opened the store.
@@ -106,16 +75,16 @@ Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
   return census;
 }
 
-// Whether the running ranks hold nothing, lack a range that went in the same wave of deaths as all
+// Whether the running ranks hold nothing, lack data that went in the same wave of deaths as all
 // their earlier processes, or have copies for which `holdfast recover` could not vouch.
-bool is_beyond_recovery(const core::View& view, const Census& census,
+bool is_beyond_recovery(const core::View& view, const core::Safety& safety, const Census& census,
                         const std::filesystem::path& directory, const core::Secret& secret) {
   std::vector<Rank> all;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) all.push_back(rank);
   std::vector<Rank> dead;
   std::ranges::set_difference(all, census.running, std::back_inserter(dead));
   const bool has_lost_data =
-      ranges_without_copy(view, dead) >= (census.have_all_just_died ? 1 : all.size());
+      census.have_all_just_died ? safety.is_any_lost(dead) : safety.is_all_lost(dead);
   // A restart may have joined, and failed to note that. So the ranks are asked too.
   return (has_lost_data ||
           (census.has_waiters && core::dead_could_have_written(
@@ -123,22 +92,20 @@ bool is_beyond_recovery(const core::View& view, const Census& census,
          core::answering_ranks(secret, view, all) == census.running;
 }
 
-// `view` is null if no rank has answered.
-bool is_dead_store(const core::ViewPtr& view, const Census& census, const JobNotes& notes,
-                   const std::filesystem::path& directory, const core::Secret& secret) {
-  if (!census.have_all_died) return false;
-  if (view) return is_beyond_recovery(*view, census, directory, secret) && can_resume(view->plan());
+// For a store of which no rank answers.
+bool has_no_survivor(const Census& census, const JobNotes& notes,
+                     const std::filesystem::path& directory) {
   return census.running.empty() ||
          (!notes.has_opened(0) && is_gathering(core::Directory(directory)));
 }
 
-// A store that has outlived the loss of a range settles too, once the wave of deaths is seen to
+// A store that has outlived a loss of data settles too, once the wave of deaths is seen to
 // have spared some ranks. Later deaths must not add to it.
-bool has_wave_ended(const core::View& view, const Census& census) {
+bool has_wave_ended(const core::View& view, const core::Safety& safety, const Census& census) {
   const auto is_gone = [&](Rank rank) { return view.is_gone(view.member(rank)); };
   const bool may_take_all =
       census.have_all_just_died || std::ranges::any_of(census.running, is_gone);
-  return (!may_take_all || ranges_without_copy(view, {}) == 0) && is_settled(view);
+  return (!may_take_all || !safety.is_any_lost()) && safety.is_repaired();
 }
 
 void forget_restarts(const JobNotes& notes, const std::set<uint32_t>& unsettled) {
@@ -161,6 +128,7 @@ bool DeadStoreWatch::review(const std::filesystem::path& directory, const Ranks&
 
 bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& ranks) {
   const auto was_stuck_in = std::exchange(stuck_in_, std::nullopt);
+  const std::set<uint32_t> earlier_wave = std::exchange(ended_wave_, {});
   const JobNotes notes(directory);
   const std::set<uint32_t> unsettled = notes.unsettled_ranks();
   const core::Directory files(directory);
@@ -179,9 +147,23 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   if (census.has_waiters && !census.have_all_died) return false;
 
   next_look_ = std::chrono::steady_clock::now() + kLookInterval;
-  const core::ViewPtr view = view_of_job(directory);
-  if (view && has_wave_ended(*view, census)) forget_restarts(notes, unsettled);
-  if (!is_dead_store(view, census, notes, directory, job->secret)) return false;
+  const std::unique_ptr<core::Endpoint> store = try_to_attach(directory);
+  const core::ViewPtr view = view_of_job(store.get());
+  if (view) {
+    const core::Safety safety = core::read_safety(*store, view);
+    if (has_wave_ended(*view, safety, census)) {
+      // What is lost needs no repair, so after a loss one look may fall between two deaths.
+      ended_wave_ = unsettled;
+      if (!safety.is_any_lost() || earlier_wave == unsettled) forget_restarts(notes, unsettled);
+    }
+    if (!census.have_all_died ||
+        !is_beyond_recovery(*view, safety, census, directory, job->secret) ||
+        !can_resume(view->plan())) {
+      return false;
+    }
+  } else if (!census.have_all_died || !has_no_survivor(census, notes, directory)) {
+    return false;
+  }
   // A view that is only behind has moved on by the next look.
   stuck_in_ = {job->launch().value, view ? view->epoch() : core::Epoch{}};
   const bool is_sure = stuck_in_ == was_stuck_in || (census.running.empty() && !view);

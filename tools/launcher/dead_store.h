@@ -37,6 +37,7 @@ class DeadStoreWatch {
 
   std::chrono::steady_clock::time_point next_look_;
   std::optional<std::pair<uint64_t, core::Epoch>> stuck_in_;  // The launch and its view.
+  std::set<uint32_t> ended_wave_;  // The restarted ranks, if the last look found no more dying.
   uint64_t revived_in_ =
       0;  // Ended ranks get one more start in a launch, or they might never stop.
 };

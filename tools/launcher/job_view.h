@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "guest/attach.h"
-#include "membership/view/view.h"
+#include "policy/reading.h"
 #include "wire/codec.h"
 
 namespace holdfast::tools {
@@ -14,14 +14,21 @@ inline core::ViewPtr view_in(const core::Outcome& outcome) {
   return image ? core::View::from_image(*std::move(image)) : nullptr;
 }
 
-// The view of some rank of the job in `directory`. Null if none answers within a second.
-inline core::ViewPtr view_of_job(const std::filesystem::path& directory) {
+// Null if no rank of the job in `directory` answers within a second.
+inline std::unique_ptr<core::Endpoint> try_to_attach(const std::filesystem::path& directory) {
   try {
-    const auto store = core::attach({.dir = directory, .timeout = std::chrono::seconds(1)});
-    return tools::view_in(store->run({.op = core::Op::kView}));
+    return core::attach({.dir = directory, .timeout = std::chrono::seconds(1)});
   } catch (const core::StartError&) {
     return nullptr;
   }
+}
+
+// The view of some rank of the job, or null.
+inline core::ViewPtr view_of_job(core::Endpoint* store) {
+  return store != nullptr ? tools::view_in(store->run({.op = core::Op::kView})) : nullptr;
+}
+inline core::ViewPtr view_of_job(const std::filesystem::path& directory) {
+  return view_of_job(try_to_attach(directory).get());
 }
 
 }  // namespace holdfast::tools

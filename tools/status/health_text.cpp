@@ -105,6 +105,9 @@ std::string headline(const HealthReport& health) {
                        ranges("in_one_domain"));
   }
   if (health["verdict"] == "degraded") {
+    if (health["ranges"]["short_of_copies"] == 0) {
+      return "DEGRADED: the blocks of some ranges have yet to be counted.";
+    }
     return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
                        ranges("short_of_copies"));
   }
