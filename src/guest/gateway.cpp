@@ -28,6 +28,14 @@ bool within_limits(const GuestCall& request) {
          (!request.value || request.value->size >= kLargeValueBytes);
 }
 
+// A process's exit closes its connection, or resets it if an answer was unread. But a guest that
+// has given a silent gateway up also resets whatever arrives later, and its notice may have been
+// lost.
+bool shows_exit(const Connection& ended, Time now) {
+  const bool may_have_moved = ended.was_reset() && now - ended.last_heard() >= kGuestSilence / 2;
+  return !ended.was_cut() && !may_have_moved;
+}
+
 }  // namespace
 
 // A guest whose host has lost power never closes, so one that is silent makes room. One that is at
@@ -69,7 +77,7 @@ void Gateway::adopt(ConnectionPtr connection) {
   const std::weak_ptr weak = guest;
   guest->connection->on.ended = [this, weak](Ending) {
     const ClientPtr ended = weak.lock();
-    if (ended && ended->name != 0 && !ended->connection->was_cut()) {
+    if (ended && ended->name != 0 && shows_exit(*ended->connection, reactor_.now())) {
       vanished_.push_back(ended->name);
     }
     if (vanished_.size() > kMostVanishedGuests) vanished_.pop_front();

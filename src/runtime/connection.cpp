@@ -204,7 +204,9 @@ void Connection::on_deadline() {
   }
 }
 
-void Connection::note_error(int error) { was_cut_ |= error != ECONNRESET && error != EPIPE; }
+void Connection::note_error(int error) {
+  (error == ECONNRESET || error == EPIPE ? was_reset_ : was_cut_) = true;
+}
 
 void Connection::end(Ending ending) {
   if (stage_ == Stage::kClosed) return;

@@ -68,6 +68,7 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] bool is_open() const { return stage_ == Stage::kOpen; }
   // Whether it broke by a timeout or the like, so that the other end may still have it open.
   [[nodiscard]] bool was_cut() const { return was_cut_; }
+  [[nodiscard]] bool was_reset() const { return was_reset_; }
   [[nodiscard]] const Descriptor& socket() const { return socket_; }
   // These two hold once the connection has opened.
   [[nodiscard]] Purpose purpose() const { return purpose_; }
@@ -142,6 +143,7 @@ class Connection final : public Watcher, public Stream {
   bool work_planned_ = false;
   bool given_up_ = false;
   bool was_cut_ = false;
+  bool was_reset_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
   Time last_moved_ = reactor_.now();
