@@ -13,14 +13,15 @@ namespace {
 class LedgerFarm : Observer {
  public:
   LedgerFarm(std::vector<Site> sites, uint64_t seed, uint32_t copies = Job{}.copies)
-      : cluster({.sites = std::move(sites), .copies = copies}, seed) {
+      : LedgerFarm(Job{.sites = std::move(sites), .copies = copies}, seed) {}
+  LedgerFarm(const Job& job, uint64_t seed) : cluster(job, seed) {
     cluster.watch(*this);
     cluster.agenda().run_for(1s);
   }
 
   bool run(int64_t tasks, const std::function<void(Program&, int64_t task)>& run_task) {
     const auto work = [&](Program& self) {
-      Ledger ledger(self, "l", tasks, 1h);
+      Ledger ledger(self, "l", tasks, lease);
       try {
         while (const auto claim = ledger.claim()) {
           run_task(self, claim->task);
@@ -46,6 +47,7 @@ class LedgerFarm : Observer {
   }
 
   Cluster cluster;
+  Duration lease = 1h;
   size_t kills = 0;
   size_t ended_well = 0;
   uint64_t finished = 0;
@@ -74,6 +76,21 @@ TEST(LedgerCrashes, ABadTaskKillsTwoRanksAndStopsNoRange) {
     })) << seed;
     EXPECT_EQ(std::tuple(farm.kills, farm.finished, farm.ended_well), std::tuple(2, 99, 0)) << seed;
     EXPECT_EQ(farm.failed, std::vector{seed * 8});
+    EXPECT_TRUE(farm.has_always_served) << seed;
+  }
+}
+
+TEST(LedgerCrashes, ABadTaskThatOutlastsItsLeaseStopsNoRange) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    const std::array shapes{uniform_sites(5, 1, 1), uniform_sites(8, 1, 2), uniform_sites(8, 2, 2),
+                            uniform_sites(16, 1, 4)};
+    LedgerFarm farm(Job{.sites = shapes[seed % 4], .codes_blocks = seed % 4 == 3}, seed);
+    farm.lease = 100ms;
+    ASSERT_TRUE(farm.run(1, [&](Program& self, int64_t /*task*/) {
+      self.sleep(3s);
+      farm.kill(self.process().rank());
+    })) << seed;
+    EXPECT_EQ(farm.failed, std::vector<uint64_t>{0}) << seed;
     EXPECT_TRUE(farm.has_always_served) << seed;
   }
 }
