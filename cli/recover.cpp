@@ -154,14 +154,17 @@ uint64_t erase_lost(core::Endpoint& job, const core::BlockStats& blocks) {
   return std::ranges::count(outcomes, core::Status::kOk, &core::Outcome::status);
 }
 
-// Whether the primaries will soon know more, with no help from the user. A block that is out of
-// reach though no rank can return is in the middle of a rewrite.
+// If not, a block that is out of reach is in the middle of a rewrite.
+bool may_any_return(const core::View& view) {
+  return std::ranges::any_of(view.suspended(),
+                             [&](Rank rank) { return !view.is_gone(view.member(rank)); });
+}
+
+// Whether the primaries will soon know more, with no help from the user.
 bool is_count_pending(const BlockReport& report, const core::View& view) {
-  const auto is_gone = [&](Rank rank) { return view.is_gone(view.member(rank)); };
   const core::Outage outage = core::outage_of(view);
   return report.left.uncounted > 0 || (!report.is_counted && outage.unavailable == outage.lost) ||
-         (report.left.out_of_reach > 0 && report.left.lost == 0 &&
-          std::ranges::all_of(view.suspended(), is_gone));
+         (report.left.out_of_reach > 0 && report.left.lost == 0 && !may_any_return(view));
 }
 
 // Waits until the primaries have counted their blocks, and erases the lost ones if told to.
@@ -199,9 +202,9 @@ void announce_erasures(core::Endpoint& job, core::Recovery recovery) {
       "lost blocks were erased, but the job did not confirm the end of the reset; run this again");
 }
 
-void check_blocks(const Arguments& arguments, const BlockReport& report) {
+void check_blocks(const Arguments& arguments, const BlockReport& report, const core::View& view) {
   const core::BlockStats& blocks = report.left;
-  if (blocks.out_of_reach > 0) {
+  if (blocks.out_of_reach > 0 && may_any_return(view)) {
     throw std::runtime_error(fmt::format(
         "{} blocks need fragments of ranks that are down but may return; if those that `holdfast "
         "status` lists as silent are gone for good, add them to --dead, and run this again",
@@ -213,7 +216,7 @@ void check_blocks(const Arguments& arguments, const BlockReport& report) {
         "--reset-lost to carry on without those",
         blocks.lost));
   }
-  if (!report.is_counted) {
+  if (!report.is_counted || blocks.out_of_reach > 0) {
     throw std::runtime_error(fmt::format(
         "the recovery took effect, but not all blocks have been counted after {} s, so some may be "
         "lost; run this again",
@@ -339,7 +342,7 @@ int recover(const Arguments& arguments) {
   report(arguments, recovery, *before, *after, blocks);
   if (blocks.erased > 0) announce_erasures(*job, recovery);
   check_all_serve(arguments, *after);
-  check_blocks(arguments, blocks);
+  check_blocks(arguments, blocks, *after);
   return 0;
 }
 

@@ -24,16 +24,17 @@ bool CodedReads::is_hot_after_read(StripeName name, bool is_repeat) {
   return readers.count >= kReadsOfHotBlock;
 }
 
-void CodedReads::say_lost(ReturnPath path) {
+void CodedReads::say_unreadable(ReturnPath path, const std::optional<Head>& head) {
   services_.context.count("read_of_lost_block");
-  services_.replier.answer(std::move(path), {.status = Status::kUnavailable, .is_lost = true});
+  services_.replier.answer(std::move(path), {.status = Status::kUnavailable,
+                                             .is_lost = !head || stripes_.is_lost(*head)});
 }
 
 void CodedReads::answer(Read&& read, Outcome outcome) {
   const Context& context = services_.context;
   ReturnPath& path = read.path;
   const std::optional<Head> head = head_in(outcome.value);
-  if (!head || stripes_.is_lost(*head)) return say_lost(std::move(path));
+  if (!head || stripes_.lacks_fragments(*head)) return say_unreadable(std::move(path), head);
   if (path.sharing == Sharing::kMerged) {
     return services_.replier.pass_back(
         {std::move(path), Verdict::kOversize, {.number = head->size}});
@@ -66,7 +67,9 @@ void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_ho
   pending.complain_at = now + kHoldUp;
   for (const Value& each : heads) {
     const std::optional<Head> head = head_in(each);
-    if (!head || stripes_.is_lost(*head)) return say_lost(std::move(pending.path));
+    if (!head || stripes_.lacks_fragments(*head)) {
+      return say_unreadable(std::move(pending.path), head);
+    }
     pending.gathers.emplace_back(
         services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, pending.expires, is_hot),
         stripes_.hold(*head));

@@ -42,7 +42,7 @@ class CodedReads {
   };
 
   [[nodiscard]] bool is_hot_after_read(StripeName name, bool is_repeat);
-  void say_lost(ReturnPath path);
+  void say_unreadable(ReturnPath path, const std::optional<Head>& head);
   bool try_to_finish(Pending& pending);
   void complain_if_blocked(Pending& pending);
 

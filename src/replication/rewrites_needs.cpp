@@ -59,7 +59,7 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
     if (choice == nullptr || row.value_size() <= kMostLoggedBytes) return std::nullopt;
     return need(Urgency::kImprovable, kMostRows);
   }
-  if (stripes_.is_lost(*head)) return std::nullopt;
+  if (stripes_.lacks_fragments(*head)) return std::nullopt;
   if (hurried_.contains(head->name)) return need(Urgency::kAwaited, 0);
 
   const RowSet hopeful = hopeful_rows(*head);

@@ -84,11 +84,10 @@ bool Stripes::is_being_rewritten(StripeName name) const {
       replica_.tail(), [&](const Entry& each) { return is_rewrite(each.id) && each.key == key; });
 }
 
-bool Stripes::is_lost(const Head& head) const {
+bool Stripes::lacks_fragments(const Head& head) const {
   const auto found = reports_.find(head.name);
   const bool has_reports = found != reports_.end() && found->second.round <= pipeline_.confirmed();
-  return is_lost_without(head, has_reports ? found->second.renounced : RowSet{}) &&
-         !is_being_rewritten(head.name);
+  return is_lost_without(head, has_reports ? found->second.renounced : RowSet{});
 }
 
 void Stripes::on_denied(const Head& head, RowSet rows) {

@@ -43,7 +43,10 @@ class Stripes {
     return rows_within_reach(head).size() >= head.data_rows;
   }
   // Whether too few fragments of a committed head remain, on any process that might return.
-  [[nodiscard]] bool is_lost(const Head& head) const;
+  [[nodiscard]] bool lacks_fragments(const Head& head) const;
+  [[nodiscard]] bool is_lost(const Head& head) const {
+    return lacks_fragments(head) && !is_being_rewritten(head.name);
+  }
   // A gather did not find those rows. If that would be a loss, their keepers are asked to confirm
   // it.
   void on_denied(const Head& head, RowSet rows);

@@ -43,6 +43,20 @@ void Connection::send_last(const Packet& packet) {
   if (send(packet)) write_some();
 }
 
+Descriptor Connection::part_with(const Packet& packet) {
+  send_last(packet);
+  Descriptor kept;
+  if (writer_.empty()) {
+    shutdown(socket_.get(), SHUT_WR);
+    reactor_.forget(socket_);
+    kept = std::exchange(socket_, {});
+  } else {
+    reset_on_close(socket_);
+  }
+  close();
+  return kept;
+}
+
 void Connection::say_goodbye() {
   if (std::exchange(said_goodbye_, true)) return;
   send(Goodbye{});

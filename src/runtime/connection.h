@@ -50,6 +50,10 @@ class Connection final : public Watcher, public Stream {
   bool send(const Packet& packet);
   // For one that is about to be dropped. The packet is lost unless the socket takes it at once.
   void send_last(const Packet& packet);
+  // Ends the connection with that packet, or with a reset if the socket does not take it at once.
+  // Keep the socket that it returns until the packet may have arrived: a closed one would answer
+  // the other end's next bytes with a reset.
+  [[nodiscard]] Descriptor part_with(const Packet& packet);
 
   bool push(Envelope&& envelope) override;
   void say_goodbye() override;

@@ -44,6 +44,7 @@ Address route_source(const Address& target);
 void watch_idle_peer(const Descriptor& socket, bool watches);
 // Has the kernel resend unacknowledged data for this long, even once the socket is closed.
 void keep_sending_for(const Descriptor& socket, Duration time);
+void reset_on_close(const Descriptor& socket);
 // Leaves a backlog in the process, where urgent messages can pass it.
 void keep_little_unsent(const Descriptor& socket);
 
