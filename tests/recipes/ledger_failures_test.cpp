@@ -148,7 +148,9 @@ TEST_F(CrashingTask, AnExitOrARestartCountsButACloseOrADrainDoesNot) {
 }
 
 TEST_F(CrashingTask, CrashesCountThoughTheLeaseRanOutBefore) {
-  for (const uint32_t rank : {0, 4, 8}) on(rank, seconds(1)).claim();
+  for (const uint32_t rank : {0, 4}) on(rank, seconds(1)).claim();
+  FakeProcess guest(job_);  // The store could not spare a third rank.
+  Ledger(guest, "l", tasks_, seconds(1)).claim();
   crash(0);
   crash(4);
   EXPECT_THROW(on(12).claim(), TaskFailed);
