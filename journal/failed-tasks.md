@@ -71,8 +71,30 @@ On 16 real processes in four domains, with 4,000 tasks and each rank checking it
 - A silent rank's second try blocked the others for its whole lease, which may be endless.
 - Waiting for repair seemed cheap, but repair itself waited 30 s for silent ranks ([bug 1200](bugs/1200-second-try-waits-for-silent-ranks.md)).
 
+## A task that outlasts its lease
+
+| Option | Result |
+|---|---|
+| At most `max_crashes` owners at once | By reasoning: two owners that hang would block a task in a job of any size |
+| **As many as the store can lose, by the list of second tries** | Kept ([bug 2007](bugs/2007-slow-bad-task-takes-the-store.md)). It may crash more than two ranks: 3 of 8 in that case |
+
+## Many bad tasks at once
+
+Two limits on first tries were tried, as a gate on `SecondTries` before each task. Simulated: 16 nodes in four domains, no blocks, 320 tasks of 0.2 to 0.3 s that crash at their end, and no restarts.
+Each cell has the runs, of ten, in which within 40 s data was lost, and in which a range had stopped.
+
+| First tries | Time with no bad task | 2% bad | 10% bad | All bad |
+|---|---|---|---|---|
+| **Free** | 5.1 s | 0; 3 | 0; 10 | 10; 10 |
+| Wait for a margin once ranks have died in two domains | 5.1 s | 0; 0 | 0; 2 | 10; 10 |
+| All enter the list | 19.7 s | 0; 0 | 0; 0 | 0; 0 |
+
+Until its first crash, a ledger of bad tasks looks just like a sound one. So any rule that lets a sound ledger run in more ranks at once than the store can lose lets a bad one do so too, and all may then crash together.
+A slow start does not help, as the first tasks may be sound. Only the last row is safe. It idles three ranks in four for ever, and a program whose ranks each claim a task and then meet would hang.
+The middle row saved no data in these runs, and would stop sound ensembles after scattered failures until repair is done. Neither was kept, so bug 1120 is open.
+
 ## Left
 
 - First tries are not limited, so many bad tasks at once can still take the store.
-- A task that outlasts its lease runs in several processes, which may all crash before two are counted.
-- A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, and later ones wait 8 s, 32 s and so on.
+- A job with fewer than three copies takes tasks over though their crashes could lose data.
+- A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, unless that could lose data, and later ones wait 8 s, 32 s and so on.

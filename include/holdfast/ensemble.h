@@ -112,7 +112,7 @@ typedef struct holdfast_claim {
 
 /* Any process may open it, with the same `count`. Others take over this process's tasks when it is
  * down, restarted or closed, and any task that it has neither finished nor renewed for `lease`
- * seconds.
+ * seconds. One task runs in no more ranks at once than the store could lose, or in two.
  *
  * A guest's tasks are taken over only after their lease, or once it closes, leaves or exits. After
  * `holdfast recover
@@ -129,7 +129,8 @@ HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const c
  * silent owners, each further try waits four times as long, from 8 s. If repair cannot make any
  * rank spare for a second try, as with three nodes left, a task fails at its first crash. It is
  * still tried if all dead ranks are in one domain, if the job keeps three copies, or after
- * holdfast_ledger_retry_failed. A crash then loses no data, but may need `holdfast recover`. */
+ * holdfast_ledger_retry_failed. A crash then loses no data, but may need `holdfast recover`. In a
+ * job of three copies or more, a rank whose crash could lose data makes no second try. */
 HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger,
                                                              int64_t count);
 /* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. If any task

@@ -267,7 +267,8 @@ void Guest::lose_gateway() {
   link_.reset();
   if (gateway_->is_open()) {
     gateway_->on.ended = nullptr;
-    gateway_->send_last(GuestMove{});  // Or the gateway would take this guest for crashed.
+    // Or the gateway would take this guest for crashed.
+    parted_.at(moves_++ % parted_.size()) = gateway_->part_with(GuestMove{});
   }
   gateway_.reset();
   is_asked_to_move_ = false;
@@ -294,6 +295,9 @@ void Guest::move_if_asked() {
 // A paused gateway keeps its connection, so only an echo shows that it is gone.
 void Guest::watch_gateway() {
   if (pending_.empty()) {
+    // One more turn takes the last answer out of the socket. An exit is then a close, which the
+    // gateway can tell from a cut however long the guest has been idle.
+    if (reactor_.now() < gateway_->last_heard() + kReviewInterval) review_later();
     better_search_.reset();
     return echo_sent_.reset();
   }

@@ -129,6 +129,8 @@ class Guest final : public Machine {
   std::optional<JobSearch> better_search_;  // While the gateway is cut off.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
+  std::array<Descriptor, 4> parted_;  // The sockets to the last gateways.
+  size_t moves_ = 0;
   bool is_asked_to_move_ = false;
   bool holds_writes_ = false;    // Until it has moved.
   bool has_end_notice_ = false;  // It counts once the gateway, which may yet answer, has gone.

@@ -5,15 +5,11 @@ Whether one cut does it depends on TCP's timers, so eight guests have a ledger a
 
 Promise: docs/ensembles.md and ensemble.h (only crashes fail a task); bug 1170 is the same fault,
 and counts as fixed.
-Cause (read): the guest gives its silent gateway up (Guest::lose_gateway), and its GuestMove is lost
-in the cut. Its kernel then drops the socket, and resets the gateway's next packet. Gateway::adopt in
-src/guest/gateway.cpp takes any reset for a crash (Connection::was_cut).
 With --control the guests are paused for as long instead.
 Needs: root, ip.
 """
 
 # Needs: root.
-# Expected to fail: bug 2070.
 
 import threading
 import time

@@ -5,15 +5,9 @@ Promise: docs/ensembles.md ("A task is set aside once two of its owners have cra
 ensemble.h ("a second try waits for a rank that the store could do without"), both in
 docs/ensembles.md. That page warns only of many bad tasks at once.
 
-Cause (read; the effect is shown): `Takeovers::weigh` in src/recipes/ledger_takeovers.cpp answers
-kTake whenever no earlier owner has crashed or is silent. So a takeover after a lease passes by the
-list of second tries, however many ranks already run the task. Bug 1120 left this.
-
 It passes if a rank is left which reads all keys that were stored before. The control has the same
 task, with a lease that outlasts it. It needs nothing special.
 """
-
-# Expected to fail: bug 2007.
 
 import time
 

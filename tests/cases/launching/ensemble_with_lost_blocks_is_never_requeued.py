@@ -7,14 +7,11 @@ failures, but only if the store is unsound. The ranges have all been repaired, s
 
 Promise: docs/slurm.md, "`--requeue` requeues the job ... when it cannot go on without a spare"
 (docs/slurm.md).
-Cause (read; the control agrees): add_health in tools/batch/supervisor.cpp takes `is_sound` from the
-ranges alone, and SaveErrands::on_saved never gives up on a sound store.
 Control: the store has no blocks, so it is saved and requeued.
 Needs: root and Slurm. It adds four nodes to the private cluster.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2016.
 
 from slurm import CONTROL, give_up, play, verdict
 

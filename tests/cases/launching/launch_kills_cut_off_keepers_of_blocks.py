@@ -8,15 +8,11 @@ network is back, those ranks are dead, and no block can ever be read again.
 Promises: docs/guarantees.md ("If the ranks were only paused or cut off, everything returns when
 they do"), the manual, and docs/slurm.md: "If it returns, its old ranks are killed, unless their
 copies are needed".
-Cause (read; the control shows that the eviction does it): Dispatcher::review_slot in
-tools/batch/dispatch.cpp evicts a silent node if `has_all_data`. add_health in
-tools/batch/supervisor.cpp takes that from the ranges' holders alone, and never asks about fragments.
 Control: the same cut with no spares. All blocks return.
 Needs: root and Slurm. It adds nine nodes to the private cluster.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2005.
 
 import re
 

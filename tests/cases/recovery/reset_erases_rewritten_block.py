@@ -6,15 +6,11 @@ that is run before the next count erases it all the same.
 
 Promise: docs/recovery.md (`--reset-lost` empties only the keys that are lost; "keys that survived
 are kept").
-Cause (read): BlockCensus::count in replication/block_census.cpp names a lost block by key and
-version, and add_to reports its last count until the next one, which rests longer the more heads there
-are. settle_blocks in cli/recover.cpp erases by that version, but a rewrite keeps the version.
 --control waits 5 s between the get and the reset.
 Needs root, ip, tc, nsenter, libxxhash and 2 GB.
 """
 
 # Needs: root.
-# Expected to fail: bug 2012.
 
 import ctypes
 import itertools

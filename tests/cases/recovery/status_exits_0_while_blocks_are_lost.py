@@ -5,13 +5,9 @@ large value of the job is unreadable or gone for good.
 
 Promise: docs/command.md, "It exits with 0 for SAFE or DEGRADED, and with 2 for UNAVAILABLE or
 LOST".
-Cause (read): cli/status.cpp, exit_code_of, looks only at ranges.unavailable. The verdict also covers
-blocks (policy/health_blocks.cpp), which can be out of reach or lost while every range serves.
 The case pauses seven of sixteen nodes, and then kills them. The control does so to three.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2009.
 
 import json
 import time

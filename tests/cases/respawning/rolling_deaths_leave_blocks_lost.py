@@ -8,13 +8,9 @@ tests/cases/respawning/rolling_deaths_stay_lost.py.
 
 Promise: docs/snapshots.md, "If all ranks die and are restarted, the job resumes from its newest
 snapshot".
-Cause (read): is_beyond_recovery, has_wave_ended and is_settled in tools/launcher/dead_store.cpp count
-only ranges without a copy, never blocks without enough fragments. `launch` uses the same code.
 Control: all die at once. The job resumes.
 Needs: 3 GB of memory.
 """
-
-# Expected to fail: bug 2015.
 
 import os
 import time

@@ -8,13 +8,8 @@ that long repair has no room: blocks stay unsafe, and new keys and overwrites of
 Promise: docs/guarantees.md (every key is writable within 30 s), docs/snapshots.md (a snapshot
 begins again if a rank fails), and docs/settings.md (the last fifth of the budget is for repair
 too).
-Cause (read): Reads::tick gives a cut up only when the system refuses memory, even if a rewrite of an unsafe block
-needs the room (Keeper::fits). And a new primary reports its lost cut only once its one writing thread has finished
-its own range (SnapshotWriter::Worker::work in src/snapshot/writer.cpp), so the old cuts are not released.
 The control saves no snapshot. It needs a C compiler, for the slow disk.
 """
-
-# Expected to fail: bug 2017.
 
 import os
 import time
