@@ -8,6 +8,7 @@
 #include "sim/faults/memory_faults.h"
 #include "sim/faults/nemesis.h"
 #include "sim/faults/overload_faults.h"
+#include "sim/scarce_trial.h"
 
 namespace holdfast::sim {
 namespace {
@@ -48,16 +49,7 @@ class Trial final : Observer {
     // A wrong answer is the better report, so it replaces any other.
     if (attempt(&Trial::check) && recovered) attempt(&Trial::end);
 
-    result_.calls = history_.records.size();
-    result_.faults = history_.incidents.size();
-    result_.events = cluster_.agenda().events_run();
-    result_.seconds = seconds_of(cluster_.now());
-    for (const Process& process : cluster_.processes()) {
-      const Stats stats = process.stats();
-      result_.errors += stats.errors;
-      if (stats.walks > 0) result_.rare_paths["(get answered by a walk)"] += stats.walks;
-      for (const auto& [name, count] : stats.events) result_.rare_paths[name] += count;
-    }
+    result_.add_counts(cluster_, history_);
     return result_;
   }
 
@@ -90,16 +82,7 @@ class Trial final : Observer {
   }
 
   bool attempt(void (Trial::*step)()) {
-    try {
-      (this->*step)();
-      return true;
-    } catch (const BeyondRecovery& reason) {
-      ++result_.rare_paths[fmt::format("({})", reason.what())];
-    } catch (const Violation& violation) {
-      result_.violation =
-          fmt::format("{} (at {:.6f} s)", violation.what(), seconds_of(cluster_.now()));
-    }
-    return false;
+    return result_.attempt(cluster_, [&] { (this->*step)(); });
   }
 
   void storm() {
@@ -217,8 +200,34 @@ class Trial final : Observer {
 
 }  // namespace
 
+bool TrialResult::attempt(const Cluster& cluster, const std::function<void()>& step) {
+  try {
+    step();
+    return true;
+  } catch (const BeyondRecovery& reason) {
+    ++rare_paths[fmt::format("({})", reason.what())];
+  } catch (const Violation& broken) {
+    violation = fmt::format("{} (at {:.6f} s)", broken.what(), seconds_of(cluster.now()));
+  }
+  return false;
+}
+
+void TrialResult::add_counts(Cluster& cluster, const harness::History& history) {
+  calls = history.records.size();
+  faults = history.incidents.size();
+  events = cluster.agenda().events_run();
+  seconds = seconds_of(cluster.now());
+  for (const Process& process : cluster.processes()) {
+    const Stats stats = process.stats();
+    errors += stats.errors;
+    if (stats.walks > 0) rare_paths["(get answered by a walk)"] += stats.walks;
+    for (const auto& [name, count] : stats.events) rare_paths[name] += count;
+  }
+}
+
 TrialResult run_trial(uint64_t seed, bool overload_alone, std::ostream* trace,
                       const TraceFilter& filter) {
+  if (seed >= kFirstScarceSeed && !overload_alone) return run_scarce_trial(seed, trace, filter);
   Trial trial(seed, overload_alone);
   if (trace != nullptr) trial.trace_to(*trace, filter);
   return trial.run();

@@ -4,6 +4,7 @@
 #include <ostream>
 #include <string>
 
+#include "harness/history/history.h"
 #include "sim/trace.h"
 
 namespace holdfast::sim {
@@ -17,6 +18,10 @@ struct TrialResult {
   uint64_t events = 0;
   double seconds = 0;                          // Simulated.
   std::map<std::string, uint64_t> rare_paths;  // Stats::events of all processes.
+
+  // Runs a step of a trial, and notes what ends it early. Returns whether nothing did.
+  bool attempt(const Cluster& cluster, const std::function<void()>& step);
+  void add_counts(Cluster& cluster, const harness::History& history);
 };
 
 // Runs one seed: a storm of calls and faults with safety checked throughout, then healing, and a

@@ -139,17 +139,13 @@ void ListRules::on_view(const Process& /*process*/) {
                                             view.epoch().value, id.value, describe(before),
                                             before.generation.value, describe(now)));
     };
-    const bool lost_only_the_dead = std::ranges::all_of(
-        before.list(), [&](Member who) { return view.is_dead(who) || now.lists(who); });
+    const bool lost_only_the_dead = std::ranges::all_of(before.list(), [&](Member who) {
+      return view.is_dead(who) || now.lists(who) || last_->is_log_only(id, before.first_of(who));
+    });
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.list(), view), least) != least;
     };
-    const bool lost_none_that_is_up = std::ranges::all_of(
-        before.list(), [&](Member who) { return !view.is_up(who) || now.lists(who); });
-    // The last snapshot may also do without the silent.
-    const bool may_be_thin = lost_only_the_dead ||
-                             (last_->awaits_last_save() && view.serves(id) && lost_none_that_is_up);
-    if (now.list() != before.list() && !(now.thin && may_be_thin) && is_below(floor)) {
+    if (now.list() != before.list() && !(now.thin && lost_only_the_dead) && is_below(floor)) {
       fail("floor");
     }
     if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");
@@ -311,12 +307,14 @@ void FreshVersions::on_call(const Process& /*at*/, const Call& call, const Outco
 Invariants::Invariants(Cluster& cluster)
     : lists_(cluster),
       processes_(cluster),
+      copies_(cluster),
       durability_(cluster),
       way_out_(cluster),
       fragments_(cluster) {
   cluster.watch(agreement_);
   cluster.watch(lists_);
   cluster.watch(processes_);
+  cluster.watch(copies_);
   cluster.watch(durability_);
   cluster.watch(versions_);
   cluster.watch(way_out_);

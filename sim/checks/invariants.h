@@ -6,6 +6,7 @@
 
 #include "harness/history/history.h"
 #include "sim/checks/fragments.h"
+#include "sim/checks/kept_copies.h"
 #include "sim/checks/one_way_out.h"
 #include "sim/cluster.h"
 
@@ -107,6 +108,7 @@ class Invariants {
   ViewAgreement agreement_;
   ListRules lists_;
   ProcessRules processes_;
+  KeptCopies copies_;
   Durability durability_;
   FreshVersions versions_;
   OneWayOut way_out_;

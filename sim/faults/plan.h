@@ -13,6 +13,8 @@ namespace holdfast::sim {
 inline constexpr uint64_t kFirstCodedSeed = 1'000'000'000'000'000;
 // From this one on, they also read by walks, stop clocks, and have faults aimed at their fills.
 inline constexpr uint64_t kFirstCombinedSeed = 2 * kFirstCodedSeed;
+// From this one on, a seed has no Plan, but is a run of sim/scarce_trial.
+inline constexpr uint64_t kFirstScarceSeed = 3 * kFirstCodedSeed;
 
 // The kinds of trouble that the nemesis draws from.
 enum class Trouble : uint8_t {

@@ -105,7 +105,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (op == Op::kWait) checks_.on_begun(pending.call.key.size());
   const uint64_t number = draw_number();
   std::optional<CallGate::Permit> permit;
-  if (goes_to_rank(op) || is_of_cut(op)) {
+  if (goes_to_rank(op) || is_of_cut(op) || saves_unserved(pending)) {
     permit.emplace();  // These must work while the job is overloaded.
   } else if (context_.now < std::min(deadline, give_up_at(pending))) {
     permit = gate_.request(demand_of(number, pending));
@@ -164,6 +164,11 @@ void Origin::stop_awaiting(Pending& pending) {
   if (!std::exchange(pending.awaits_range, false)) return;
   --awaiting_calls_;
   awaiting_bytes_ -= pending.call.key.size() + pending.call.value.size();
+}
+
+// Such a call goes round the gate, which holds all others of a range that does not serve.
+bool Origin::saves_unserved(const Pending& pending) const {
+  return is_of_snapshot(pending.call.op) && context_.view->is_saved_unserved(pending.range);
 }
 
 // A restore and a settle wait for the range to be reset.
@@ -258,7 +263,8 @@ void Origin::send(uint64_t number, Pending& pending) {
   } else {
     pending.generation = view.range(pending.range).generation;
     const std::optional<Member> primary = view.primary(pending.range);
-    if (!primary || !view.serves(pending.range)) return;  // Only a view can change that.
+    // Only a view can change this.
+    if (!primary || !(view.serves(pending.range) || saves_unserved(pending))) return;
     pending.target = primary->rank;
   }
 

@@ -141,6 +141,7 @@ class Origin : private CallGate::Caller {
 
   [[nodiscard]] size_t pending_like(Op op) const;
   [[nodiscard]] bool lacks_memory_for(const Call& call) const;
+  [[nodiscard]] bool saves_unserved(const Pending& pending) const;
   [[nodiscard]] bool is_lost(const Pending& pending) const;
   [[nodiscard]] bool predates_reset(const Pending& pending) const;
   [[nodiscard]] Duration time_allowed(Call& call) const;

@@ -69,7 +69,7 @@ void Origin::queue_again(uint64_t number, Pending& pending) {
   gate_.abandon(pending.permit);
   if (pending.is_cancelled) {
     start_over(number);
-  } else if (goes_to_rank(pending.call.op)) {
+  } else if (goes_to_rank(pending.call.op) || saves_unserved(pending)) {
     context_.count("call_sent_again");
     send(number, pending);
   } else if (pending.is_lasting_wait() && pending.watch != Watch::kAtGate) {

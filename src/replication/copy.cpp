@@ -17,7 +17,7 @@ constexpr size_t kMostChanges = size_t{1} << 14;
 }  // namespace
 
 Copy::Copy(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
-           Member learner, uint32_t number, bool is_urgent, Sequence first)
+           Member learner, uint32_t number, bool is_urgent, Sequence first, bool is_log_only)
     : services_(services),
       replica_(replica),
       pipeline_(pipeline),
@@ -25,6 +25,7 @@ Copy::Copy(const Services& services, const Replica& replica, Pipeline& pipeline,
       learner_(learner),
       number_(number),
       is_urgent_(is_urgent),
+      is_log_only_(is_log_only),
       source_(replica, first) {
   services_.context.count("copy_started");
   const bool walks_first = first == kWholeLog && pipeline.find(learner) == nullptr;
@@ -36,7 +37,7 @@ Copy::~Copy() { services_.repair.pages.abandon(page_); }
 void Copy::start() {
   const Context& context = services_.context;
   context.send(learner_, CopyStart{term_, number_, replica_.memory_bytes(), is_urgent_,
-                                   follows_after_, first()});
+                                   follows_after_, first(), is_log_only_});
   start_again_at_ = context.now + context.backstop();
   silent_since_ = std::min(silent_since_, context.now);
 }

@@ -12,10 +12,11 @@ namespace holdfast::core {
 // calls, only once it has been sent the table. A filler is in the pipeline already.
 class Copy {
  public:
-  // An urgent copy goes before calls and other copies, and keeps to no rate. `first` is as in
-  // CopyStart.
+  // An urgent copy goes before calls and other copies, and keeps to no rate. `first` and
+  // `is_log_only` are as in CopyStart.
   Copy(const Services& services, const Replica& replica, Pipeline& pipeline, Term term,
-       Member learner, uint32_t number, bool is_urgent, Sequence first = kWholeLog);
+       Member learner, uint32_t number, bool is_urgent, Sequence first = kWholeLog,
+       bool is_log_only = false);
   Copy(const Copy&) = delete;
   Copy& operator=(const Copy&) = delete;
   ~Copy();
@@ -24,6 +25,7 @@ class Copy {
   [[nodiscard]] uint32_t number() const { return number_; }
   [[nodiscard]] bool done() const { return step_ == CopyStep::kDone; }
   [[nodiscard]] Sequence first() const { return source_.first(); }
+  [[nodiscard]] bool is_log_only() const { return is_log_only_; }
   // Whether the learner has every write from first() on, in its table or its tail.
   [[nodiscard]] bool is_complete() const;
   // Since when the learner has not answered a CopyStart, or one page has been lost again and again.
@@ -50,6 +52,7 @@ class Copy {
   Member learner_;
   uint32_t number_;
   bool is_urgent_;
+  bool is_log_only_;
   CopySource source_;
   std::optional<Sequence> follows_after_;
   bool has_joined_ = false;  // It has confirmed a round since.

@@ -44,6 +44,15 @@ Outcome Cuts::check(const Request& request) {
   return {Status::kConflict};
 }
 
+void Cuts::include(std::string_view name, Version last, const std::deque<Entry>& tail) {
+  Cut* cut = find(name);
+  if (cut == nullptr || cut->last != last) return;
+  for (const Entry& entry : tail) {
+    apply_to(cut->replaced, entry);
+    for_each_key(entry, [&](const std::string& key) { cut->of_tail.insert(key); });
+  }
+}
+
 void Cuts::keep(std::string_view name, Time now) {
   if (Cut* cut = find(name)) cut->expires = now + kCutLife;
 }
@@ -69,7 +78,8 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
     for (Cut& cut : cuts_) {
       if (cut.stage != Stage::kChecked) {
         cut.stage = Stage::kSpoilt;
-      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.first_kept()) {
+      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.first_kept() &&
+                 !cut.of_tail.contains(key)) {
         cut.replaced.store(key, row->version(), row->value());
       }
     }
@@ -119,7 +129,8 @@ std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cur
   };
   table.walk(from, [&](uint64_t position, const Row& row) {
     visit_replaced_until(Cursor{position, row.key()});
-    return wants_more = wants_more && (row.version() > cut->last || visit(position, row));
+    const bool is_other = row.version() > cut->last || cut->of_tail.contains(row.key());
+    return wants_more = wants_more && (is_other || visit(position, row));
   });
   if (wants_more) visit_replaced_until(std::nullopt);
   return cut->last;

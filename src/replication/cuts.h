@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <list>
+#include <set>
 #include <string>
 
 #include "storage/table.h"
@@ -16,9 +18,11 @@ namespace holdfast::core {
 // the hold and on the clock, not safety.
 class Cuts {
  public:
-  // These answer confirmed reads. `last` is the version of the last committed entry.
+  // These answer confirmed reads. `last` is the version of the cut's last entry.
   Outcome take(const Request& request, Version last, Time now);
   Outcome check(const Request& request);
+  // Makes the cut `name`, if it was taken at `last`, show the entries of `tail` as committed.
+  void include(std::string_view name, Version last, const std::deque<Entry>& tail);
   // Visits the rows of the cut `name` from `from` on. Returns the cut's version, or nothing if the
   // rows are no longer kept. Earlier rows stay for a second reader, until memory is short.
   std::optional<Version> walk(std::string_view name, const Table& table, Cursor from,
@@ -45,6 +49,8 @@ class Cuts {
     uint64_t next_position = 0;  // With `next_key`, the furthest row that a reader has asked for.
     std::string next_key;
     bool forgets_read_rows = false;
+    // The keys of an included tail. Their rows are in `replaced`, whatever the table has.
+    std::set<std::string, std::less<>> of_tail;
 
     [[nodiscard]] Cursor next() const { return {next_position, next_key}; }
     [[nodiscard]] Cursor first_kept() const { return forgets_read_rows ? next() : Cursor(); }

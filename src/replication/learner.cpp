@@ -45,6 +45,7 @@ Learner::Learner(const Services& services, Replica& replica, Member primary, con
       whole_bytes_(start.memory_bytes),
       had_bytes_(replica.memory_bytes()),
       is_home_(is_home_of(*services.context.view, start.term.range, services.context.self.rank)),
+      is_log_only_(start.is_log_only),
       first_(start.first),
       own_first_(services.own_first(start.term.range)),
       ask_{start.term, start.copy, first_ == kWholeLog ? CopyStep::kRows : CopyStep::kChanges},
@@ -79,13 +80,14 @@ void Learner::prepare_ask(std::string from) {
 }
 
 uint64_t Learner::bytes_to_come() const {
-  // A rank that joins without the rows will be sent them next.
+  if (is_log_only_) return 0;
+  // Any other rank that joins without the rows will be sent them next.
   if (first_ == kWholeLog ? ask_.step != CopyStep::kRows : has_given_up()) return 0;
   return whole_bytes_ - std::min(whole_bytes_, replica_.memory_bytes());
 }
 
 void Learner::give_up_if_over() {
-  if (!is_copying()) return;
+  if (!is_copying() || is_log_only_) return;
   // Giving up a copy that adds nothing would save nothing. Two tables with the same rows may differ
   // a little in size.
   if (std::max(whole_bytes_, replica_.memory_bytes()) <= had_bytes_ + had_bytes_ / 16) return;

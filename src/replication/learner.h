@@ -45,7 +45,8 @@ class Learner {
   uint64_t whole_bytes_;  // What the range took at the primary.
   uint64_t had_bytes_;    // And here, when the copy began.
   bool is_home_;          // The range is here when all ranks are up.
-  Sequence first_;        // As in CopyStart.
+  bool is_log_only_;      // As in CopyStart.
+  Sequence first_;        // Likewise.
   Sequence own_first_;    // From where the view says that this rank has every write already.
   CopyAsk ask_;
   Time ask_at_;

@@ -210,9 +210,18 @@ Sequence Primary::committable() {
   return std::min(pipeline_.matched(), pipeline_.inherited());
 }
 
+void Primary::answer_reads() {
+  for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
+       !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
+    Request& request = unconfirmed_.front().request;
+    if (request.op == Op::kWait) request.path.ask_for_rest(pipeline_.rest());
+    if (services_.context.now < request.expires) reads_.answer(std::move(request));
+  }
+}
+
 void Primary::advance() {
   // With too few holders up, a write on all of them is still not on every listed holder.
-  if (!serves_) return;
+  if (!serves_) return answer_reads();
   for (const Sequence matched = committable(); replica_.committed() < matched;) {
     publisher_.on_commit(replica_.at(replica_.committed() + 1));
     reads_.on_commit(replica_.at(replica_.committed() + 1));
@@ -229,12 +238,7 @@ void Primary::advance() {
   }
   // An earlier primary may have acknowledged any part of the inherited tail.
   if (replica_.committed() < pipeline_.inherited()) return;
-  for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
-       !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
-    Request& request = unconfirmed_.front().request;
-    if (request.op == Op::kWait) request.path.ask_for_rest(pipeline_.rest());
-    if (services_.context.now < request.expires) reads_.answer(std::move(request));
-  }
+  answer_reads();
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
        short_of_room_.pop_front()) {
     Request& request = short_of_room_.front().request;
@@ -272,9 +276,8 @@ Time Primary::flush(Time leases_end) {
   advance();
   Time pipeline_at = pipeline_.flush();
   // With no follower to wait for, a round is confirmed as it begins.
-  while (
-      serves_ && pipeline_.links().empty() &&
-      (!unconfirmed_.empty() || !short_of_room_.empty() || replica_.committed() < committable())) {
+  while (pipeline_.links().empty() && (!unconfirmed_.empty() || !short_of_room_.empty() ||
+                                       (serves_ && replica_.committed() < committable()))) {
     advance();
     pipeline_at = pipeline_.flush();
   }

@@ -26,7 +26,7 @@ class Primary {
   [[nodiscard]] const BlockCensus& census() const { return census_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
 
-  void on(Request&& request);  // Only if serves().
+  void on(Request&& request);  // Only if serves(), or it is of the last snapshot.
   // For a write of a block, which is not pulled or passed on until the ticket is granted.
   [[nodiscard]] BlockRoom::Ticket ask_for_room(const Request& request, uint64_t bytes) {
     return block_room_.ask(request, bytes, block_limit());
@@ -66,6 +66,7 @@ class Primary {
   [[nodiscard]] size_t queue_limit() const;
   [[nodiscard]] Sequence committable();
   [[nodiscard]] uint64_t block_limit() const;
+  void answer_reads();
   void advance();
   void postpone(Request&& request);
   void retry_postponed();

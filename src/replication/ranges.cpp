@@ -67,11 +67,15 @@ Primary* Ranges::primary_for(const Request& request) const {
   // Until the snapshot is loaded, "not found" could be wrong, and an erase could be undone.
   const bool early = services_.context.view->restoring() && request.op != Op::kRestore &&
                      request.op != Op::kSettle;
-  // The job's last snapshot would lack it, or has left the range too few holders.
+  if (primary == nullptr || early) return nullptr;
   const View& view = *services_.context.view;
-  const bool late = is_write(request.op) && request.op != Op::kSettle && primary != nullptr &&
-                    (view.is_sealed() || view.awaits_copy(request.range));
-  return primary == nullptr || !primary->serves() || early || late ? nullptr : primary;
+  if (!primary->serves()) {
+    return is_of_snapshot(request.op) && view.is_saved_unserved(request.range) ? primary : nullptr;
+  }
+  if (!is_write(request.op) || request.op == Op::kSettle) return primary;
+  if (view.is_sealed()) return nullptr;  // The job's last snapshot would lack the write.
+  const bool is_erase = request.op == Op::kErase || request.op == Op::kEraseIf;
+  return !is_erase && view.awaits_reserve(request.range) ? nullptr : primary;
 }
 
 void Ranges::on(Request&& request) {
@@ -164,7 +168,7 @@ void Ranges::on_filling(Carrier& carrier) {
   if (primary != nullptr && primary->serves() && request->target == services_.context.self.rank &&
       request->path.origin.rank.value < services_.context.layout().size() &&
       !services_.context.view->is_sealed() &&
-      !services_.context.view->awaits_copy(request->range)) {
+      !services_.context.view->awaits_reserve(request->range)) {
     primary->on_filling(std::move(*request));
   }
 }

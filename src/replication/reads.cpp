@@ -42,6 +42,17 @@ void Reads::turn_away(Request&& request) {
   }
 }
 
+// A range that does not serve cannot commit its tail, of which any part may have been acknowledged.
+Outcome Reads::take_cut(const Request& request) {
+  const Context& context = services_.context;
+  const bool serves = context.view->serves(request.range);
+  const Version last =
+      context.view->version_at(generation_, serves ? replica_.committed() : replica_.last());
+  Outcome outcome = replica_.cuts.take(request, last, context.now);
+  if (!serves) replica_.cuts.include(request.key, last, replica_.tail());
+  return outcome;
+}
+
 void Reads::answer(Request&& request) {
   if (replica_.recent && needs_missing_key(request)) return turn_away(std::move(request));
   Outcome outcome;
@@ -52,9 +63,7 @@ void Reads::answer(Request&& request) {
     const Cursor from{request.argument, request.value.bytes()};
     outcome.value = encode_value(usage_of(replica_.table, request.key, from));
   } else if (request.op == Op::kCut) {
-    outcome = replica_.cuts.take(
-        request, services_.context.view->version_at(generation_, replica_.committed()),
-        services_.context.now);
+    outcome = take_cut(request);
   } else if (request.op == Op::kCheckCut) {
     outcome = replica_.cuts.check(request);
   } else if (const auto row = replica_.table.find(request.key);

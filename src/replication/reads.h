@@ -36,6 +36,7 @@ class Reads {
   using Waiters = absl::btree_map<ReturnPath::Way, Waiter>;
 
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
+  Outcome take_cut(const Request& request);
   void turn_away(Request&& request);
   [[nodiscard]] Outcome page(const Request& request);
   void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,

@@ -188,10 +188,98 @@ Members Repair::quickest_list(const Members& up, const Members& wanted, bool ski
   return filled_to_floor(view, kept, candidates);
 }
 
-Members Repair::those_lacking(Sequence first, bool skips_slow) {
-  return those_that(next_list_, [&](Member who) {
+// Until the range serves, its new members are sent no rows.
+Repair::Step Repair::step_to(Members list, bool skips_slow) {
+  const bool serves = services_.context.view->serves(term_.range);
+  const Sequence first = serves ? own_first() : replica_.committed() + 1;
+  Members learners = those_that(list, [&](Member who) {
     return state().first_of(who) > first && can_take_copy(who.rank, skips_slow);
   });
+  return {std::move(list), std::move(learners), first};
+}
+
+// The present list, and each reserve that is back with rows as old as this rank's.
+Repair::Step Repair::step_to_recall(bool skips_slow) {
+  Step step{.list = state().list(), .first = own_first()};
+  for (const Reserve& reserve : state().reserves) {
+    const Member who = reserve.member;
+    if (reserve.first > step.first || state().first_of(who) <= step.first ||
+        !services_.context.view->is_up(who) || contains(step.learners, who) ||
+        !can_take_copy(who.rank, skips_slow)) {
+      continue;
+    }
+    step.learners.push_back(who);
+    if (!state().lists(who)) step.list.push_back(who);
+  }
+  return step;
+}
+
+bool Repair::may_run(Member who) const {
+  const Context& context = services_.context;
+  return context.view->is_up(who) || (!context.view->is_gone(who) && !context.has_exited(who));
+}
+
+Members Repair::with_log_only_members(const Members& list) {
+  const View& view = *services_.context.view;
+  Members candidates = those_that(state().list(), [&](Member who) { return view.is_up(who); });
+  const auto can_join = [&](Rank rank) {
+    return view.takes_roles(rank) && !is_in_force(starved_, rank) && !is_in_force(slow_, rank);
+  };
+  for (const Rank rank : view.placement(term_.range, can_join)) {
+    candidates.push_back(view.member(rank));
+  }
+  return filled_to_floor(view, list, candidates);
+}
+
+// A range that does not serve cannot be erased from, so no room would ever come free. But an erase
+// that only this rank knows of would spoil the copy of each member that is left out. So while one
+// of those may still run, other ranks keep the log, for which they need no room.
+Repair::Step Repair::step_to_thin() {
+  const View& view = *services_.context.view;
+  const auto has_rows = [&](Member who) {
+    return !view.is_log_only(term_.range, state().first_of(who));
+  };
+  const auto is_up = [&](Member who) { return view.is_up(who); };
+  const Members up = those_that(state().list(), is_up);
+  const bool leaves_copy_out = std::ranges::any_of(
+      state().list(), [&](Member who) { return !is_up(who) && has_rows(who) && may_run(who); });
+  const bool has_reserve = std::ranges::any_of(state().reserves, [&](const Reserve& each) {
+    return !view.is_log_only(term_.range, each.first) && may_run(each.member);
+  });
+  Members list = those_that(up, has_rows);
+  if (leaves_copy_out || has_reserve) list = with_log_only_members(list);
+  if (!view.meets_floor(list)) {
+    const bool has_too_few = list.size() < view.floor().nodes;
+    if (!view.lacks_only_the_dead(term_.range)) return {};
+    if (has_too_few && state().waived) list = up;
+    if (has_too_few && leaves_copy_out && !state().waived) return {};
+  }
+  if (std::ranges::is_permutation(list, state().list())) return {};
+  Members learners = those_that(list, [&](Member who) { return !state().lists(who); });
+  return {std::move(list), std::move(learners), replica_.committed() + 1, /*is_thin=*/true};
+}
+
+Repair::Step Repair::choose_step() {
+  const Context& context = services_.context;
+  const View& view = *context.view;
+  const bool serves = view.serves(term_.range);
+  const bool skips_slow = !slow_.empty() && view.meets_floor(choose_list(/*skips_slow=*/true));
+  Members list = choose_list(skips_slow);
+  Step recall = step_to_recall(skips_slow);
+  // The full ranks' next try must not break off a recall, which could then never end.
+  const bool has_begun =
+      !serves && recall.first == next_.first && recall.learners == next_.learners;
+  if (!recall.learners.empty() && (has_begun || !view.meets_floor(list))) return recall;
+  if (view.meets_floor(list)) return step_to(std::move(list), skips_slow);
+
+  const bool no_room =
+      std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
+  if (no_room && (!serves || state().thin)) {
+    if (Step thin = step_to_thin(); thin.is_thin) return thin;
+    if (!serves || view.awaits_reserve(term_.range)) plead_for_room();
+  }
+  // The present fillers are still sent the rows, as far as they have room.
+  return serves ? step_to(state().list(), skips_slow) : Step{};
 }
 
 void Repair::plan() {
@@ -199,32 +287,28 @@ void Repair::plan() {
   const View& view = *context.view;
   plan_at_ = kNever;
   if (asked_) return;
-  const bool skips_slow = !slow_.empty() && view.meets_floor(choose_list(/*skips_slow=*/true));
-  next_list_ = choose_list(skips_slow);
-  const bool meets_floor = view.meets_floor(next_list_);
-  // The present fillers are still sent the rows, as far as they have room.
-  if (!meets_floor) next_list_ = view.serves(term_.range) ? state().list() : Members{};
-  // Until the range serves, its new members are sent no rows.
-  const Sequence first = view.serves(term_.range) ? own_first() : replica_.committed() + 1;
-  learners_ = those_lacking(first, skips_slow);
-  if (copies_can_wait(view, term_.range) || !view.meets_floor(next_list_) ||
-      (!state().thin && learners_.empty() &&
-       std::ranges::is_permutation(next_list_, state().list()))) {
-    next_list_.clear();
-    learners_.clear();
+  next_ = choose_step();
+  const bool ends_thinness =
+      state().thin && !view.has_log_only_members(term_.range) && view.meets_floor(next_.list);
+  if (copies_can_wait(view, term_.range) ||
+      (!ends_thinness && next_.learners.empty() &&
+       std::ranges::is_permutation(next_.list, state().list()))) {
+    next_ = {};
   }
 
   for (auto next = copies_.begin(); next != copies_.end();) {
     const Copy& copy = *next++;
-    if (contains(learners_, copy.learner()) && copy.first() == first) continue;
+    if (contains(next_.learners, copy.learner()) && copy.first() == next_.first &&
+        copy.is_log_only() == next_.is_thin) {
+      continue;
+    }
     context.send(copy.learner(), CopyStop{term_, copy.number()});
     stop(copy.learner());
   }
-  if (!meets_floor) thin_if_needed();
-  if (!next_list_.empty()) start_copies(first);
+  if (!next_.list.empty()) start_copies();
 }
 
-void Repair::start_copies(Sequence first) {
+void Repair::start_copies() {
   const Context& context = services_.context;
   const bool is_urgent = context.view->needs_urgent_copy(term_.range);
   const Time pause_ends = is_urgent ? doubt_ends() : review_pause();
@@ -232,7 +316,7 @@ void Repair::start_copies(Sequence first) {
     copy.set_urgent(is_urgent);
     copy.pause_until(pause_ends);
   }
-  for (const Member member : learners_) {
+  for (const Member member : next_.learners) {
     if (std::ranges::count(copies_, member, &Copy::learner) > 0) continue;
     if (context.now < pause_ends) {
       plan_at_ = std::min(plan_at_, pause_ends);
@@ -245,7 +329,7 @@ void Repair::start_copies(Sequence first) {
                                                 : "copy_from_filler");
     }
     copies_.emplace_back(services_, replica_, pipeline_, term_, member, ++copies_begun_, is_urgent,
-                         first);
+                         next_.first, next_.is_thin);
   }
 }
 
@@ -283,48 +367,29 @@ Time Repair::review_pause() {
   return begin_at_;
 }
 
-// No copy can bring the list up to the floor. But a range that does not serve cannot be erased
-// from, so no room would ever come free; nor can it be read for the job's last snapshot.
-void Repair::thin_if_needed() {
+void Repair::plead_for_room() {
+  if (std::exchange(no_room_logged_, true)) return;
   const Context& context = services_.context;
-  const View& view = *context.view;
-  if (view.serves(term_.range) && !view.awaits_copy(term_.range)) return;
-  const bool no_room =
-      std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
-  if (view.lacks_only_the_dead(term_.range)) {
-    if (no_room || view.awaits_last_save()) ask_to_thin();
-  } else if (view.awaits_last_save()) {
-    const Time overdue = began_ + context.settings.repair_delay;
-    if (context.now >= overdue) return ask_to_thin();
-    plan_at_ = std::min(plan_at_, overdue);
-  } else if (no_room && !std::exchange(no_room_logged_, true)) {
-    context.count("no_room_while_silent");
-    context.host.log(fmt::format(
-        "range {} is unavailable, as no rank has room for another copy; bring its silent holders "
-        "back, start them again, or run `holdfast recover --dead NODE...`",
-        term_.range.value));
-  }
+  context.count("no_room_while_silent");
+  context.host.log(fmt::format(
+      "range {} {}, as no rank has room for another copy; bring its silent holders back, start "
+      "them again, or run `holdfast recover --dead NODE...`",
+      term_.range.value,
+      context.view->serves(term_.range) ? "stores no values" : "is unavailable"));
 }
 
-// The other holders may be behind a firewall, and outlive this rank. `recover` must then know that
-// they could have missed erases.
-void Repair::ask_to_thin() {
+// The members that a list below the floor leaves out may be behind a firewall, and outlive it.
+// `recover` must then know that they could have missed erases. Returns whether it would.
+bool Repair::put_on_record() {
   constexpr Duration kRecordPoll = milliseconds(100);
   const Context& context = services_.context;
-  const View& view = *context.view;
-  const bool may_return = std::ranges::any_of(state().list(), [&](Member who) {
-    return !view.is_up(who) && !view.is_gone(who) && !context.has_exited(who);
-  });
-  if (may_return && !context.host.put_on_record({term_.range, term_.generation})) {
-    plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
-    return;
+  const auto may_return = [&](Member who) { return !contains(next_.list, who) && may_run(who); };
+  if (context.view->meets_floor(next_.list) || std::ranges::none_of(state().list(), may_return) ||
+      context.host.put_on_record({term_.range, term_.generation})) {
+    return true;
   }
-  asked_ = true;
-  context.count("thin_list_asked");
-  services_.membership.promote({.range = term_.range,
-                                .generation = term_.generation,
-                                .thin = true,
-                                .committed = replica_.committed()});
+  plan_at_ = std::min(plan_at_, context.now + kRecordPoll);
+  return false;
 }
 
 void Repair::stop(Member learner) {
@@ -341,7 +406,7 @@ void Repair::on(Member from, CopyAsk&& ask) {
   } else if (ask.step != CopyStep::kFull) {
     copy->on(std::move(ask));
   } else if (!copy->done()) {
-    full_[from.rank] = context.now + kSkipRank;
+    (copy->is_log_only() ? starved_ : full_)[from.rank] = context.now + kSkipRank;
     plan_at_ = context.now;
   }
 }
@@ -369,32 +434,34 @@ Time Repair::drop_if_slow(const Copy& copy) {
   }
   if (context.now < std::min(stuck_at, slow_at)) return std::min(stuck_at, slow_at);
   context.count("slow_learner_dropped");
-  // Only this rank can make the copy that the range waits for, and its own links may be at fault.
-  if (context.now >= stuck_at &&
-      (!context.view->serves(term_.range) || context.view->is_filling(term_.range))) {
-    services_.membership.complain(learner);
-  }
   if (context.now >= stuck_at || ++tries_[learner.rank] >= kLearnerTries) {
     slow_[learner.rank] = context.now + kSkipRank;
+    // Only this rank can make the copy that the range waits for, and its own links may be at fault.
+    const bool range_waits =
+        !context.view->serves(term_.range) || context.view->is_filling(term_.range);
+    if (range_waits && stuck_at != kNever) services_.membership.complain(learner);
   }
   stop(learner);
   return plan_at_ = context.now;
 }
 
 void Repair::promote_if_ready() {
-  Promotion promotion{
-      .range = term_.range, .generation = term_.generation, .committed = replica_.committed()};
-  for (const Member member : next_list_) {
+  Promotion promotion{.range = term_.range,
+                      .generation = term_.generation,
+                      .thin = next_.is_thin,
+                      .committed = replica_.committed()};
+  for (const Member member : next_.list) {
     const auto copy = std::ranges::find(copies_, member, &Copy::learner);
-    const bool is_learner = contains(learners_, member);
+    const bool is_learner = contains(next_.learners, member);
     if (is_learner && (copy == copies_.end() || !copy->is_complete())) return;
     const Sequence first = is_learner ? copy->first() : state().first_of(member);
     first == kWholeLog ? promotion.holders.push_back(member)
                        : promotion.fillers.push_back({member, first});
   }
+  if (next_.is_thin && !put_on_record()) return;
   pipeline_.keep_learners();
   asked_ = true;
-  services_.context.count("promotion_asked");
+  services_.context.count(next_.is_thin ? "thin_list_asked" : "promotion_asked");
   services_.membership.promote(std::move(promotion));
 }
 
@@ -413,7 +480,7 @@ Time Repair::tick() {
     next = copies_.empty() ? kNever : context.now + kSetbackPause;
   }
   for (Copy& copy : copies_) next = std::min(next, copy.tick());
-  if (!asked_ && !next_list_.empty()) promote_if_ready();
+  if (!asked_ && !next_.list.empty()) promote_if_ready();
   return std::min(next, plan_at_);
 }
 

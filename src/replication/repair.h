@@ -16,6 +16,9 @@ using RanksUntil = absl::btree_map<Rank, Time>;
 //
 // A range that is below the floor takes two steps. New members first join its log without the rows,
 // and are listed as fillers, so that it serves again. The next generation sends them the rows.
+//
+// Where no copy can reach the floor, reserves that are back are listed all the same. If room is
+// what lacks, the list is made thin.
 class Repair {
  public:
   // `awaited` names the holders that fell silent, and how long their places are kept.
@@ -33,6 +36,14 @@ class Repair {
   [[nodiscard]] size_t learners() const { return copies_.size(); }
 
  private:
+  // A list to ask for, and the copies that it needs first.
+  struct Step {
+    Members list;  // Empty while the list is as it should be.
+    Members learners;
+    Sequence first = kWholeLog;  // Of their copies.
+    bool is_thin = false;
+  };
+
   void plan();
   [[nodiscard]] const RangeState& state() const {
     return services_.context.view->range(term_.range);
@@ -45,12 +56,17 @@ class Repair {
   [[nodiscard]] Members wanted_ranks(bool skips_slow, bool lacks_spare);
   [[nodiscard]] Members choose_list(bool skips_slow);
   [[nodiscard]] Members quickest_list(const Members& up, const Members& wanted, bool skips_slow);
-  [[nodiscard]] Members those_lacking(Sequence first, bool skips_slow);
-  void start_copies(Sequence first);
+  [[nodiscard]] Step choose_step();
+  [[nodiscard]] Step step_to(Members list, bool skips_slow);
+  [[nodiscard]] Step step_to_recall(bool skips_slow);
+  [[nodiscard]] Step step_to_thin();
+  [[nodiscard]] Members with_log_only_members(const Members& list);
+  [[nodiscard]] bool may_run(Member who) const;
+  void plead_for_room();
+  void start_copies();
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
-  void thin_if_needed();
-  void ask_to_thin();
+  [[nodiscard]] bool put_on_record();
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
   void stop(Member learner);
   void promote_if_ready();
@@ -62,11 +78,11 @@ class Repair {
   const RanksUntil& awaited_;
   RanksUntil full_;
   RanksUntil slow_;
+  RanksUntil starved_;                     // They lack the memory even for the log's tail.
   absl::btree_map<Rank, uint32_t> tries_;  // That ended as the learner held up calls.
   std::list<Copy> copies_;
   uint32_t copies_begun_ = 0;
-  Members next_list_;  // Empty while the list is as it should be.
-  Members learners_;   // Those of it that need a copy first.
+  Step next_;
   Time urgent_seen_at_ = kNever;
   Time begin_at_ = kNever;
   // Once the council is asked, it may list the learners at any time. So they stay followers until

@@ -53,6 +53,19 @@ void for_each_key(const Entry& entry, Visit visit) {
   for (const std::string_view key : erased_by(entry)) visit(std::string(key));
 }
 
+inline void apply_to(Table& table, const Entry& entry) {
+  if (entry.effect == Effect::kStoreAll) {
+    for (const Item& item : parcel_of(entry)) table.store(item.key, item.version, item.value);
+  } else if (stores(entry.effect)) {
+    table.store(entry.key, entry.result.version, entry.value);
+  }
+  if (entry.effect == Effect::kStoreRecord) {
+    table.store(length_key_of(entry.key), entry.result.version, length_after(entry));
+  }
+  if (entry.effect == Effect::kErase) table.erase(entry.key);
+  if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));
+}
+
 // One rank's copy of a range: what is committed, and the tail of the log that may not be.
 // It outlives generations and roles.
 class Replica {
@@ -100,16 +113,7 @@ class Replica {
   // Applies the first entry of the tail.
   void commit_next() {
     const Entry& entry = tail_.front();
-    if (entry.effect == Effect::kStoreAll) {
-      for (const Item& item : parcel_of(entry)) table.store(item.key, item.version, item.value);
-    } else if (stores(entry.effect)) {
-      table.store(entry.key, entry.result.version, entry.value);
-    }
-    if (entry.effect == Effect::kStoreRecord) {
-      table.store(length_key_of(entry.key), entry.result.version, length_after(entry));
-    }
-    if (entry.effect == Effect::kErase) table.erase(entry.key);
-    if (entry.effect == Effect::kEraseAll) table.erase_all(erased_by(entry));
+    apply_to(table, entry);
     if (recent) {
       for_each_key(entry, [&](const std::string& key) { recent->note(key, committed_ + 1); });
     }

@@ -115,7 +115,7 @@ Time Rewrites::tick() {
   if (!view.codes_blocks()) return kNever;
   if (std::exchange(epoch_, view.epoch()) != view.epoch()) {
     takes_writes_ = view.serves(term_.range) && !view.is_sealed() && !view.closing() &&
-                    !view.awaits_copy(term_.range);
+                    !view.awaits_reserve(term_.range);
     on_view();
   }
   if (!takes_writes_) return kNever;

@@ -75,6 +75,9 @@ inline constexpr uint32_t kOwnGateway = UINT32_MAX;
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }
 constexpr bool is_of_cut(Op op) { return op == Op::kCut || op == Op::kCheckCut; }
+constexpr bool is_of_snapshot(Op op) {
+  return is_of_cut(op) || op == Op::kExport || op == Op::kSnapshot;
+}
 constexpr bool names_key(Op op) { return op <= Op::kRestore; }
 
 enum class Status : uint8_t {

@@ -127,7 +127,8 @@ struct CopyStart {
   bool is_urgent = false;
   std::optional<Sequence> follow_after;
   Sequence first = 0;  // The copy brings the keys written from this place on; with 0, all keys.
-  HOLDFAST_FIELDS(term, copy, memory_bytes, is_urgent, follow_after, first)
+  bool is_log_only = false;  // The learner joins a thin list, and so needs no room for rows.
+  HOLDFAST_FIELDS(term, copy, memory_bytes, is_urgent, follow_after, first, is_log_only)
 };
 
 // Primary to learner: this copy is given up, and no promotion rests on it.

@@ -150,11 +150,11 @@ struct Reserve {
 
 struct RangeState {
   Generation generation;
-  Generation born;      // The generation of the launch, or of the last reset.
-  Members holders;      // Those with a whole copy, closest first.
-  bool thin = false;    // The list is below the floor, as no other rank has room for a copy.
-  bool waived = false;  // The user has recovered the job, so even a thin list may store values.
-  bool only_for_save = false;     // It is thin for the last snapshot, and there may be room.
+  Generation born;          // The generation of the launch, or of the last reset.
+  Members holders;          // Those with a whole copy, closest first.
+  bool thin = false;        // Its rows are below the floor, as no other rank has room for a copy.
+  bool waived = false;      // The user has recovered the job, so even a thin list may store values.
+  Sequence thin_after = 0;  // The place in the log at which it became thin.
   std::optional<Epoch> reset_in;  // The view in which a recovery last emptied it.
   std::vector<Filler> fillers;    // By rising `first`.
   std::vector<Reserve> reserves;  // Likewise. None unless there are fillers.
@@ -198,8 +198,8 @@ struct RangeState {
 
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
-  HOLDFAST_FIELDS(generation, born, holders, thin, waived, only_for_save, reset_in, fillers,
-                  reserves, given_up_before, kept_from, emptied)
+  HOLDFAST_FIELDS(generation, born, holders, thin, waived, thin_after, reset_in, fillers, reserves,
+                  given_up_before, kept_from, emptied)
 };
 
 // The least that the holders that are up must span for a range to serve.
@@ -253,7 +253,7 @@ struct Promotion {
   RangeId range;
   Generation generation;
   Members holders;
-  bool thin = false;  // Asks only to drop the dead, though that leaves the list below the floor.
+  bool thin = false;  // The list is to serve though its rows stay below the floor.
   std::vector<Filler> fillers;
   Sequence committed = 0;  // Every member of the present list has the log up to here.
   bool operator==(const Promotion&) const = default;

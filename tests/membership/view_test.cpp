@@ -347,7 +347,8 @@ TEST(View, AThinListDropsOnlyTheDeadAndStoresOnlyOnTheUsersWord) {
   ViewPtr view = launch(9, 1, 3);
   const Members holders = view->range({0}).holders;
   const auto thin = [&] {
-    view = View::advance(view, {.promotions = {{{0}, view->range({0}).generation, {}, true}}});
+    const Members up{holders[0], holders[1]};
+    view = View::advance(view, {.promotions = {{{0}, view->range({0}).generation, up, true}}});
   };
   view = View::advance(view, {.silent = {holders[2]}, .dead = {holders[3]}});
   thin();

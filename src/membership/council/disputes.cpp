@@ -44,6 +44,7 @@ class Disputes {
     for (RangeId range; range.value < layout_.size(); range = range.next()) {
       for (const Member holder : view.range(range).list())
         ranges_on_[node_of(holder)].push_back(range);
+      if (!view.range(range).reserves.empty()) with_reserves_.push_back(range);
     }
     drop_settled();
   }
@@ -76,12 +77,17 @@ class Disputes {
     return found == out_because_of_.end() ? Nodes{} : found->second;
   }
 
+  [[nodiscard]] Sequence first_on(RangeId range, absl::FunctionRef<bool(Rank)> counts) const {
+    return view_.range(range).first_among(
+        [&](Member who) { return view_.is_current(who) && counts(who.rank); });
+  }
+
   [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays,
                              const Nodes& returning) const {
     const auto is_left = [&](Member who) { return view_.is_current(who) && stays(who.rank); };
     Members left;
     std::ranges::copy_if(view_.range(range).list(), std::back_inserter(left), is_left);
-    if (left.empty() || view_.range(range).first_among(is_left) > view_.lost_before(range)) {
+    if (left.empty() || first_on(range, stays) > view_.lost_before(range)) {
       return Harm::kOutage;
     }
     if (view_.meets_floor(left)) return Harm::kNone;
@@ -98,6 +104,11 @@ class Disputes {
     const auto stays = [&](Rank rank) {
       return up_[rank.value] && !nodes.contains(layout_.node_of(rank));
     };
+    // A reserve is on no list, but may have the only copy of the older rows.
+    const auto loses_rows = [&](RangeId range) {
+      return first_on(range, stays) > first_on(range, [&](Rank rank) { return up_[rank.value]; });
+    };
+    if (std::ranges::any_of(with_reserves_, loses_rows)) return Harm::kOutage;
     Nodes returning;
     for (const NodeId node : nodes) returning.merge(out_because_of(node));
     std::erase_if(returning, [&](NodeId node) { return nodes.contains(node); });
@@ -247,15 +258,15 @@ class Disputes {
   // A slow node still serves, so it is never worth a range's availability. A lossy node's ranges do
   // not serve as it is, so it is worth a stall if each can be copied from a sound node.
   [[nodiscard]] bool can_do_without(NodeId node, PathFault fault, const Reports& reports) const {
-    const auto has_sound_holder = [&](RangeId range) {
-      return std::ranges::any_of(view_.range(range).holders, [&](Member holder) {
-        return view_.is_current(holder) && up_[holder.rank.value] &&
-               !reports.contains(node_of(holder));
-      });
+    const auto is_sound = [&](Rank rank) {
+      return up_[rank.value] && !reports.contains(layout_.node_of(rank));
+    };
+    const auto has_sound_copy = [&](RangeId range) {
+      return first_on(range, is_sound) == kWholeLog;
     };
     const Harm harm = harm_of({node});
     return harm == Harm::kNone || (harm == Harm::kStall && fault == PathFault::kLoss &&
-                                   std::ranges::all_of(ranges_on_.at(node), has_sound_holder));
+                                   std::ranges::all_of(ranges_on_.at(node), has_sound_copy));
   }
 
   // Once the slow nodes that are out have been replaced, the ranges can do without another.
@@ -344,6 +355,7 @@ class Disputes {
   std::vector<Complaint> borne_;
   std::vector<bool> up_;  // By rank, once `change_` is applied.
   std::map<NodeId, std::vector<RangeId>> ranges_on_;
+  std::vector<RangeId> with_reserves_;
   std::map<NodeId, Nodes> out_because_of_;
 };
 

@@ -223,14 +223,15 @@ bool View::is_filling(RangeId id) const {
 
 bool View::needs_urgent_copy(RangeId id) const {
   const auto stays = [&](Member who) { return is_up(who) && !is_leaving(who.rank); };
-  return primary(id) && (awaits_copy(id) || is_filling(id) || !all_listed(range(id), stays));
+  return primary(id) && (is_filling(id) || !all_listed(range(id), stays));
 }
 
 bool View::has_urgent_copies() const {
   if (!has_urgent_copies_) {
     has_urgent_copies_ = false;
     for (RangeId id; id.value < ranges_.size() && !*has_urgent_copies_; id = id.next()) {
-      has_urgent_copies_ = needs_urgent_copy(id);
+      // A thin list may wait for room as long as the job runs.
+      has_urgent_copies_ = needs_urgent_copy(id) && !(serves(id) && has_log_only_members(id));
     }
   }
   return *has_urgent_copies_;

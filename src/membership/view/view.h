@@ -158,11 +158,14 @@ class View {
   [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }
-  // A list that was thinned for the last snapshot takes no write if the job goes on after all, as
-  // if it did not serve.
-  [[nodiscard]] bool awaits_copy(RangeId id) const {
-    return range(id).only_for_save && !range(id).waived && !is_sealed();
-  }
+  // Whether a member that has the log from `first` on joined only once the list was thin. It has no
+  // rows, but it knows what has been erased since, which keeps the reserves' copies of use.
+  [[nodiscard]] bool is_log_only(RangeId id, Sequence first) const;
+  [[nodiscard]] bool has_log_only_members(RangeId id) const;
+  // Whether a thin list expects a reserve back. Values then wait for that, instead of ending Full.
+  [[nodiscard]] bool awaits_reserve(RangeId id) const;
+  // Whether the last snapshot reads the range from its primary, though the range does not serve.
+  [[nodiscard]] bool is_saved_unserved(RangeId id) const;
   [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // The rest of its list is up.
   // Ranks whose departure is confirmed do not count towards the floor, so a list that spans all the
   // nodes and domains that stay meets it.
@@ -188,6 +191,7 @@ class View {
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
   void relist(RangeId id, std::vector<Filler> members, Sequence committed);
+  void extend_list(RangeId id, const std::vector<Filler>& copied, Sequence committed);
   bool drop_suspended(RangeState& range) const;
   void prune_reserves(RangeId id);
   void lower_floor();

@@ -2,8 +2,9 @@
 // close only seals the view. Any rank may then save the job and report on it, and the next such
 // decision closes. A rank that joins or returns with work to do opens the job again.
 //
-// Sealing raises every generation. So a range answers the snapshot only once all its holders have
-// the sealed view, and from then on no write commits.
+// Sealing raises every generation. So a range answers the snapshot only once its primary has the
+// sealed view, and from then on no write is taken. So the snapshot needs no floor and no new list:
+// any holder has every acknowledged write, in its table or its tail.
 
 #include <algorithm>
 
@@ -13,6 +14,10 @@ namespace holdfast::core {
 
 bool View::awaits(const SaveReport& report) const {
   return awaits_last_save() && report.sealed_in == last_save_.sealed_in;
+}
+
+bool View::is_saved_unserved(RangeId id) const {
+  return awaits_last_save() && !serves(id) && !those_up(range(id).holders).empty();
 }
 
 void View::apply_closing(const Change& change) {

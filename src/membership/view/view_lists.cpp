@@ -25,9 +25,7 @@ RangeState after_reset(const RangeState& range) {
           .emptied = range.emptied};
 }
 
-void note_floor_is_met(RangeState& range) {
-  range.thin = range.waived = range.only_for_save = false;
-}
+void note_floor_is_met(RangeState& range) { range.thin = range.waived = false; }
 
 void end_fill(RangeState& range) {
   range.fillers.clear();
@@ -55,18 +53,6 @@ void View::apply_promotion(const Promotion& promotion) {
   if (range.generation != promotion.generation) return;
   range.generation = range.generation.next();
 
-  if (promotion.thin) {
-    // A silent holder stays listed, as it may yet be the only one left, unless the last snapshot
-    // has waited for it in vain.
-    if (!primary(id) || (!lacks_only_the_dead(id) && !awaits_last_save())) return;
-    std::vector<Filler> members;
-    for (const Member who : those_up(range.list())) members.push_back({who, range.first_of(who)});
-    relist(id, std::move(members), promotion.committed);
-    range.thin = !meets_floor(range.list());
-    range.only_for_save = range.thin && awaits_last_save();
-    return;
-  }
-
   std::vector<Filler> members;
   Members list;
   const auto add = [&](Member who, Sequence first) {
@@ -79,9 +65,65 @@ void View::apply_promotion(const Promotion& promotion) {
   };
   for (const Member who : promotion.holders) add(who, kWholeLog);
   for (const auto& [who, first] : promotion.fillers) add(who, first);
-  if (!meets_floor(list)) return;
-  relist(id, std::move(members), promotion.committed);
-  note_floor_is_met(range);
+
+  if (promotion.thin) {
+    // Below the floor a silent holder stays listed, as it may yet be the only one left.
+    const bool has_all = list.size() == promotion.holders.size() + promotion.fillers.size();
+    if (list.empty() || !(meets_floor(list) || (has_all && lacks_only_the_dead(id)))) return;
+    if (stores_values(id)) range.thin_after = promotion.committed;
+    range.thin = true;
+    relist(id, std::move(members), promotion.committed);
+    range.waived = range.waived && !has_log_only_members(id);
+  } else if (meets_floor(list)) {
+    relist(id, std::move(members), promotion.committed);
+    // Members that have no room must not be sent values.
+    if (range.waived || !has_log_only_members(id)) note_floor_is_met(range);
+  } else {
+    extend_list(id, members, promotion.committed);
+  }
+}
+
+// No floor stands in the way of a list that drops nobody, and has more of the log.
+void View::extend_list(RangeId id, const std::vector<Filler>& copied, Sequence committed) {
+  const RangeState& range = ranges_[id.value];
+  std::vector<Filler> members;
+  std::ranges::copy_if(copied, std::back_inserter(members),
+                       [&](const Filler& each) { return range.counts_on(each.member); });
+  for (const Member who : range.list()) {
+    if (std::ranges::count(members, who, &Filler::member) > 0) continue;
+    members.push_back({who, range.first_of(who)});
+  }
+  relist(id, std::move(members), committed);
+}
+
+bool View::is_log_only(RangeId id, Sequence first) const {
+  const RangeState& state = range(id);
+  if (!state.thin || first <= state.thin_after) return false;
+  const std::optional<Member> leader = primary(id);
+  return leader && first > state.first_of(*leader);
+}
+
+bool View::has_log_only_members(RangeId id) const {
+  return !range(id).fillers.empty() && is_log_only(id, range(id).fillers.back().first);
+}
+
+bool View::awaits_reserve(RangeId id) const {
+  const auto is_expected = [&](const Reserve& each) {
+    return !is_dead(each.member) && !is_log_only(id, each.first);
+  };
+  return has_log_only_members(id) && std::ranges::any_of(range(id).reserves, is_expected);
+}
+
+// After a recovery, ranges that lack only dead holders may store values on a list below the floor.
+void View::waive_floor() {
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    RangeState& range = ranges_[id.value];
+    range.waived = lacks_only_the_dead(id) && !awaits_reserve(id) && (range.thin || !serves(id));
+    if (!range.waived || !has_log_only_members(id)) continue;
+    while (has_log_only_members(id)) range.fillers.pop_back();
+    range.fillers.empty() ? end_fill(range) : prune_reserves(id);
+    range.generation = range.generation.next();
+  }
 }
 
 void View::relist(RangeId id, std::vector<Filler> members, Sequence committed) {
@@ -144,7 +186,7 @@ void View::reset_lost() {
   }
 }
 
-// The keys that survive are from now on all that the range has, so whoever has those is a holder.
+// The keys that survive are from now on all that the range has, so whoever has those has it all.
 // This waits for a list without the members that are gone, whose copies would differ.
 void View::reset_if_given_up(RangeId id) {
   RangeState& range = ranges_[id.value];
@@ -159,10 +201,15 @@ void View::reset_if_given_up(RangeId id) {
   next.kept_from = first;
   next.thin = range.thin;
   next.waived = range.waived;
-  next.only_for_save = range.only_for_save;
+  next.thin_after = range.thin_after;
   for (const Filler& each : range.fillers) {
     each.first == first ? next.holders.push_back(each.member) : next.fillers.push_back(each);
   }
+  next.reserves = std::move(range.reserves);
+  for (Reserve& each : next.reserves) {
+    if (each.first == first) each.first = kWholeLog;
+  }
+  if (next.fillers.empty()) end_fill(next);
   range = std::move(next);
 }
 

@@ -213,14 +213,6 @@ void View::lower_floor() {
                     }));
 }
 
-// After a recovery, ranges that lack only dead holders may store values on a list below the floor.
-void View::waive_floor() {
-  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-    RangeState& range = ranges_[id.value];
-    range.waived = lacks_only_the_dead(id) && (range.thin || !serves(id));
-  }
-}
-
 // The floor follows the weakest list back up, so no list is ever below it.
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
