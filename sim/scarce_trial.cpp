@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "replication/replica.h"
 #include "sim/checks/aftermath.h"
 #include "sim/checks/invariants.h"
 #include "sim/describe.h"
@@ -78,6 +79,15 @@ class ScarceTrial {
     throw BeyondRecovery("every rank was struck");
   }
 
+  // A rank without memory could not take the answer to its read.
+  Process& reader() {
+    for (Process& process : cluster_.processes()) {
+      if (process.live() && !process.leaving() && !full_.contains(process.rank())) return process;
+    }
+    sound_process().memory().lift();
+    return sound_process();
+  }
+
   void write(const std::string& key, Op op) {
     Call call{.op = op, .key = key};
     if (op == Op::kPut) {
@@ -98,7 +108,9 @@ class ScarceTrial {
     const double share = dice_.one_of({0.7, 1.0});
     for (Process& process : cluster_.processes()) {
       if (!process.live() || view().range(aim_).counts_on(process.member())) continue;
-      if (dice_.chance(share)) process.memory().limit(dice_.one_of({0, 300'000}));
+      if (!dice_.chance(share)) continue;
+      full_.insert(process.rank());
+      process.memory().limit(dice_.one_of({0, 300'000}));
     }
   }
 
@@ -141,15 +153,40 @@ class ScarceTrial {
     if (2 * seats_left > view().council().size()) strike(victims, dice_.chance(0.5));
   }
 
-  void reset_lost_keys() {
-    Recovery recovery{.reset_lost = true};
+  void recover(bool reset_lost) {
+    Recovery recovery{.reset_lost = reset_lost};
     for (const Process& process : cluster_.processes()) {
       if (process.dead()) recovery.dead.push_back(process.rank());
     }
+    clients_.call_and_wait(sound_process(), {.op = Op::kRecover, .value = encode_value(recovery)});
+  }
+
+  void reset_lost_keys() {
     cluster_.agenda().run_until([&] { return clients_.in_flight() == 0; }, 2s);
     for (const std::string& key : keys_) known_[key].may_be_erased |= aftermath_.is_key_lost(key);
-    clients_.call_and_wait(sound_process(), {.op = Op::kRecover, .value = encode_value(recovery)});
+    recover(/*reset_lost=*/true);
     ++result_.rare_paths["(reset among faults)"];
+  }
+
+  // Two states need the user, as some rank must take values for which it has no memory: a block in
+  // the tail of a range whose missing members may still run, and a full reserve with the last copy.
+  void help_if_starved(RangeId id) {
+    const std::optional<Member> primary = view().primary(id);
+    const Process* leader = primary ? cluster_.find(*primary) : nullptr;
+    if (leader == nullptr) return;
+    if (view().range(id).holders.empty()) {
+      for (const Reserve& reserve : view().range(id).reserves) {
+        if (full_.erase(reserve.member.rank) == 0) continue;
+        cluster_.process(reserve.member.rank).memory().lift();
+        ++result_.rare_paths["(a reserve was given memory)"];
+      }
+    }
+    const std::deque<Entry>& tail = leader->peer().replica(id)->tail();
+    if (!view().serves(id) && !view().is_sealed() && cluster_.count("no_room_while_silent") > 0 &&
+        std::ranges::count(tail, Effect::kStoreStaged, &Entry::effect) > 0) {
+      recover(/*reset_lost=*/false);
+      ++result_.rare_paths["(a block in a tail needed a recovery)"];
+    }
   }
 
   void deal_a_blow() {
@@ -182,6 +219,7 @@ class ScarceTrial {
           throw Violation(property, fmt::format("range {} does not answer, though {} have its log",
                                                 id.value, describe(view().range(id))));
         }
+        if (cluster_.now() >= end - kPromisedRecovery / 2) help_if_starved(id);
         cluster_.agenda().run_for(100ms);
       }
     }
@@ -202,7 +240,7 @@ class ScarceTrial {
     demand_of_each_range("readable", [&](RangeId id) {
       return std::ranges::all_of(keys_, [&](const std::string& key) {
         if (cluster_.layout().range_of(key) != id) return true;
-        const Outcome got = clients_.call_and_wait(sound_process(), {.op = Op::kGet, .key = key});
+        const Outcome got = clients_.call_and_wait(reader(), {.op = Op::kGet, .key = key});
         if (got.status != Status::kOk && got.status != Status::kNotFound) return false;
         check("readable", key, got.status == Status::kOk ? got.version : 0);
         return true;
@@ -213,11 +251,11 @@ class ScarceTrial {
   // Makes the calls that a saver and its writer make. Returns whether they all succeeded.
   bool save(RangeId id) {
     const auto ask = [&](Op op, uint64_t argument, std::string_view from = "") {
-      return clients_.call_and_wait(sound_process(), {.op = op,
-                                                      .key = kSeriesDirectory,
-                                                      .value = Value::copy_of(from),
-                                                      .argument = argument,
-                                                      .target = id.value});
+      return clients_.call_and_wait(reader(), {.op = op,
+                                               .key = kSeriesDirectory,
+                                               .value = Value::copy_of(from),
+                                               .argument = argument,
+                                               .target = id.value});
     };
     ++cuts_;
     if (ask(Op::kCut, cuts_).status != Status::kOk) return false;
@@ -258,7 +296,6 @@ class ScarceTrial {
     cluster_.agenda().run_for(5s);  // A rank that wakes lifts the seal, until it has finished too.
     if (!cluster_.agenda().run_until(is_sealed, 3min))
       throw Violation("close", "no view is sealed");
-    sound_process().memory().lift();  // It stands in for the writers, which read their own rank.
     demand_of_each_range("saved", [&](RangeId id) { return save(id); });
   }
 
@@ -273,6 +310,7 @@ class ScarceTrial {
   std::vector<std::string> keys_;
   std::map<std::string, KnownOfKey> known_;
   std::set<Rank> troubled_;
+  std::set<Rank> full_;
   uint64_t cuts_ = 0;
   std::optional<Trace> trace_;
   TrialResult result_;

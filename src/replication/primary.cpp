@@ -194,6 +194,7 @@ void Primary::on(Member from, const Appended& appended) {
 }
 
 void Primary::on(Member from, const Staged& staged) {
+  if (staged.result == StageResult::kNoMemory) repair_.on_value_refused(from);
   if (!staging_.on(from, staged) && staged.result == StageResult::kKept)
     pipeline_.on_value_restaged(from);
 }

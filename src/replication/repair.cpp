@@ -247,13 +247,16 @@ Repair::Step Repair::step_to_thin() {
     return !view.is_log_only(term_.range, each.first) && may_run(each.member);
   });
   Members list = those_that(up, has_rows);
-  if (leaves_copy_out || has_reserve) list = with_log_only_members(list);
-  if (!view.meets_floor(list)) {
-    const bool has_too_few = list.size() < view.floor().nodes;
-    if (!view.lacks_only_the_dead(term_.range)) return {};
-    if (has_too_few && state().waived) list = up;
-    if (has_too_few && leaves_copy_out && !state().waived) return {};
+  if (leaves_copy_out || has_reserve) {
+    list = with_log_only_members(list);
+    // One that is leaving stays until another can take its place.
+    if (!view.meets_floor(list)) list = with_log_only_members(up);
+    if (!view.meets_floor(list) && list.size() < view.floor().nodes) {
+      if (leaves_copy_out && !state().waived) return {};
+      list = up;
+    }
   }
+  if (!view.meets_floor(list) && !view.lacks_only_the_dead(term_.range)) return {};
   if (std::ranges::is_permutation(list, state().list())) return {};
   Members learners = those_that(list, [&](Member who) { return !state().lists(who); });
   return {std::move(list), std::move(learners), replica_.committed() + 1, /*is_thin=*/true};
@@ -406,9 +409,19 @@ void Repair::on(Member from, CopyAsk&& ask) {
   } else if (ask.step != CopyStep::kFull) {
     copy->on(std::move(ask));
   } else if (!copy->done()) {
-    (copy->is_log_only() ? starved_ : full_)[from.rank] = context.now + kSkipRank;
-    plan_at_ = context.now;
+    note_full(*copy);
   }
+}
+
+// A learner that joins without rows is done at once, and can then no longer give up by itself.
+void Repair::on_value_refused(Member from) {
+  const auto copy = std::ranges::find(copies_, from, &Copy::learner);
+  if (copy != copies_.end() && !copy->is_complete()) note_full(*copy);
+}
+
+void Repair::note_full(const Copy& copy) {
+  (copy.is_log_only() ? starved_ : full_)[copy.learner().rank] = services_.context.now + kSkipRank;
+  plan_at_ = services_.context.now;
 }
 
 void Repair::on_link_lost(Member peer) {

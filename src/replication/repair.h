@@ -30,6 +30,7 @@ class Repair {
   void on_commit(const Entry& entry) {
     for (Copy& copy : copies_) copy.on_commit(entry);
   }
+  void on_value_refused(Member from);  // It had no memory for a value of the tail.
   void on_link_lost(Member peer);
   Time tick();
 
@@ -68,6 +69,7 @@ class Repair {
   Time review_pause();
   [[nodiscard]] bool put_on_record();
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
+  void note_full(const Copy& copy);
   void stop(Member learner);
   void promote_if_ready();
 

@@ -24,6 +24,15 @@ TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
   }
 }
 
+TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
+  const SearchResult result =
+      search({.first = kFirstScarceSeed, .last = kFirstScarceSeed + 299, .jobs = 2});
+  EXPECT_EQ(result.failures, decltype(result.failures){});
+  for (const char* path : {"(readable)", "(saved)", "(reset among faults)", "thin_list_asked"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
+  }
+}
+
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   const SearchResult result = search({.first = 1, .last = 1000, .jobs = 4});
   for (const auto& [seed, violation] : result.failures) {

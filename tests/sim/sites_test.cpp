@@ -184,10 +184,22 @@ TEST_F(NoRoom, KeysAreReadAndErasedButNotStoredOnTooFewNodes) {
   for (RangeId id; id.value < 17; id = id.next()) EXPECT_FALSE(job.view().range(id).thin);
 }
 
-TEST_F(NoRoom, SilentHoldersKeepTheirPlacesUntilTheUserGivesThemUp) {
+TEST_F(NoRoom, SilentHoldersKeepTheirCopiesUntilTheUserGivesThemUp) {
+  const ViewPtr before = job.cluster.shared_view();
   job.faults.apply(FaultKind::kPowerLoss, victims, kForGood);
   job.pass(10s);
-  EXPECT_EQ(job.count("thin_list_asked"), 0);
+  size_t thin = 0;
+  for (RangeId id; id.value < 17; id = id.next()) {
+    const RangeState& range = job.view().range(id);
+    if (!range.thin) continue;
+    ++thin;
+    Members with_rows;
+    std::ranges::copy_if(before->range(id).holders, std::back_inserter(with_rows),
+                         [&](Member who) { return range.counts_on(who); });
+    EXPECT_TRUE(job.view().meets_floor(with_rows)) << describe(range);
+  }
+  EXPECT_GT(thin, 0U);
+  EXPECT_EQ(keys_where(Op::kGet, Status::kOk), keys.size());
   EXPECT_GT(job.count("no_room_while_silent"), 0);
   recover();
   job.pass(3s);
