@@ -7,16 +7,11 @@ lasts. No other range has the same three holders, so no other write meets the cu
 
 Promise: docs/recovery.md (one end of a cut link is suspended, and others are routed around),
 docs/guarantees.md.
-Cause (read): Repair::drop_if_slow in replication/repair.cpp drops the returned reserve as a slow
-learner within 0.8 s, but complains only of one that is stuck for 1.6 s, so it never does. Should it
-complain, Disputes in membership/council/disputes.cpp fills ranges_on_ without reserves, and so would
-see no harm in suspending the end that has the last copy.
 --control cuts no link.
 Needs root, ip, tc, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2087.
 
 import time
 

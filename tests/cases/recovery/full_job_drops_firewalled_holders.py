@@ -6,15 +6,11 @@ firewall is lifted the two are back with the value, which nobody has written or 
 
 Promise: docs/guarantees.md (any two crashes), docs/guarantees.md (all returns if ranks were only
 cut off), the manual (no refused connection makes a rank give up its copies).
-Cause (read): Repair::thin_if_needed in replication/repair.cpp asks for a thin list without holders
-that are only taken for dead, with no proof that they are gone. View::relist in
-membership/view/view_lists.cpp keeps no reserve for them, as the range has no fillers.
 --control leaves the other nodes their memory.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2004.
 
 import time
 

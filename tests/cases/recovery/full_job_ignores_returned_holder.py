@@ -7,15 +7,11 @@ pause, the same ranges serve reads.
 
 Promise: docs/guarantees.md (all returns if ranks were only paused), the manual (a range with no
 room for a copy serves reads and erases), docs/guarantees.md.
-Cause (read): Repair::plan in replication/repair.cpp drops its choice of list if that is below the
-floor, and keeps the present one. The thin list of View::apply_promotion is made of the present list
-too. So a reserve comes back only through a list that meets the floor.
 --control leaves the pause out.
 Needs root, ip, tc and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2014.
 
 import time
 

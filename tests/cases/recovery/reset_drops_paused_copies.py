@@ -7,14 +7,11 @@ Then the third member dies, and the two wake. They had every new key, but throw 
 Promise: docs/recovery.md (a reset empties only the lost keys), docs/guarantees.md (two crashes),
 docs/guarantees.md (all returns if ranks were only paused), the manual (no silence makes a rank give
 up its copies).
-Cause (read): View::reset_if_given_up in membership/view/view_lists.cpp builds the range's next state
-without its reserves, even if fillers remain. Range::prepare_replica then empties their tables.
 --control runs the same reset only after the two have woken.
 Needs root, ip, tc and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2011.
 
 import time
 

@@ -1,20 +1,15 @@
 """One crash costs a job its whole last snapshot, though two holders that run have every key.
 
 Seven nodes in two domains keep three copies. One domain is paused as the job closes, so after a
-minute the job begins to save without it. A node of the other domain dies during that save, and the
+while the job begins to save without it. A node of the other domain dies during that save, and the
 paused domain wakes. No write was taken since it paused, but its copies no longer count.
 
 Promise: docs/guarantees.md (any two crashes), docs/snapshots.md (the last snapshot needs one holder
 a range), docs/guarantees.md (all returns if ranks were only paused), the manual (no silence makes a
 rank give up its copies).
-Cause (read): the thin branch of View::apply_promotion in membership/view/view_lists.cpp takes silent
-holders off the list, and View::relist keeps no reserve unless the range has fillers. A sealed view
-takes no write, so their copies stay current.
 --control leaves the crash out. --early lets the node die before the save, which is survived.
 Needs 2 GB.
 """
-
-# Expected to fail: bug 2003.
 
 import glob
 import os

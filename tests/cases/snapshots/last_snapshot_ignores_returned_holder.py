@@ -6,15 +6,11 @@ never listed again, so the range has no holder, and the job cannot save itself w
 
 Promise: docs/snapshots.md (the last snapshot has every acknowledged write, and needs one holder a
 range), docs/guarantees.md.
-Cause (read): Repair::plan in replication/repair.cpp drops its choice of list if that is below the
-floor, and keeps the present one. The thin list of View::apply_promotion is made of the present list
-too. So a reserve comes back only through a list that meets the floor, and one domain cannot.
 --control leaves the pause out. --default-copies keeps four copies, and pauses two nodes.
 Needs root, ip, tc and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2001.
 
 import glob
 import os

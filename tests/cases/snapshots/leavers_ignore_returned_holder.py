@@ -7,14 +7,11 @@ no rank that is leaving may be the third member, and so the job cannot save itse
 
 Promise: docs/snapshots.md (the last snapshot has every acknowledged write, and needs one holder a
 range), docs/guarantees.md.
-Cause (read): as in last_snapshot_ignores_returned_holder. Repair::plan and the thin list of
-View::apply_promotion bring a reserve back only through a list that meets the floor.
 --control leaves the pause out.
 Needs root, ip, tc and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2002.
 
 import glob
 import os
