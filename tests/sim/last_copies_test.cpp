@@ -36,8 +36,10 @@ TEST(LastCopies, AResetKeepsTheNewKeysOfPausedFillers) {
               "ok");
   }
   const Members first = job.state().list();
-  job.faults.apply(FaultKind::kPause, {first[1].rank, first[2].rank}, kForGood);
-  job.until([&] { return job.serves() && job.state().reserves.size() == 2; });
+  for (const Member who : std::span(first).subspan(1))
+    job.faults.apply(FaultKind::kPause, {who.rank}, kForGood);
+  job.until(
+      [&] { return job.serves() && job.state().fillers[1].first > job.state().fillers[0].first; });
   const Recovery reset{.reset_lost = true};
   job.finish(job.start(job.client(), {.op = Op::kRecover, .value = encode_value(reset)}));
   ASSERT_EQ(job.state().holders, Members{first[0]});

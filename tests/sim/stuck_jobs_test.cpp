@@ -66,7 +66,8 @@ TEST(StuckJob, NoRecoveryRevivesAJobThatHasEndedOnOneRank) {
 }
 
 // A job loses the smaller of its two domains, so no range serves until one of those ranks is back.
-// By then one range has only a filler left, and reserves that have the head of its block.
+// By then one range has only a filler left, and reserves that have the head of its block. They
+// stay reserves, as they have no memory for a key that they missed.
 class StrandedFiller : public testing::Test, public CodedScript {
  public:
   StrandedFiller() : CodedScript(shape()) {
@@ -78,6 +79,13 @@ class StrandedFiller : public testing::Test, public CodedScript {
     }
     faults.apply(FaultKind::kPause, reserves, 3s);
     until([&] { return !state().fillers.empty(); });
+    std::string missed = "missed";
+    while (cluster.layout().range_of(missed) != range()) missed += 'x';
+    const Rank writer = state().holders.front().rank;
+    for (const char* value : {"first", "tells the filler of that commit"}) {
+      finish(start(writer, {Op::kPut, missed, Value::copy_of(value)}));
+    }
+    for (const Rank rank : reserves) cluster.process(rank).memory().limit(0);
     faults.apply(FaultKind::kPause, first_ranks(kSmallDomain), 20s);
     pass(5s);
     const auto is_up = [&](Member who) { return view().is_up(who); };
@@ -87,6 +95,9 @@ class StrandedFiller : public testing::Test, public CodedScript {
 
   void restart_small_domain() {
     for (const Rank rank : first_ranks(kSmallDomain)) cluster.restart(rank, {.patience = 8s});
+  }
+  void give_memory() {
+    for (Process& process : cluster.processes()) process.memory().lift();
   }
   bool reads_block() { return reads({kSmallDomain}, block(1)); }
   [[nodiscard]] const RangeState& state() const { return view().range(range()); }
@@ -105,7 +116,10 @@ class StrandedFiller : public testing::Test, public CodedScript {
 
 TEST_F(StrandedFiller, RestartsJoinIfTheReservesBlocksCanSpareTheOldProcesses) {
   restart_small_domain();
-  pass(2s);
+  const Instant end = cluster.now() + 2s;
+  ASSERT_TRUE(cluster.agenda().run_until([&] { return count("join_granted") > 0; }, 2s));
+  give_memory();
+  pass(end - cluster.now());
   EXPECT_TRUE(view().suspended().empty());
   EXPECT_TRUE(reads_block());
 }
@@ -119,7 +133,9 @@ TEST_F(StrandedFiller, RestartsWaitIfTheReservesBlocksNeedTheOldProcesses) {
   faults.apply(FaultKind::kPause, more, 14s);
   pass(2s);
   restart_small_domain();
-  pass(20s);
+  pass(10s);  // The restarts have given up.
+  give_memory();
+  pass(10s);
   EXPECT_EQ(count("join_granted"), 0);
   EXPECT_GT(count("join_kept_from_last_fragments"), 0);
   EXPECT_TRUE(reads_block());
