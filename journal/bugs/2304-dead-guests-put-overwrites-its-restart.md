@@ -1,0 +1,18 @@
+# A dead guest's put takes effect long afterwards, over what its restart has saved
+
+Rank: 1. Status: open. Tests: `cases.guests.dead_guests_put_overwrites_its_successors`, `cases.guests.gateway_repeats_dead_guests_put`.
+
+**Found by** a model testing the core's calls through guests.
+
+**How it showed.** A guest crashed in its put of step 2. It was restarted, read step 1, and saved steps 2 to 9 with OK. About 20 s after the crash the key went back to step 2, with no error anywhere.
+
+| The old guest's gateway | Runs | Controls that passed |
+|---|---|---|
+| Was paused for 20 s | 3 of 3, and once more with no `retry_for` | 2 of 2, with the crash just before the put |
+| Was cut off for 20 s, ran on and saw the guest die; the guest had `retry_for` | 3 of 3 | 2 of 2, with no `retry_for` |
+
+Linearizability allows a call that never returned to happen at any time. But the manual says that guests "may start, crash and restart at no risk to the data", and the restart has no ticket to settle.
+A restarted rank is safe from this, as ranges refuse the writes of a replaced process.
+
+**Cause.** Nothing ends a guest's writes when it goes. `Gateway::on_call` dates a call from when it reads it, so one that lay in the socket for 20 s is new, though the connection's end lies right behind it.
+`Gateway::dismiss` cancels only waits and calls that it has yet to submit, so the origin repeats a dead guest's write for all of its `retry_for`.
