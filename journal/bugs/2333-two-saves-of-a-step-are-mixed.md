@@ -1,0 +1,12 @@
+# A step that every writer saves twice can stay a mix of both saves
+
+Rank: 1. Status: open. Tests: `cases.checkpoints.two_saves_of_a_step_are_mixed`.
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** Three ranks each put step 100 with state 1, and then with state 2. Rank 0 was done before the others began. All six puts were OK, but a resume gave the states
+2, 1 and 1, though "a step that is put again is replaced once it has all its parts again" (3 of 3 runs; 0 of 2 if the writers keep pace).
+
+**Cause.** Rank 0's second part takes the place of its first in the unfinished save (`CheckpointWriter::store_again`), which the others' first parts make whole.
+Their second parts begin a new save, which never gets part 0, and which the resume discards. `cases.checkpoints.second_put_of_a_part_is_lost` demands the first half of this,
+so a fix may have to make a put wait or fail.
