@@ -92,9 +92,16 @@ bool is_beyond_recovery(const core::View& view, const core::Safety& safety, cons
          core::answering_ranks(secret, view, all) == census.running;
 }
 
+bool must_resume(const core::View& view, const core::Safety& safety, const Census& census,
+                 const std::filesystem::path& directory, const core::Secret& secret) {
+  return census.have_all_died && is_beyond_recovery(view, safety, census, directory, secret) &&
+         can_resume(view.plan());
+}
+
 // For a store of which no rank answers.
 bool has_no_survivor(const Census& census, const JobNotes& notes,
                      const std::filesystem::path& directory) {
+  if (!census.have_all_died) return false;
   return census.running.empty() ||
          (!notes.has_opened(0) && is_gathering(core::Directory(directory)));
 }
@@ -108,8 +115,12 @@ bool has_wave_ended(const core::View& view, const core::Safety& safety, const Ce
   return (!may_take_all || !safety.is_any_lost()) && safety.is_repaired();
 }
 
-void forget_restarts(const JobNotes& notes, const std::set<uint32_t>& unsettled) {
-  for (const uint32_t rank : unsettled) {
+// What is lost needs no repair, so after a loss one look may fall between two deaths. It then takes
+// two in a row.
+void forget_restarts(const JobNotes& notes, const core::Safety& safety,
+                     const std::set<uint32_t>& wave, const std::set<uint32_t>& at_last_look) {
+  if (safety.is_any_lost() && wave != at_last_look) return;
+  for (const uint32_t rank : wave) {
     if (notes.has_opened(rank)) notes.note_settled(rank);
   }
 }
@@ -149,21 +160,14 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   next_look_ = std::chrono::steady_clock::now() + kLookInterval;
   const std::unique_ptr<core::Endpoint> store = try_to_attach(directory);
   const core::ViewPtr view = view_of_job(store.get());
+  bool is_dead = !view && has_no_survivor(census, notes, directory);
   if (view) {
     const core::Safety safety = core::read_safety(*store, view);
-    if (has_wave_ended(*view, safety, census)) {
-      // What is lost needs no repair, so after a loss one look may fall between two deaths.
-      ended_wave_ = unsettled;
-      if (!safety.is_any_lost() || earlier_wave == unsettled) forget_restarts(notes, unsettled);
-    }
-    if (!census.have_all_died ||
-        !is_beyond_recovery(*view, safety, census, directory, job->secret) ||
-        !can_resume(view->plan())) {
-      return false;
-    }
-  } else if (!census.have_all_died || !has_no_survivor(census, notes, directory)) {
-    return false;
+    if (has_wave_ended(*view, safety, census)) ended_wave_ = unsettled;
+    forget_restarts(notes, safety, ended_wave_, earlier_wave);
+    is_dead = must_resume(*view, safety, census, directory, job->secret);
   }
+  if (!is_dead) return false;
   // A view that is only behind has moved on by the next look.
   stuck_in_ = {job->launch().value, view ? view->epoch() : core::Epoch{}};
   const bool is_sure = stuck_in_ == was_stuck_in || (census.running.empty() && !view);
