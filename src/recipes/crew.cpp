@@ -8,7 +8,10 @@
 namespace holdfast::core {
 
 Crew::Crew(const View& view)
-    : epoch_(view.epoch()), size_(view.layout().size()), layout_(view.shared_layout()) {
+    : epoch_(view.epoch()),
+      size_(view.layout().size()),
+      ended_well_(view.ended_well()),
+      layout_(view.shared_layout()) {
   Generation youngest;
   uint64_t births = 0;
   for (Rank rank; rank.value < size_; rank = rank.next()) {
@@ -17,7 +20,7 @@ Crew::Crew(const View& view)
     if (view.is_dead(view.member(rank)) && !state.finished) dead_.push_back(rank);
     if (view.is_gone(view.member(rank))) gone_.push_back(rank);
     if (state.finished) finished_.push_back(rank);
-    if (state.drained) drained_.push_back(view.member(rank));
+    if (state.drained) ended_well_.push_back(view.member(rank));
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
     if (state.standing == Standing::kSilent) silent_.push_back(view.member(rank));
     if (view.is_leaving(rank)) leaving_.push_back(view.member(rank));
@@ -27,7 +30,9 @@ Crew::Crew(const View& view)
     births += born.value;
   }
   // A restored job begins above every generation of the one that saved it.
-  if (youngest.value >= kLeastGenerationOfReset) losses_ = (uint64_t{job_.value} << 40) + births;
+  if (youngest.value >= kLeastGenerationOfReset || view.block_resets() > 0) {
+    losses_ = (uint64_t{job_.value} << 40) + births + view.block_resets();
+  }
 }
 
 bool Crew::works(Rank rank) const {
@@ -52,10 +57,6 @@ bool Crew::is_gone(const Owner& owner) const {
           std::ranges::binary_search(gone_, owner.member.rank));
 }
 
-bool Crew::was_drained(const Owner& owner) const {
-  return owner.job == job_ && owner.is_rank && std::ranges::count(drained_, owner.member) > 0;
-}
-
 bool Crew::has_failed(const Owner& owner) const {
   if (owner.job != job_) return true;
   if (!owner.is_rank) return false;
@@ -71,7 +72,7 @@ bool Crew::has_stopped(const Owner& owner) const {
 }
 
 bool Crew::has_ended_unasked(const Owner& owner) const {
-  return owner.job == job_ && owner.is_rank && !was_drained(owner) &&
+  return owner.job == job_ && owner.is_rank && std::ranges::count(ended_well_, owner.member) == 0 &&
          (has_died(owner) || std::ranges::binary_search(leaving_, owner.member));
 }
 

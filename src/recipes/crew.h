@@ -36,7 +36,6 @@ class Crew {
   // One that is silent, or that left, does not count.
   [[nodiscard]] bool has_died(const Owner& owner) const;
   [[nodiscard]] bool is_gone(const Owner& owner) const;  // The same, and it cannot come back.
-  [[nodiscard]] bool was_drained(const Owner& owner) const;
   // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
   // change with a restore.
   [[nodiscard]] uint64_t losses() const { return losses_; }
@@ -63,12 +62,12 @@ class Crew {
   Generation job_{UINT32_MAX};
   uint32_t size_;
   uint64_t losses_ = 0;
+  std::vector<Member> ended_well_;  // Drained, or replaced after their close.
   // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.
   std::vector<Rank> down_;
   std::vector<Rank> dead_;
   std::vector<Rank> gone_;
   std::vector<Rank> finished_;
-  std::vector<Member> drained_;
   std::vector<Member> restarted_;
   std::vector<Member> silent_;
   std::vector<Member> leaving_;

@@ -157,14 +157,14 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
   if (!self_.is_rank) return kTake;
   if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries);
-  const std::vector<Member> fellows = fellows_in(crew, tries);
 
   // A silence never fails a task. But a task may freeze its owners, so each waits four times
   // longer. After a crash, a silence is most likely the next one.
   const bool has_waited = waited >= doubled(kWaitForSpareRank / 4, 2 * silences, Duration::max());
   if (silences + (has_crashed ? 1 : 0) > 1 && !has_waited) return kLeave;
   // A silent rank's copies are replaced only after 30 s, which is too long to wait for every pause.
-  const bool is_one_silence = silences == 1 && !has_crashed && !is_put_back && fellows.empty();
+  const bool is_one_silence =
+      silences == 1 && !has_crashed && !is_put_back && fellows_in(crew, tries).empty();
   if (is_one_silence && has_waited) {
     return survives_two_crashes(crew) && second_tries_.look({}).may_lose_data ? kLeave : kTake;
   }
@@ -179,9 +179,16 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
     return !is_silent(each) || crew.is_silent_with_neighbours(each.owner);
   });
   if (is_one_silence && is_hardware) return kTake;
-  const SecondTries::Risk risk = second_tries_.look(fellows);
+  return weigh_risk(crew, tries, is_put_back, waited);
+}
+
+Takeovers::Verdict::Action Takeovers::weigh_risk(const Crew& crew, std::span<const TaskTry> tries,
+                                                 bool is_put_back, Duration waited) {
+  using enum Verdict::Action;
+  const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
+  const SecondTries::Risk risk = second_tries_.look(fellows_in(crew, tries));
   // Tasks that one process had together are kept apart, as only one of them may be to blame.
-  if (defers && second_tries_.has_own()) return kLeave;
+  if (waited < kWaitForOtherRank && second_tries_.has_own()) return kLeave;
   if (risk.margin == CrashMargin::kEnough) return kTakeListed;
   if (risk.margin != CrashMargin::kNone || waited < kWaitForSpareRank) return kLeave;
   if (risk.may_lose_data && survives_two_crashes(crew)) {

@@ -373,9 +373,11 @@ struct ViewImage {
   bool servers_stop = false;  // `holdfast serve --stop` has been run.
   Sequence version_offset = 0;
   bool codes_blocks = false;
+  uint32_t block_resets = 0;
+  std::vector<Member> ended_well;
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
                   era_ends, capacity, only_kernel, plan, last_save, servers_stop, version_offset,
-                  codes_blocks)
+                  codes_blocks, block_resets, ended_well)
 };
 
 }  // namespace holdfast::core

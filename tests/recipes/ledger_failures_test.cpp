@@ -156,6 +156,20 @@ TEST_F(CrashingTask, CrashesCountThoughTheLeaseRanOutBefore) {
   EXPECT_THROW(on(12).claim(), TaskFailed);
 }
 
+TEST_F(CrashingTask, ADrainOrACloseDoesNotCountAfterTheRanksRestart) {
+  on(0).claim();
+  job_.change_view({.finished = {{{0}}}});
+  job_.restart({0});
+  repair();
+  on(4).claim();
+  job_.change_view({.drains = {{{{{4}}}}}});
+  job_.restart({4});
+  repair();
+  Ledger& last = on(8);
+  last.set_max_crashes(1);
+  EXPECT_TRUE(last.claim());
+}
+
 TEST_F(CrashingTask, AGuestCountsOnlyIfItHasVanished) {
   for (const bool dies : {false, false, false, true, true}) {
     FakeProcess guest(job_);

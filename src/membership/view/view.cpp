@@ -87,6 +87,8 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->council_ = std::move(image.council);
   view->floor_ = image.floor;
   view->codes_blocks_ = image.codes_blocks;
+  view->block_resets_ = image.block_resets;
+  view->ended_well_ = std::move(image.ended_well);
   view->capacity_ = image.capacity;
   view->only_kernel_ = image.only_kernel;
   view->version_offset_ = image.version_offset % kVersionOffsets;
@@ -120,7 +122,8 @@ ViewImage View::image() const {
           era_ends_,        capacity_,
           only_kernel_,     *plan_,
           last_save_,       servers_stop_,
-          version_offset_,  codes_blocks_};
+          version_offset_,  codes_blocks_,
+          block_resets_,    ended_well_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

@@ -63,6 +63,8 @@ class View {
   [[nodiscard]] uint64_t capacity() const { return capacity_; }  // From safe_capacity.
   // Whether blocks are erasure-coded, where enough keepers are up. It never changes.
   [[nodiscard]] bool codes_blocks() const { return codes_blocks_; }
+  // Rises with each recovery that may erase lost blocks, which changes no range.
+  [[nodiscard]] uint32_t block_resets() const { return block_resets_; }
   // The version of the write at `sequence`. Each era and each restore has a random offset, as the
   // history that it has given up may have used the same generations and sequences.
   [[nodiscard]] Version version_at(Generation generation, Sequence sequence) const {
@@ -112,6 +114,8 @@ class View {
   [[nodiscard]] bool has_handed_over(Member who) const;
   [[nodiscard]] const std::vector<Rank>& suspended() const { return suspended_; }  // Sorted.
 
+  // The last processes that had closed or been drained when restarts replaced them.
+  [[nodiscard]] const std::vector<Member>& ended_well() const { return ended_well_; }
   // Counts restarts, and is above all that an abandoned view may have given out.
   [[nodiscard]] Incarnation next_incarnation(Rank rank) const;
   [[nodiscard]] bool is_of_this_era(Incarnation incarnation) const;
@@ -224,6 +228,8 @@ class View {
   Kernel only_kernel_;
   uint64_t capacity_ = 0;
   bool codes_blocks_ = false;
+  uint32_t block_resets_ = 0;
+  std::vector<Member> ended_well_;
   Sequence version_offset_ = 0;
   RestoreState restore_;
   std::shared_ptr<const SavePlan> plan_;

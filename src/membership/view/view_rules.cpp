@@ -20,6 +20,7 @@ namespace {
 // Older or heavier changes are forgotten, and a rank that needs them is sent a whole view.
 constexpr size_t kMaxHistory = 512;
 constexpr size_t kMaxHistoryEntries = size_t{1} << 15;
+constexpr size_t kMostEndedWell = 256;  // Besides one for each rank.
 
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
@@ -57,7 +58,10 @@ void View::apply(const Change& change) {
     }
   }
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
-  if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) {
+    reset_lost();
+    if (codes_blocks_) ++block_resets_;
+  }
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
     if (range(id).fillers.empty()) continue;
     prune_reserves(id);
@@ -182,6 +186,11 @@ Site View::site_of_joiner(const Join& join, const std::vector<Move>& moves) cons
 void View::admit(const Join& join, std::vector<Move>& moves) {
   const Rank rank = join.replaces.rank;
   Site site = site_of_joiner(join, moves);
+  if (state(rank).drained || (state(rank).finished && !is_leaving(rank))) {
+    if (ended_well_.size() >= ranks_.size() + kMostEndedWell)
+      ended_well_.erase(ended_well_.begin());
+    ended_well_.push_back(member(rank));
+  }
   ranks_[rank.value] = {.incarnation = join.incarnation,
                         .address = join.address,
                         .nonce = join.nonce,

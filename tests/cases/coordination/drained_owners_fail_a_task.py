@@ -5,14 +5,9 @@ Closed, closes and exits with 0. The other ranks are busy until the restart is o
 
 Promise: docs/ensembles.md and docs/command.md; ensemble.h (a task fails once owners "have crashed,
 or exited without close").
-Cause (read, and borne out by the control): Crew::was_drained in src/recipes/crew.cpp knows only each
-rank's present incarnation. After the restart, has_ended_unasked takes the drained one for dead, and
-Takeovers::review_tries counts it.
 With --control the drained ranks are not restarted.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2069.
 
 from job import CONTROL, run, together
 

@@ -10,14 +10,9 @@ in each domain. The operator follows docs/recovery.md, and `recover --reset-lost
 Promises: checkpoints.h ("After --reset-lost, latest and resume discard steps that lack a part"),
 checkpoints.h, and ensemble.h ("tasks whose record or result is gone are handed out and finished
 once more").
-Cause (shown by the control): settle_blocks in cli/recover.cpp erases lost blocks by plain erase_if.
-Crew::losses in src/recipes/crew.cpp, by which the recipes learn of a reset, sums only the ranges'
-births, and these change only if a whole range is reset.
 Control: the seven include all holders of one range, so that is reset too.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2010.
 
 from lab import CONTROL, run
 from place import Place, until
