@@ -157,14 +157,25 @@ TEST_F(CrashingTask, CrashesCountThoughTheLeaseRanOutBefore) {
 }
 
 TEST_F(CrashingTask, ADrainOrACloseDoesNotCountAfterTheRanksRestart) {
+  const auto restart = [&](Rank rank) {
+    Join join{.replaces = {rank},
+              .incarnation = job_.view().next_incarnation(rank),
+              .site = job_.view().layout().site_of(rank),
+              .nonce = 1,
+              .exited = true};
+    job_.change_view({.exited = {{rank}}});
+    job_.change_view({.joins = {join}});
+    join.confirmed = true;
+    job_.change_view({.joins = {join}});
+    EXPECT_TRUE(job_.view().is_up(rank));
+    repair();
+  };
   on(0).claim();
   job_.change_view({.finished = {{{0}}}});
-  job_.restart({0});
-  repair();
+  restart({0});
   on(4).claim();
   job_.change_view({.drains = {{{{{4}}}}}});
-  job_.restart({4});
-  repair();
+  restart({4});
   Ledger& last = on(8);
   last.set_max_crashes(1);
   EXPECT_TRUE(last.claim());
