@@ -12,4 +12,4 @@ A Python guest that was local to a function printed the failure, but also exited
 **Fix.** Every orderly end waits (`Session::finish_background_puts`). Where no error can be returned, it goes to stderr and the exit code becomes 1, as for a failed last snapshot.
 An end after an error still does not wait, and Ctrl-C ends the wait.
 
-**Left.** A child of `multiprocessing` that calls `leave` waits and prints the failure, but exits with 0, as it skips C's exit handlers. The wait at exit needs glibc.
+A child of `multiprocessing` that called `leave` still exited with 0, until [bug 2026](2026-child-that-leaves-exits-0-after-failed-put.md) was fixed. Changing the exit code needs glibc.
