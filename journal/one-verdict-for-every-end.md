@@ -7,13 +7,13 @@
 1. A failure stays with the store until somebody is told. Every end calls `Session::give_verdict`, which returns it, or else prints it and changes the exit code.
 2. A command exits with 0 only on proof. The job's record has a `SaveState`, and one function, `why_unsaved`, judges it for ranks and commands alike.
 
-**The table.** `cases.checkpoints.some_way_out_hides_a_failure` has 28 ways out in four languages, in six pairs of role and failure.
+**The table.** `cases.checkpoints.some_way_out_hides_a_failure` has 29 ways out in four languages, in six pairs of role and failure.
 
 | Code | Ends that went wrong |
 |---|---|
-| 1a94ae0c | 119 of 168 |
+| 1a94ae0c | 123 of 174 |
 | The two rules, which had fixed all 16 scripts | 4 of 162: [bug 2170](bugs/2170-late-thread-of-child-drops-background-put.md), which added a way |
-| Now | 0 of 168 |
+| Now, with a way for [bug 2172](bugs/2172-close-in-pythons-exit-handler-exits-0.md) | 0 of 174 |
 
 **Choices.** The other options were weighed, and not built.
 

@@ -354,6 +354,7 @@ PYBIND11_MODULE(_native, module) {
       .def("queue", &Store::queue)
       .def("status", &Store::status)
       .def("capsule", [](const Store& self) { return py::capsule(self.store.get()); });
+  module.def("fail_at_exit", &holdfast_fail_at_exit);
   module.def("will_fail_at_exit", [] { return holdfast_will_fail_at_exit() != 0; });
   module.def("open_snapshot", &Store::open_snapshot);
   define_ensemble(module);

@@ -57,6 +57,8 @@ HOLDFAST_API holdfast_result holdfast_log_give_back(holdfast_log* log, const voi
  * a last snapshot that could not be saved, the message goes to stderr, and a process that then
  * exits with status 0 exits with 1 instead. */
 HOLDFAST_API void holdfast_close_implicitly(holdfast_store* store);
+/* The same for a failure that the language will ignore, as in one of its own exit handlers. */
+HOLDFAST_API void holdfast_fail_at_exit(const char* message);
 /* Whether such a failure has been printed. A binding that ends the process without C's exit must
  * then give the status 1 itself. */
 HOLDFAST_API int holdfast_will_fail_at_exit(void);

@@ -114,6 +114,8 @@ void holdfast_close_implicitly(holdfast_store* store) {
   }
 }
 
+void holdfast_fail_at_exit(const char* message) { fail_at_exit(message != nullptr ? message : ""); }
+
 int holdfast_will_fail_at_exit() { return will_fail_at_exit() ? 1 : 0; }
 
 void holdfast_leave(holdfast_store* store) {

@@ -17,7 +17,7 @@ from multiprocessing.util import Finalize, is_exiting
 from pathlib import Path
 from typing import Any
 
-from ._native import will_fail_at_exit
+from ._native import fail_at_exit, will_fail_at_exit
 
 
 def is_failure(error: BaseException | None) -> bool:
@@ -33,6 +33,13 @@ def fatal_error() -> BaseException | None:
     if trace and trace.tb_frame.f_back is None and not hasattr(sys, "ps1"):
         return getattr(sys, "last_value", None)  # It has come out of the outermost frame.
     return exit_watch.failure
+
+
+def fail_if_exiting(error: Exception) -> None:
+    """Python prints an exit handler's exception, and then exits with 0."""
+    if is_exiting() or not threading.main_thread().is_alive():
+        fail_at_exit(str(error).encode(errors="backslashreplace"))
+        pass_failure_to_exit()
 
 
 def pass_failure_to_exit() -> None:

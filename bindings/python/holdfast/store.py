@@ -23,6 +23,7 @@ from .exiting import (
     Closer,
     end_late_if_need_be,
     exit_watch,
+    fail_if_exiting,
     fatal_error,
     is_failure,
     outlive_handled_signals,
@@ -287,6 +288,8 @@ class Store:
             self._store.close(timeout)
         except Error as error:
             self._has_verdict = type(error) is Error
+            if self._has_verdict:
+                fail_if_exiting(error)
             raise
         self._ending.cancel()
 

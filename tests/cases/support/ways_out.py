@@ -109,7 +109,7 @@ end program
 """
 
 PYTHON = """
-import contextlib, holdfast, multiprocessing, sys, threading
+import atexit, contextlib, holdfast, multiprocessing, sys, threading
 way, role, name, resumes = sys.argv[1:]
 def work():
     store = holdfast.attach() if role == "guest" else holdfast.open()
@@ -128,6 +128,7 @@ def main():
     if way.endswith("return"): kept = work()
     if way.endswith("drop"): work()
     if way.endswith("leave"): work().leave()
+    if way.endswith("close_at_exit"): atexit.register(work().close)
     if way.endswith("break"): next(steps())
     if way.endswith("thread"): threading.Timer(0.2, lambda: work().leave()).start()
     if way.endswith("late"): threading.Timer(0.2, lambda: globals().update(kept=work())).start()
@@ -152,6 +153,6 @@ WAYS = {
     "cpp": "destructor static static_and_other_thread hasty_throw",
     "f90": "return close leave",
     "py": "return drop leave break with hasty_raise child_return child_drop child_leave"
-    " child_thread child_late",
+    " child_thread child_late close_at_exit",
 }
 SOURCES = {"c": C, "cpp": CPP, "f90": FORTRAN}
