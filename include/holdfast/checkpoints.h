@@ -65,6 +65,10 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
  * the store. A model of one part need not resume: a handle's first put then replaces the last
  * writer, or gets CONFLICT if another has begun since it asked for the latest step.
  *
+ * A step below the `keep` highest whole ones is INVALID_ARGUMENT. After an error, a put of the same
+ * bytes is the repeat, unless that step is whole and the model has since put this part of another
+ * step, or begun to save this one again.
+ *
  * A part that is put again takes room for both saves meanwhile. Two gets on either side of a step's
  * replacement read different saves. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_put(holdfast_checkpoints* checkpoints,

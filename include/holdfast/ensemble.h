@@ -118,7 +118,10 @@ typedef struct holdfast_claim {
  * `holdfast recover
  * --reset-lost`, tasks whose record or result is gone are handed out and finished once more. If the
  * reset took the ledger's own key, and the job was restored at another size or from the first
- * release with ledgers, its calls may end LOST: give it a new name. */
+ * release with ledgers, its calls may end LOST: give it a new name.
+ *
+ * Once a ledger is erased, its handles' claims and reads are LOST, and its claims finish nothing. A
+ * new ledger may then take the name. */
 HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name,
                                                   size_t name_size, int64_t count, double lease,
                                                   holdfast_ledger** ledger);
@@ -143,7 +146,8 @@ HOLDFAST_API holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger,
  * if its lease has run out. The result has up to 64 MiB. After an error, repeat it with the same
  * `*claim`, through any handle of the ledger.
  *
- * One other store may repeat it too, until the ledger is retired. */
+ * One other store may repeat it too, until the ledger is retired. A repeat that ends UNKNOWN may
+ * have taken the 1, which only that store can then give. */
 HOLDFAST_API holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                                     const void* result, size_t result_size);
 /* Like holdfast_get, for the result of a finished task. Else NOT_FOUND, TASK_FAILED or RETIRED. */

@@ -2,7 +2,7 @@
  *
  * Keys     are 1 to 1,024 bytes and values 0 bytes to 64 MiB; both may hold any bytes. Inputs are
  *          copied before a function returns, so the caller may reuse them at once. A key that
- *          contains "\0holdfast1/" is the library's own, and cannot be written.
+ *          contains "\0holdfast1/" is the library's own, and cannot be written or erased.
  * Versions are above 0. They rise with each write of a key and never repeat, even after an erase.
  * Time     is in seconds. Every function returns within 2 s, unless it takes a longer timeout,
  *          hands this rank's copies over, or the store has `retry_for`.
@@ -232,7 +232,8 @@ HOLDFAST_API holdfast_result holdfast_get_into(holdfast_store* store, const char
                                                size_t key_size, void* buffer, size_t capacity);
 /* Like those two, for up to `size` or `capacity` bytes from `offset`. Only they travel, and they
  * are all of one version. A negative offset, of up to 64 MiB, counts from the end. A range is
- * clipped to the value: `size` is what was read, and `number` the size of the whole value. */
+ * clipped to the value: `size` is what was read, and `number` the size of the whole value. Of an
+ * array up to 8 MiB both count only the elements, unless 0 bytes are asked for. */
 HOLDFAST_API holdfast_result holdfast_get_range(holdfast_store* store, const char* key,
                                                 size_t key_size, int64_t offset, size_t size);
 HOLDFAST_API holdfast_result holdfast_get_range_into(holdfast_store* store, const char* key,

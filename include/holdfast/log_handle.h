@@ -54,9 +54,12 @@ class RecordStream {
   class Iterator {
    public:
     explicit Iterator(RecordStream& stream) : stream_(&stream) { stream.fill(); }
-    Record operator*() const { return stream_->batch_[stream_->place_]; }
+    Record operator*() const {
+      stream_->is_seen_ = true;
+      return stream_->batch_[stream_->place_];
+    }
     Iterator& operator++() {
-      ++stream_->place_;
+      stream_->is_seen_ = true;
       stream_->fill();
       return *this;
     }
@@ -66,13 +69,14 @@ class RecordStream {
     RecordStream* stream_;
   };
 
-  // After an Error, another loop carries on where the last one stopped.
+  // After a break or an Error, another loop goes on with the following record.
   Iterator begin() { return Iterator(*this); }
   static std::default_sentinel_t end() { return {}; }
 
  private:
   [[nodiscard]] bool is_spent() const { return place_ == batch_.size(); }
   void fill() {
+    if (std::exchange(is_seen_, false)) ++place_;
     while (is_spent()) {
       auto more = Records::from([&](holdfast_records* raw) { return read_(next_, raw); });
       if (more.status() == Status::kNotFound) return;
@@ -86,6 +90,7 @@ class RecordStream {
   Read read_;
   Records batch_;
   std::size_t place_ = 0;
+  bool is_seen_ = false;  // The record at that place.
 };
 
 class Log {

@@ -259,6 +259,9 @@ class Ensemble : Observer {
                   reinterpret_cast<const char*>(&stamp));
       });
       part.saved = cluster_.now();
+    } catch (const std::invalid_argument&) {
+      require(surely([&] { return saved.latest(); }) > step + 1, "checkpoint",
+              "a step that would be kept was refused");
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
       require(life_ > 0, "checkpoint", "a healthy model was refused");

@@ -171,7 +171,7 @@ void holdfast_free_array(holdfast_array* array) {
 
 holdfast_result holdfast_erase_array(holdfast_store* store, const char* key, size_t key_size) {
   if (store == nullptr || key == nullptr || key_size == 0 ||
-      key_size > kMaxNameBytes - store->scope.prefix().size()) {
+      key_size > kMaxNameBytes - store->scope.prefix().size() || is_hidden({key, key_size})) {
     return holdfast_erase(store, key, key_size);
   }
   return guarded(

@@ -83,6 +83,9 @@ holdfast_result result_of_exception() noexcept {
   } catch (const Failure& failure) {
     return remembered(failure.status, failure);
   } catch (const CallFailed& failed) {
+    if (failed.is_interruption && failed.outcome.status != Status::kUnknown) {
+      return result_of(HOLDFAST_INTERRUPTED);
+    }
     if (*failed.what() != '\0') {
       const Outcome& outcome = failed.outcome;
       return remembered(outcome.is_lost ? HOLDFAST_LOST : translate(outcome.status), failed);

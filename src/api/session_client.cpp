@@ -73,7 +73,7 @@ class SessionFlight final : public Client::Flight {
     const bool is_users = caller_ == Caller::kUser || caller_ == Caller::kReadOnlyUser;
     if (!is_users || !session_.is_interrupted()) return {};
     session_.endpoint().stop_retrying(arrived_.get());
-    throw Failure(HOLDFAST_INTERRUPTED);
+    throw CallFailed::interruption();
   }
 
   Arrivals drain() override {
@@ -116,7 +116,7 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
   };
   for (Status status{}; (status = step()) != Status::kNotFound;) {
     if (status != Status::kOk) throw CallFailed({.status = status, .is_lost = scanner.is_lost()});
-    if (session_.is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);
+    if (session_.is_interrupted()) throw CallFailed::interruption();
     for (Item& item : items) keys.push_back(std::move(item.key));
   }
   return keys;

@@ -38,8 +38,29 @@ bool fills_buffer(holdfast_op op) {
 // Nothing if the call wants the whole value, or is no read.
 std::optional<Excerpt> excerpt_of(const Shape& shape) {
   if (shape.op == HOLDFAST_WAIT_VERSION) return Excerpt{};
-  if (reads_range(shape.op)) return Excerpt::of_range(shape.offset, shape.capacity);
-  return std::nullopt;
+  if (!reads_range(shape.op)) return std::nullopt;
+  // Only the tail shows whether the value is an array, whose elements end before its head.
+  Excerpt excerpt = Excerpt::of_range(shape.offset, shape.capacity);
+  excerpt.tail_bytes = ArrayHead::kMostHeadBytes;
+  if (excerpt.is_from_end) {
+    excerpt.start -= excerpt.tail_bytes;
+    excerpt.run_bytes += excerpt.tail_bytes;
+  }
+  return shape.capacity > 0 ? excerpt : Excerpt{};
+}
+
+// Leaves of an answer that is cut to `excerpt` the range that the call has asked for.
+void narrow_to_range(const Shape& shape, const Excerpt& excerpt, Outcome& answer) {
+  const int64_t stored = answer.number;
+  const std::optional<ArrayHead> head = ArrayHead::in_answer(answer, excerpt.tail_bytes);
+  if (head && head->upload == 0) answer.number = static_cast<int64_t>(head->shape.bytes());
+  const Excerpt range = Excerpt::of_range(shape.offset, shape.capacity);
+  const int64_t begin =
+      std::clamp<int64_t>(range.start + (range.is_from_end ? answer.number : 0), 0, answer.number);
+  const int64_t size = std::min(range.run_bytes, answer.number - begin);
+  answer.value = Value::or_refused(
+      size, [&] { return answer.value.slice(excerpt.bytes_before(begin, stored), size); });
+  if (answer.value.is_refused()) answer = {Status::kUnavailable};
 }
 
 const char* fault_in_key(const holdfast_call& call, const Scope& scope) {
@@ -49,7 +70,7 @@ const char* fault_in_key(const holdfast_call& call, const Scope& scope) {
     return "the key is too long; with the handle's prefix, a key has at most 1024 bytes";
   }
   if (call.key == nullptr) return "the key is a null pointer";
-  if ((stores_value(call.op) || call.op == HOLDFAST_ADD) && is_hidden({call.key, call.key_size})) {
+  if (is_write(kOps[call.op]) && is_hidden({call.key, call.key_size})) {
     return "the key contains \"\\0holdfast1/\", which marks the library's own keys; change it";
   }
   return nullptr;
@@ -169,7 +190,10 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
                             "slice with get_array"),
                   shape.tag);
   }
-  if (const auto excerpt = excerpt_of(shape)) excerpt->apply_to(outcome);
+  if (const auto excerpt = excerpt_of(shape)) {
+    excerpt->apply_to(outcome);
+    if (outcome.value.size() > 0) narrow_to_range(shape, *excerpt, outcome);
+  }
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
   if (outcome.status != Status::kUnavailable) result.number = outcome.number;

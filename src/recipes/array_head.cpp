@@ -9,6 +9,7 @@
 
 #include "base/upload_keys.h"
 #include "wire/codec.h"
+#include "wire/excerpt.h"
 
 namespace holdfast::core {
 namespace {
@@ -54,6 +55,13 @@ std::optional<ArrayHead> ArrayHead::at_end_of(std::string_view tail, uint64_t si
 
 std::optional<ArrayHead> ArrayHead::of(const Value& value) {
   return at_end_of(value.bytes(), value.bytes().size());
+}
+
+std::optional<ArrayHead> ArrayHead::in_answer(const Outcome& got, size_t tail_bytes) {
+  if (!is_excerpt(got)) return of(got.value);
+  const std::string_view bytes = got.value.bytes();
+  return at_end_of(bytes.substr(bytes.size() - std::min(tail_bytes, bytes.size())),
+                   whole_size(got));
 }
 
 uint64_t ArrayHead::upload_in(std::string_view value) {

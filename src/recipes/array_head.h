@@ -5,6 +5,7 @@
 
 #include "base/value.h"
 #include "recipes/array_shape.h"
+#include "wire/call.h"
 
 namespace holdfast::core {
 
@@ -26,6 +27,8 @@ struct ArrayHead {
   static std::optional<ArrayHead> of(const Value& value);
   // The same from the last bytes of a value that has `size` of them, if they have all of the head.
   static std::optional<ArrayHead> at_end_of(std::string_view tail, uint64_t size);
+  // The same from an answer that is whole, or ends in a tail of `tail_bytes`.
+  static std::optional<ArrayHead> in_answer(const Outcome& got, size_t tail_bytes);
   // Whether a value only names chunks, and so means nothing under another key or at a later time.
   static bool names_chunks(std::string_view value) { return upload_in(value) != 0; }
   static uint64_t upload_in(std::string_view value);  // 0 for any other value.

@@ -18,14 +18,6 @@ constexpr size_t kWidestChunkWindow = 32;
 // A slice asks for so many excerpts, and then for the whole value, which needs no shape.
 constexpr int kMostShapeGuesses = 3;
 
-// The array's head, in an answer that is whole or ends in a tail of `tail_bytes`.
-std::optional<ArrayHead> array_head_in(const Outcome& got, size_t tail_bytes) {
-  if (!is_excerpt(got)) return ArrayHead::of(got.value);
-  const std::string_view bytes = got.value.bytes();
-  return ArrayHead::at_end_of(bytes.substr(bytes.size() - std::min(tail_bytes, bytes.size())),
-                              whole_size(got));
-}
-
 // What the slices and the head take of a value, if it has this head and holds the elements.
 std::optional<Excerpt> excerpt_with_head(const std::optional<ArrayHead>& head,
                                          std::span<const AxisSlice> slices) {
@@ -55,7 +47,7 @@ HeadAndElements read_own_key(Client& client, const std::string& key,
     const Excerpt excerpt =
         with_elements.value_or(Excerpt{.tail_bytes = ArrayHead::kMostHeadBytes});
     Outcome got = client.run({Op::kGet, key, encode_value(excerpt)});
-    std::optional<ArrayHead> head = array_head_in(got, excerpt.tail_bytes);
+    std::optional<ArrayHead> head = ArrayHead::in_answer(got, excerpt.tail_bytes);
     // The head that the last answer showed is not noted twice.
     if (head && (asked == 0 || !guess)) client.recent_heads().note(key, *head);
     const bool is_as_guessed = with_elements && head && head->shape == guess->shape;
@@ -176,7 +168,7 @@ void throw_no_array(const std::string& key) {
 KeyStat stat_of(Client& client, const std::string& key) {
   const Excerpt tail{.tail_bytes = ArrayHead::kMostHeadBytes};
   const Outcome got = client.run({Op::kGet, key, encode_value(tail)});
-  std::optional<ArrayHead> head = array_head_in(got, tail.tail_bytes);
+  std::optional<ArrayHead> head = ArrayHead::in_answer(got, tail.tail_bytes);
   if (!head) return {got.version, whole_size(got)};
   if (counts_as_absent(client, key, *head)) return {};
   client.recent_heads().note(key, *head);

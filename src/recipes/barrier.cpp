@@ -152,7 +152,8 @@ class Barrier {
     if (!lacking || counters_.size() == 1) return;
     try {
       client_.run({Op::kPut, hint_key(), encode_value(*lacking)});
-    } catch (const CallFailed&) {  // NOLINT(bugprone-empty-catch): it only saves reads.
+    } catch (const CallFailed& failed) {
+      if (failed.is_interruption) throw;  // No other failure matters, as it only saves reads.
     }
     note_written(hint_key());
   }

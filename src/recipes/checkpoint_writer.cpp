@@ -25,9 +25,8 @@ void refuse_part(const CheckpointSeries& series, std::string_view cause) {
       fmt::format("this part of the checkpoints {:?} was not saved, as {}", series.name(), cause));
 }
 
-size_t CheckpointWriter::Put::hash() const {
-  const std::hash<std::string_view> hash;
-  return hash({elements, shape.bytes()}) + 31 * hash(encode_value(shape).bytes());
+SecretHash CheckpointWriter::Put::hash() const {
+  return secret_hash_of({{elements, shape.bytes()}, encode(shape)});
 }
 
 void CheckpointWriter::put(int64_t step, uint32_t part, const ArrayShape& shape,
@@ -49,8 +48,9 @@ void CheckpointWriter::attempt(Put put) {
     save(put);
   } catch (const std::exception&) {
     if (put.key.save == 0) throw;
-    const FailedPut failed{put.key, put.is_stored ? std::optional(put.hash()) : std::nullopt};
+    FailedPut failed{put.key, put.is_stored ? std::optional(put.hash()) : std::nullopt};
     const std::scoped_lock lock(mutex_);
+    failed.new_puts = new_puts_[put.part];
     if (failed_.size() >= kLeastFailedPutsKept + series_.parts()) failed_.erase(failed_.begin());
     failed_[{put.step, put.part}] = failed;
     throw;
@@ -96,6 +96,18 @@ void CheckpointWriter::check_life(const CheckpointRecord& state) const {
                   : "this handle's life of the model is over; to join the next, resume again");
 }
 
+// No Conflict, as a model that resumed after one would go on from the steps that it has left.
+void CheckpointWriter::check_would_be_kept(const CheckpointRecord& state, int64_t step) const {
+  const auto is_higher = [&](const SavedStep& save) {
+    return save.is_whole && save.id.number > step;
+  };
+  if (std::ranges::count_if(state.steps, is_higher) < keep_) return;
+  throw std::invalid_argument(fmt::format(
+      "step {} of the checkpoints {:?} was not saved, as keep is {} and so many higher steps are "
+      "whole; go on above step {}, or count afresh under another name or after erasing this one",
+      step, series_.name(), keep_, state.newest_whole()->id.number));
+}
+
 // Returns the record, which it has read meanwhile.
 CheckpointWriter::Record CheckpointWriter::claim(uint32_t part) {
   std::unique_lock lock(mutex_);
@@ -129,14 +141,21 @@ CheckpointWriter::Record CheckpointWriter::claim(uint32_t part) {
   }
 }
 
-// The repeat of a put that failed after storing its part must not begin a second save.
+// The repeat of a put that failed after storing its part must not begin a second save. But the same
+// bytes belong to a second save if one has begun, or if the model has since gone on to another
+// step.
 bool CheckpointWriter::finish_failed_put(const Put& put) {
   FailedPut failed;
+  bool has_gone_on = false;
   {
     const std::scoped_lock lock(mutex_);
     const auto found = failed_.find({put.step, put.part});
-    if (found == failed_.end()) return false;
+    if (found == failed_.end()) {
+      ++new_puts_[put.part];
+      return false;
+    }
     failed = found->second;
+    has_gone_on = failed.new_puts != new_puts_[put.part];
   }
   Record record = series_.read();
   if (record->find(failed.key) == nullptr) {
@@ -146,6 +165,7 @@ bool CheckpointWriter::finish_failed_put(const Put& put) {
   check_life(*record);
   const SavedStep* holder = record->holder_of(failed.key, put.part);
   if (holder == nullptr || failed.hash != put.hash()) return false;
+  if (holder->is_whole && (has_gone_on || record->unfinished(put.step) != nullptr)) return false;
   finish(record, SavedStep(*holder), put, /*is_again=*/true);
   return true;
 }
@@ -158,6 +178,7 @@ SavedStep CheckpointWriter::find_or_begin_save(Record& record, const Put& put,
   while (true) {
     const auto begin = [&](CheckpointRecord& state) {
       check_life(state);
+      check_would_be_kept(state, put.step);
       if (state.unfinished(put.step) != nullptr) return false;
       const SavedStep next = new_save(put.step);
       if (next.parts > 1 && is_ahead(state, put.part, own) &&

@@ -37,12 +37,13 @@ class CheckpointWriter {
     StepId key;  // Where the array may have been stored.
     bool is_stored = false;
 
-    [[nodiscard]] size_t hash() const;
+    [[nodiscard]] SecretHash hash() const;
   };
   // A put that ended in an error after it had begun to store its array.
   struct FailedPut {
     StepId key;
-    std::optional<size_t> hash;  // Of the array, if it is known to be stored.
+    std::optional<SecretHash> hash;  // Of the array, if it is known to be stored.
+    uint64_t new_puts = 0;           // Of its part, by then.
   };
   // The parts that this handle has stored for an unfinished save.
   struct OwnParts {
@@ -55,6 +56,7 @@ class CheckpointWriter {
   void save(Put& put);
   [[nodiscard]] Record read() const;
   void check_life(const CheckpointRecord& state) const;
+  void check_would_be_kept(const CheckpointRecord& state, int64_t step) const;
   Record claim(uint32_t part);
   bool finish_failed_put(const Put& put);
   SavedStep find_or_begin_save(Record& record, const Put& put, const std::set<uint64_t>& own);
@@ -79,6 +81,7 @@ class CheckpointWriter {
   std::set<uint32_t> claimed_;
   std::map<uint64_t, OwnParts> stored_;  // By StepId::save.
   std::map<Place, FailedPut> failed_;
+  std::map<uint32_t, uint64_t> new_puts_;  // By part: how many had no failed put to repeat.
   std::map<Place, std::weak_ptr<CallMutex>> under_way_;
 };
 

@@ -13,7 +13,8 @@ constexpr Version kVersionOfNoKey = UINT64_MAX;
 void tidy(absl::FunctionRef<void()> work) {
   try {
     work();
-  } catch (const CallFailed&) {  // NOLINT(bugprone-empty-catch)
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption) throw CallFailed::interruption();
   }
 }
 
@@ -64,11 +65,12 @@ class ChunkedPut {
       version = uploads_.commit(head_, commit);
     } catch (const ClosedByAnother&) {  // NOLINT(bugprone-empty-catch)
     } catch (CallFailed& failed) {
-      const bool may_be_committed = commit.status == Status::kUnknown;
+      const bool may_be_committed = commit.may_have_happened();
       if (!may_be_committed && ran_out_of_time(failed.outcome) && has_sent_chunks()) {
+        hash_stored_chunks();
         client_.unfinished_uploads().add(std::move(progress_));
       } else {
-        end_upload(client_, progress_);
+        end_own_upload(/*is_last_step=*/may_be_committed);
       }
       if (failed.outcome.status == Status::kFull && end_other_uploads()) return std::nullopt;
       // Only the commit changes the array, whatever became of another write.
@@ -77,8 +79,17 @@ class ChunkedPut {
       }
       throw;
     }
-    end_upload(client_, progress_);
+    end_own_upload(/*is_last_step=*/version.has_value());
     return version;
+  }
+
+  // An interruption must not hide what became of the commit.
+  void end_own_upload(bool is_last_step) {
+    try {
+      end_upload(client_, progress_);
+    } catch (const CallFailed&) {
+      if (!is_last_step) throw;
+    }
   }
 
   // Returns whether this client had left any open.
@@ -119,7 +130,7 @@ class ChunkedPut {
       renew_if_due();
       const size_t index = missing[place];
       Value value = Value::copy_of(bytes_of(index));
-      progress_.chunks[index].hash = value.large() ? value.digest() : hash_of(value.bytes());
+      progress_.chunks[index] = {.checksum = value.checksum()};
       return Call{Op::kPut, chunk_key(key_, head_.upload, index), std::move(value)};
     };
     const auto note = [&](size_t place, Outcome&& outcome) {
@@ -140,14 +151,26 @@ class ChunkedPut {
     });
     for (const size_t index : indexes) {
       renew_if_due();
-      if (progress_.chunks[index].hash != hash_of(bytes_of(index))) progress_.chunks[index] = {};
+      UploadProgress::Chunk& chunk = progress_.chunks[index];
+      if (chunk.hash != secret_hash_of({bytes_of(index)})) chunk = {};
+    }
+  }
+
+  // The checksum shows if another thread has changed the elements during the call.
+  void hash_stored_chunks() {
+    for (const size_t index : indexes_of(kStored)) {
+      UploadProgress::Chunk& chunk = progress_.chunks[index];
+      if (chunk.hash) continue;
+      const SecretHash hash = secret_hash_of({bytes_of(index)});
+      if (chunk.checksum == checksum_of(bytes_of(index))) chunk.hash = hash;
     }
   }
 
   // Even if none is stored, their holders keep pieces. A new upload's chunks would have other
   // holders.
   [[nodiscard]] bool has_sent_chunks() const {
-    return std::ranges::any_of(progress_.chunks, [](const auto& chunk) { return chunk.hash != 0; });
+    return std::ranges::any_of(progress_.chunks,
+                               [](const auto& chunk) { return chunk.checksum.has_value(); });
   }
 
   enum Presence : uint8_t { kMissing, kStored };

@@ -1,5 +1,6 @@
 #include "recipes/client.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -22,7 +23,10 @@ void throw_missing(const std::string& what) {
 }
 
 void throw_after_write(const CallFailed& failed) {
-  throw failed.outcome.status == Status::kUnknown ? failed : CallFailed({Status::kUnknown});
+  if (failed.outcome.status == Status::kUnknown) throw failed;
+  CallFailed unknown({Status::kUnknown});
+  unknown.is_interruption = failed.is_interruption;
+  throw CallFailed(unknown);
 }
 
 Duration Client::patience() const { return std::max(retry_for(), kCallDeadline); }
@@ -59,7 +63,12 @@ Outcome Client::run(Call call, WriteFate* fate) {
 
 bool Client::has_happened(WriteFate& fate) {
   if (fate.status == Status::kUnknown) {
-    const Outcome settled = run_bare({.op = Op::kSettle, .argument = fate.ticket});
+    Outcome settled;
+    try {
+      settled = run_bare({.op = Op::kSettle, .argument = fate.ticket});
+    } catch (const CallFailed& failed) {
+      throw_after_write(failed);
+    }
     const Status status = settled.status;
     if (status == Status::kClosed) throw CallFailed({status});
     if (status == Status::kUnknown || status == Status::kUnavailable) {
@@ -123,15 +132,28 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
                      absl::FunctionRef<void()> while_idle) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
-  std::vector<size_t> key_hashes;  // Of the calls that have been made.
+  std::vector<size_t> key_hashes;                  // Of the calls that have been made.
+  absl::InlinedVector<bool, 16> may_have_written;  // Likewise.
+  const auto make_noted = [&](size_t index) {
+    Call call = make(index);
+    may_have_written.push_back(is_write(call.op));
+    return call;
+  };
   const auto note_unknown = [&](Flight::Arrivals arrived) {
     note_outcomes(arrived, key_hashes, fate);
+    for (const auto& [index, outcome] : arrived) {
+      may_have_written[index] &=
+          outcome.status == Status::kOk || outcome.status == Status::kUnknown;
+    }
     return arrived;
   };
+  size_t started = 0;
   try {
-    for (size_t started = 0, ended = 0; ended < (failure ? started : count);) {
+    for (size_t ended = 0; ended < (failure ? started : count);) {
       std::vector<Call> calls;
-      if (!failure) failure = make_calls(make, std::min(count, ended + window), key_hashes, calls);
+      if (!failure) {
+        failure = make_calls(make_noted, std::min(count, ended + window), key_hashes, calls);
+      }
       const size_t first = std::exchange(started, key_hashes.size());
       if (!calls.empty()) flight->start(first, std::move(calls));
       if (failure ? ended == started : started < std::min(count, ended + window)) continue;
@@ -146,6 +168,13 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
         }
       }
     }
+  } catch (CallFailed& failed) {
+    note_unknown(flight->drain());
+    may_have_written.resize(started);
+    if (failed.is_interruption && std::ranges::count(may_have_written, true) > 0) {
+      failed.outcome = {Status::kUnknown};
+    }
+    throw;
   } catch (...) {
     note_unknown(flight->drain());
     throw;
@@ -184,6 +213,13 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
 }
 
 Owner Client::self() { return {crew()->job(), member().has_value(), member().value_or(Member{})}; }
+
+uint32_t Client::signature() {
+  if (uint32_t none = 0; signature_ == none) {
+    signature_.compare_exchange_strong(none, static_cast<uint32_t>(random()) | 1);
+  }
+  return signature_;
+}
 
 void check_name(std::string_view name, std::string_view what) {
   if (name.empty() || name.size() > kMaxNameBytes) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <stdexcept>
@@ -30,7 +31,15 @@ class CallFailed : public std::runtime_error {
   explicit CallFailed(Outcome outcome, const std::string& message = "")
       : std::runtime_error(message), outcome(std::move(outcome)) {}
 
+  // The program has asked the call to end. It is kUnavailable, or kUnknown after a write.
+  static CallFailed interruption() {
+    CallFailed failed({Status::kUnavailable});
+    failed.is_interruption = true;
+    return failed;
+  }
+
   Outcome outcome;
+  bool is_interruption = false;
 };
 
 // Whether a repeat of the call may succeed once the job has recovered.
@@ -120,6 +129,7 @@ class Client {
   }
 
   Owner self();
+  uint32_t signature();  // Not 0. It tells this client from another that has a copy of its claim.
   [[nodiscard]] bool is_snapshot() const { return !member() && !is_guest(); }
   // For plain calls on `key` that this process's threads must not make side by side.
   CallMutex& mutex_for(const std::string& key) {
@@ -150,6 +160,7 @@ class Client {
 
   std::mutex epoch_mutex_;
   Epoch newest_epoch_;  // That an answer has shown.
+  std::atomic<uint32_t> signature_ = 0;
   UnfinishedUploads unfinished_uploads_;
   UnsettledWrites unsettled_;
   UntoldAppends untold_appends_;

@@ -19,6 +19,10 @@ class FinishTurns {
     WriteFate fate;           // Of the last write of the task's slot.
     bool is_untold = false;   // A call that may have won ended in an error, and none has answered.
     bool has_failed = false;  // It has been untold. The record then outlasts the calls.
+    bool is_answered = false;
+    bool is_signed = false;  // That write was a repeat's: see TaskSlot::signer.
+    // Whether a call that was no repeat finished the task, and could not say so.
+    enum class FirstTry : uint8_t { kLost, kWon, kUnknown, kElsewhere } first_try = FirstTry::kLost;
   };
 
   class Turn {

@@ -30,7 +30,7 @@ void check_not_snapshot(const Client& client) {
 Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease)
     : client_(client),
       pages_(client, name, tasks),
-      name_hash_(hash_of(name)),
+      name_hash_(secret_hash_of({name})),
       lease_ms_(std::chrono::ceil<milliseconds>(lease).count()),
       self_(client.is_snapshot() ? Owner{} : client.self()),
       handle_(client.random()),
@@ -211,6 +211,7 @@ bool Ledger::mark_if_finished() {
   if (page_->settled() != pages_.tasks_in(here_)) return false;
   if (losses_ != 0) pages_.reopen_lost(here_, page_);
   if (page_->finished() != pages_.tasks_in(here_)) return false;
+  pages_.check_not_erased();
   if (pages_.done(losses_).mark(here_)) announce_end();
   return true;
 }
@@ -238,6 +239,7 @@ bool Ledger::move_into(PageSpan span) {
 void Ledger::announce_end() {
   SharedRecord<LedgerPages::Header> end = pages_.end(losses_);
   end.read();
+  pages_.check_not_erased();
   end.update([&](LedgerPages::Header& state) {
     // A header that is gone is not made again from nothing.
     return (losses_ != 0 || state.page_tasks != 0) && !std::exchange(state.is_over, true);
@@ -253,6 +255,7 @@ std::optional<TaskClaim> Ledger::claim_here() {
     if (is_over_) return std::nullopt;
     const auto [place, verdict] = pick(*page_);
     if (verdict.action == kLeave) return std::nullopt;
+    pages_.check_own(here_, *page_);
     TaskPage next = *page_;
     next.forget_tries(place);
     next.tries.insert(next.tries.end(), verdict.tries.begin(), verdict.tries.end());
@@ -267,8 +270,12 @@ std::optional<TaskClaim> Ledger::claim_here() {
 // Returns nothing if another process came between.
 std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_listed) {
   constexpr uint64_t kListed = SecondTries::kListed;
+  uint64_t id = client_.random();
+  if (place < next.slots.size() && next.slots[place].claim != 0) {
+    id = (id & ~TaskSlot::kLineBits) | next.slots[place].line();
+  }
   const TaskClaim claim{static_cast<int64_t>(here_ * pages_.page_tasks() + place),
-                        (client_.random() & ~kListed) | (is_listed ? kListed : 0) | 1};
+                        (id & ~kListed) | (is_listed ? kListed : 0) | 1};
   const bool is_new = next.slots.empty();
   next.confirmation = static_cast<uint8_t>(pages_.page_tasks() + 1);
   next.slots.resize(std::max(next.slots.size(), place + 1));
@@ -286,6 +293,7 @@ std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_liste
     throw;
   }
   if (is_new) busy_pages_met_ = 0;
+  pages_.note_own(here_, *page_);
   has_claimed_here_ = true;
   return claim;
 }
@@ -309,16 +317,18 @@ TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, W
   const uint64_t place = task % pages_.page_tasks();
   LedgerPages::Page elsewhere = pages_.page(number);
   LedgerPages::Page& page = number == here_ ? page_ : elsewhere;
-  if (place >= page->slots.size()) page.read();
-  page.update(
-      [&](TaskPage& state) {
-        pages_.check_size(state);
-        if (state.is_closed() || place >= state.slots.size()) return false;
-        const bool has_changed = edit(state.slots[place]);
-        if (state.slots[place].is_finished()) state.forget_tries(place);
-        return has_changed;
-      },
-      fate);
+  const auto edit_page = [&](TaskPage& state) {
+    pages_.check_size(state);
+    if (state.is_closed() || place >= state.slots.size()) return false;
+    const bool has_changed = edit(state.slots[place]);
+    if (state.slots[place].is_finished()) state.forget_tries(place);
+    return has_changed;
+  };
+  // Only a write proves that the page was still as this handle last saw it.
+  if (!page.update(edit_page, fate)) {
+    page.read();
+    page.update(edit_page, fate);
+  }
   return place < page->slots.size() ? page->slots[place] : TaskSlot{};
 }
 
@@ -349,16 +359,17 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
   FinishTurns::Turn turn(client_.finish_turns(), claim.id);
   FinishTurns::Record& record = turn.record();
   // A record knows better than the caller, whose claim may be a copy of one that has its answer.
-  if (is_untold != nullptr && *is_untold && !record.has_failed) turn.note_failure();
+  if (record.is_answered) return false;
+  if (is_untold != nullptr && *is_untold && !record.has_failed) {
+    turn.note_failure();
+    record.first_try = FinishTurns::Record::FirstTry::kElsewhere;
+  }
   bool has_tried = false;
   try {
     SecondTries::leave(client_, claim.id);  // The task has run, whatever becomes of its result.
-    // The page cannot tell, once the ledger is retired.
-    const bool has_won =
-        client_.has_happened(record.fate) || store_result(claim, result, record, has_tried);
+    const bool has_won = decide_finish(claim, result, record, has_tried);
+    record = {.has_failed = record.has_failed, .is_answered = true};
     client_.held_claims().remove(claim.id);
-    record.fate = {};
-    record.is_untold = false;
     return has_won;
   } catch (const std::exception&) {
     if (has_tried) turn.note_failure();
@@ -374,27 +385,58 @@ TaskSlot Ledger::read_slot(int64_t task) {
   return place < page.slots.size() ? page.slots[place] : TaskSlot{};
 }
 
-bool Ledger::store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
-                          bool& has_tried) {
+// Two clients may repeat one finish, so a repeat is true only if it signs the slot.
+bool Ledger::decide_finish(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                           bool& has_tried) {
+  using enum FinishTurns::Record::FirstTry;
+  if (client_.has_happened(record.fate)) {
+    if (record.is_signed) return true;
+    record.first_try = kWon;
+  } else if (record.fate.status == Status::kInvalid && !record.is_signed) {
+    record.first_try = kUnknown;
+  }
+  if (record.first_try == kElsewhere && !pages_.note_passed_on(claim.id)) return false;
+  const TaskSlot slot = store_result(claim, result, record, has_tried);
+  // The page cannot tell, once the ledger is retired.
+  if (!slot.has_had(claim.id)) return record.first_try == kWon && !pages_.was_passed_on(claim.id);
+  if (!slot.is_finished() || slot.claim != claim.id) return false;
+  return record.is_untold ? slot.signer() == client_.signature()
+                          : record.fate.status == Status::kOk;
+}
+
+// Returns the slot as it is afterwards.
+TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                              bool& has_tried) {
   const bool is_apart = result.size() > kMostResultBytesInPage;
-  const std::string apart = is_apart ? pages_.result_key(claim.task, claim.id) : "";
+  const TaskSlot finished{
+      .stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
+      .claim = claim.id,
+      .lease_ms = is_apart ? client_.signature() : 0,
+      .result = std::string(is_apart ? "" : result)};
+  const std::string apart = is_apart ? pages_.result_key(claim.task, finished.result_name()) : "";
+  const auto is_open = [&](const TaskSlot& slot) {
+    return slot.has_had(claim.id) && !slot.is_finished();
+  };
   // If an earlier call with this claim has won, its result must not be overwritten.
-  const TaskSlot before = is_apart ? read_slot(claim.task) : TaskSlot{};
-  if (is_apart && !before.is_finished()) client_.run({Op::kPut, apart, Value::copy_of(result)});
+  if (is_apart && is_open(read_slot(claim.task)))
+    client_.run({Op::kPut, apart, Value::copy_of(result)});
   const auto finish_slot = [&](TaskSlot& slot) {
-    if (slot.is_finished()) return false;
-    slot = {.stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
-            .claim = claim.id,
-            .result = std::string(is_apart ? "" : result)};
+    if (is_open(slot)) {
+      slot = finished;
+    } else if (slot.claim != claim.id || slot.signer() != 0 ||
+               record.first_try == FinishTurns::Record::FirstTry::kLost) {
+      return false;
+    }
+    record.is_signed = record.is_untold;
+    if (record.is_signed) slot.sign(client_.signature());
     return has_tried = true;
   };
-  const TaskSlot after =
-      before.is_finished() ? before : change(claim.task, finish_slot, &record.fate);
-  const bool is_own = after.is_finished() && after.claim == claim.id;
-  if (is_apart && !(is_own && after.stage == TaskSlot::Stage::kFinishedApart)) {
+  TaskSlot after = change(claim.task, finish_slot, &record.fate);
+  if (is_apart &&
+      (after.stage != finished.stage || after.result_name() != finished.result_name())) {
     client_.run({Op::kErase, apart});
   }
-  return is_own && (record.fate.status == Status::kOk || record.is_untold);
+  return after;
 }
 
 }  // namespace holdfast::core

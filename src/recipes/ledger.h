@@ -45,14 +45,16 @@ class Ledger {
   bool move_on_in(PageSpan part);
   bool move_into(PageSpan span);
   void announce_end();
-  bool store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
-                    bool& has_tried);
+  bool decide_finish(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                     bool& has_tried);
+  TaskSlot store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+                        bool& has_tried);
   TaskSlot read_slot(int64_t task);
   TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate = nullptr);
 
   Client& client_;
   LedgerPages pages_;
-  const uint64_t name_hash_;
+  const SecretHash name_hash_;
   const uint64_t lease_ms_;
   const Owner self_;
   const uint64_t handle_;

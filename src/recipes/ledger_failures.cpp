@@ -32,7 +32,7 @@ void LedgerPages::set_aside(uint64_t task, Page& page, TaskPage next, std::strin
   try {
     if (page.replace(std::move(next), &fate)) log("is");
   } catch (const std::exception&) {
-    if (fate.status == Status::kOk || fate.status == Status::kUnknown) log("may have been");
+    if (fate.may_have_happened()) log("may have been");
     throw;
   }
 }

@@ -41,6 +41,21 @@ std::vector<uint64_t> sizes_that_fit(const std::map<uint64_t, TaskPage>& pages,
   return sizes;
 }
 
+// Of the keys that are `prefix` and a number.
+std::vector<uint64_t> numbers_behind(std::string_view prefix,
+                                     const std::vector<std::string>& keys) {
+  std::vector<uint64_t> numbers;
+  for (const std::string& key : keys) {
+    uint64_t number = 0;
+    const char* end = key.data() + key.size();
+    if (key.starts_with(prefix) &&
+        std::from_chars(key.data() + prefix.size(), end, number).ptr == end) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
 }  // namespace
 
 uint64_t TaskPage::finished() const {
@@ -78,6 +93,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     if (client.is_snapshot()) {
       throw std::invalid_argument(fmt::format("the snapshot has no ledger {:?}", name));
     }
+    state.id = client.random();
     state.tasks = tasks;
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
@@ -130,8 +146,8 @@ LedgerPages::Page LedgerPages::page(uint64_t number) const {
   return {client_, fmt::format("{}{}", prefix_, number)};
 }
 
-std::string LedgerPages::result_key(uint64_t task, uint64_t claim) const {
-  return fmt::format("{}{}{}/{:x}", prefix_, kResultFolder, task, claim);
+std::string LedgerPages::result_key(uint64_t task, uint64_t name) const {
+  return fmt::format("{}{}{}/{:x}", prefix_, kResultFolder, task, name);
 }
 
 std::string LedgerPages::summary_prefix(uint64_t losses) const {
@@ -155,6 +171,18 @@ bool LedgerPages::is_over(SharedRecord<Header>& end) {
   return end.read().is_over || (end.key() != header().key() && retirement().is_sealed);
 }
 
+// Retiring lists the keys after it has written the seals, so it finds each note that met no seal.
+bool LedgerPages::note_passed_on(uint64_t claim) {
+  const std::string key = passed_on_prefix() + std::to_string(claim);
+  client_.run({Op::kPut, key});
+  return !erase_if_retired(key, claim);
+}
+
+bool LedgerPages::was_passed_on(uint64_t claim) {
+  return client_.get(passed_on_prefix() + std::to_string(claim)).status == Status::kOk ||
+         std::ranges::count(retirement().passed_on, claim) > 0;
+}
+
 LedgerPages::Retirement LedgerPages::retirement() {
   Retirement found;
   const auto take_counts = [&](const Header& from) {
@@ -162,8 +190,9 @@ LedgerPages::Retirement LedgerPages::retirement() {
     found.is_sealed = true;
     found.finished = from.finished_when_retired;
     found.failed = from.failed_when_retired;
+    found.passed_on = from.passed_on_when_retired;
   };
-  take_counts(header().read());
+  take_counts(read_own_header());
   if (found.finished || losses() == 0) return found;
   client_.run_all(
       kSealsWithCopy, kSealsWithCopy,
@@ -237,7 +266,8 @@ std::vector<size_t> LedgerPages::lost_results(uint64_t number, const TaskPage& p
   for (size_t place = 0; place < page.slots.size(); ++place) {
     const TaskSlot& slot = page.slots[place];
     if (slot.stage == TaskSlot::Stage::kFinishedApart &&
-        client_.get(result_key(number * page_tasks() + place, slot.claim)).status != Status::kOk) {
+        client_.get(result_key(number * page_tasks() + place, slot.result_name())).status !=
+            Status::kOk) {
       lost.push_back(place);
     }
   }
@@ -309,7 +339,9 @@ void LedgerPages::seal(bool& has_changed) {
   if (!known.finished) {
     std::vector<uint64_t> open = done(losses()).all_unmarked();
     std::ranges::sort(open);
-    std::vector<uint64_t> numbers = pages_among(client_.keys_with(prefix_));
+    const std::vector<std::string> keys = client_.keys_with(prefix_);
+    known.passed_on = numbers_behind(passed_on_prefix(), keys);
+    std::vector<uint64_t> numbers = numbers_behind(prefix_, keys);
     std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
     close(std::move(numbers), has_changed);
     known.finished = progress();
@@ -323,6 +355,7 @@ void LedgerPages::seal(bool& has_changed) {
     state.is_over = true;
     state.finished_when_retired = known.finished;
     state.failed_when_retired = known.failed;
+    state.passed_on_when_retired = known.passed_on;
     return true;
   });
   write_seals(Op::kPut, kSealsWithCopy, *record, has_changed);
@@ -337,18 +370,6 @@ void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& h
       [&](size_t, Outcome&& outcome) {
         has_changed |= op == Op::kPutIf && outcome.status == Status::kOk;  // The seal is new.
       });
-}
-
-std::vector<uint64_t> LedgerPages::pages_among(const std::vector<std::string>& keys) const {
-  std::vector<uint64_t> numbers;
-  for (const std::string& key : keys) {
-    uint64_t number = 0;
-    const char* end = key.data() + key.size();
-    if (std::from_chars(key.data() + prefix_.size(), end, number).ptr == end) {
-      numbers.push_back(number);
-    }
-  }
-  return numbers;
 }
 
 // A page that nobody has confirmed is erased instead, as closing it would need room.
@@ -384,7 +405,7 @@ void LedgerPages::close(std::vector<uint64_t> numbers, bool& has_changed) {
 // shrinks them, and then the results that they named are erased.
 void LedgerPages::make_room(bool& has_changed) {
   std::vector<std::string> keys = client_.keys_with(prefix_);
-  close(pages_among(keys), has_changed);
+  close(numbers_behind(prefix_, keys), has_changed);
   std::erase_if(keys, [&](std::string_view key) {
     return !key.substr(prefix_.size()).starts_with(kResultFolder);
   });
@@ -402,6 +423,7 @@ void LedgerPages::erase(const std::vector<std::string>& keys, bool& has_changed)
 
 // A reset meanwhile may have taken seals, so that pages could be made again.
 void LedgerPages::retire() {
+  if (!read_header_unless_erased()) return;
   bool has_changed = false;
   try {
     for (std::optional<uint64_t> before; before != losses();) {

@@ -24,7 +24,7 @@ class LedgerPages {
   [[nodiscard]] uint64_t page_tasks() const { return shape_.page_tasks; }
   [[nodiscard]] uint64_t tasks_in(uint64_t page) const;
   [[nodiscard]] Page page(uint64_t number) const;
-  [[nodiscard]] std::string result_key(uint64_t task, uint64_t claim) const;
+  [[nodiscard]] std::string result_key(uint64_t task, uint64_t name) const;
   [[nodiscard]] std::string seat_key(uint64_t losses, uint64_t width, uint64_t number) const;
   [[nodiscard]] SharedRecord<Header> header() const;
   [[nodiscard]] SharedRecord<Header> end(uint64_t losses) const;  // Only `is_over` counts.
@@ -34,6 +34,16 @@ class LedgerPages {
   void check_task(int64_t task) const;
   // Throws if the page was made under another header, which a reset has taken.
   void check_size(const TaskPage& page) const;
+  // Throws if the ledger has been erased, whether or not another has taken its name.
+  void check_not_erased();
+  // Throws if a page that was read earlier may be such another ledger's.
+  void check_own(uint64_t number, const TaskPage& page);
+  void note_own(uint64_t number, const TaskPage& page);
+
+  // Notes that a claim's finish is repeated through another client than the one in which it failed,
+  // as no page shows that after retiring. Returns false if the ledger is retired already.
+  bool note_passed_on(uint64_t claim);
+  bool was_passed_on(uint64_t claim);
 
   // Makes the page fit for claims, or returns false as the ledger is retired.
   bool confirm(uint64_t number, Page& page);
@@ -64,6 +74,7 @@ class LedgerPages {
     std::optional<uint64_t> finished;
     bool has_lost_count = false;  // The seals are of a release that kept no copies.
     std::vector<uint64_t> failed;
+    std::vector<uint64_t> passed_on;
 
     [[nodiscard]] bool is_final() const { return finished || has_lost_count; }
   };
@@ -72,6 +83,14 @@ class LedgerPages {
   struct FailureIndex {
     std::vector<uint64_t> pages;
     HOLDFAST_FIELDS(pages)
+  };
+
+  // A page that is known to be this ledger's. While its first slot keeps that line, the ledger has
+  // not been erased. This spares the header, which all processes would ask.
+  struct OwnPage {
+    uint64_t number = 0;
+    uint64_t line = 0;
+    bool operator==(const OwnPage&) const = default;
   };
 
   struct NumberedSlot {
@@ -85,6 +104,9 @@ class LedgerPages {
   std::vector<uint64_t> pages_that_may_have_failures();
   void read_pages(std::span<const uint64_t> numbers,
                   absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
+  OwnPage own_page();
+  std::optional<Header> read_header_unless_erased();
+  Header read_own_header();
   Retirement retirement();
   [[noreturn]] void throw_retired() const;
   bool is_sealed(uint64_t number);
@@ -95,7 +117,7 @@ class LedgerPages {
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
   uint64_t count_finished(uint64_t losses);
-  [[nodiscard]] std::vector<uint64_t> pages_among(const std::vector<std::string>& keys) const;
+  [[nodiscard]] std::string passed_on_prefix() const { return prefix_ + "passed/"; }
   // The steps of retiring. They set `has_changed` once they change what a user can see.
   void seal(bool& has_changed);
   void write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed);
@@ -106,9 +128,12 @@ class LedgerPages {
 
   Client& client_;
   const std::string name_;
-  const std::string prefix_;  // Of all that retiring erases.
+  const std::string prefix_;                           // Of all that retiring erases.
+  std::atomic<uint64_t> had_header_after_ = losses();  // These losses did not take it.
   const Header shape_;
   std::atomic<uint64_t> unsealed_after_ = 0;  // These losses took no seal, as there was none.
+  std::mutex own_page_mutex_;
+  OwnPage own_page_;
 };
 
 }  // namespace holdfast::core

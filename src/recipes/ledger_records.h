@@ -24,17 +24,28 @@ struct TaskSlot {
     kLast = kPutBack,
   };
 
+  // A task's first claim draws these bits of its ID, and each later one inherits them.
+  static constexpr uint64_t kLineBits = uint64_t{UINT32_MAX} << 30;
+
   Stage stage = Stage::kFree;
   uint64_t claim = 0;  // The latest, or the one that finished the task.
   Owner owner;         // A guest's `member` is its seat: see Client::guest_seat.
   uint64_t lease_ms = 0;
   uint64_t renewals = 0;
-  std::string result;  // Unless it is kept apart, under a key that names the claim.
+  std::string result;  // Unless it is kept apart, under its result_name.
 
   [[nodiscard]] bool is_finished() const {
     return stage == Stage::kFinished || stage == Stage::kFinishedApart;
   }
   [[nodiscard]] bool has_failed() const { return stage == Stage::kFailed; }
+  // Whether that claim was made on this slot, and not in an earlier ledger of the same name.
+  [[nodiscard]] bool has_had(uint64_t id) const { return claim != 0 && (id & kLineBits) == line(); }
+  [[nodiscard]] uint64_t line() const { return claim & kLineBits; }
+  // A finished slot has no lease, and keeps two of Client::signature in its place, or 0. Clients
+  // with copies of one claim so store results under different keys, and only one's repeat is true.
+  [[nodiscard]] uint64_t result_name() const { return claim ^ lease_ms; }
+  [[nodiscard]] uint64_t signer() const { return renewals; }
+  void sign(uint32_t signature) { renewals = signature; }
   HOLDFAST_FIELDS(stage, claim, owner, lease_ms, renewals, result)
 };
 
@@ -68,6 +79,7 @@ struct TaskPage {
   [[nodiscard]] bool is_confirmed() const { return confirmation != 0; }
   [[nodiscard]] uint64_t page_tasks() const { return is_confirmed() ? confirmation - 1 : 0; }
   [[nodiscard]] bool is_closed() const { return !is_confirmed() && !slots.empty(); }
+  [[nodiscard]] uint64_t first_line() const { return slots.empty() ? 0 : slots[0].line(); }
   [[nodiscard]] uint64_t finished() const;
   [[nodiscard]] uint64_t failed_places() const;  // As a mask.
   [[nodiscard]] uint64_t settled() const;        // Finished or failed.
@@ -84,11 +96,15 @@ struct LedgerHeader {
   bool is_over = false;
   std::optional<uint64_t> finished_when_retired;
   std::vector<uint64_t> failed_when_retired;
+  uint64_t id = 0;  // Random, to tell it from an erased ledger of the same name.
+  std::vector<uint64_t> passed_on_when_retired;  // See LedgerPages::note_passed_on.
 
   static std::optional<LedgerHeader> from_first_format(const Value& value) {
-    return decode_shorter<LedgerHeader>(value, 1);
+    const std::optional<LedgerHeader> second = decode_shorter<LedgerHeader>(value, 2);
+    return second ? second : decode_shorter<LedgerHeader>(value, 3);
   }
-  HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired)
+  HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired, id,
+                  passed_on_when_retired)
 };
 
 // The news that all tasks which are left have failed. Putting them back makes it out of date, so it

@@ -53,6 +53,7 @@ std::vector<LedgerPages::NumberedSlot> LedgerPages::settled_among(int64_t first,
   std::vector<NumberedSlot> settled;
   std::optional<uint64_t> unused;
   read_pages(numbers, [&](uint64_t number, const TaskPage& state) {
+    if (number == numbers.back()) check_own(number, state);
     if (state.is_closed()) throw_retired();
     if (!state.is_confirmed()) unused = number;
     auto task = static_cast<int64_t>(number * page_tasks());
@@ -81,7 +82,7 @@ std::vector<Value> LedgerPages::results_of(std::span<const NumberedSlot> finishe
       apart.size(), kSmallCallWindow,
       [&](size_t index) {
         const NumberedSlot& each = finished[apart[index]];
-        return Call{Op::kGet, result_key(each.task, each.slot.claim)};
+        return Call{Op::kGet, result_key(each.task, each.slot.result_name())};
       },
       [&](size_t index, Outcome&& outcome) {
         if (outcome.status != Status::kOk) missing = finished[apart[index]].task;

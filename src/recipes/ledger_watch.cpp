@@ -90,7 +90,8 @@ void LedgerWatch::wait(Time deadline) {
 void LedgerWatch::leave(const Seat& news) {
   try {
     while (held_ > 0) std::ignore = seats_[--held_].replace(news);
-  } catch (const CallFailed&) {
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption) throw;
     held_ = 0;  // The caller may hold a claim by now, which an error would lose.
   }
 }

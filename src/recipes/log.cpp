@@ -23,8 +23,23 @@ RecordLog::RecordLog(Client& client, std::string name)
   check_name(name_, "a log");
 }
 
-uint64_t RecordLog::hash_with(std::string_view record) const {
-  return 3 * hash_of(length_key_) + hash_of(record);
+SecretHash RecordLog::hash_with(std::string_view record) const {
+  return secret_hash_of({length_key_, record});
+}
+
+// Whether the log that took an append is still the one of this name. A position that was given back
+// has no tag.
+bool RecordLog::still_has(std::string_view record, int64_t counter) {
+  try {
+    const Outcome found = get(records_in(counter));
+    const Length length = read_length();
+    const int64_t tag = log_tag_in(counter);
+    return (tag == 0 || tag == length.tag) && length.records > records_in(counter) &&
+           (found.status != Status::kOk || found.value.bytes() == record);
+  } catch (const CallFailed& failed) {
+    if (failed.outcome.is_lost || failed.outcome.status == Status::kClosed) throw;
+    throw_after_write(failed);
+  }
 }
 
 int64_t RecordLog::append(std::string_view record) {
@@ -34,19 +49,18 @@ int64_t RecordLog::append(std::string_view record) {
                     "a key, and append the key",
                     kMaxRecordBytes, record.size()));
   }
-  const uint64_t hash = hash_with(record);
+  const SecretHash hash = hash_with(record);
   WriteFate fate = client_.untold_appends().take(hash).value_or(WriteFate{});
   try {
-    if (client_.has_happened(fate)) return records_in(fate.number);
+    if (client_.has_happened(fate) && still_has(record, fate.number))
+      return records_in(fate.number);
     if (fate.status == Status::kInvalid) {
       throw_missing(fmt::format("the outcome of an earlier append to the log {:?}", name_));
     }
     Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
     return records_in(client_.run(std::move(call), &fate).number);
   } catch (const std::exception&) {
-    if (fate.status == Status::kOk || fate.status == Status::kUnknown) {
-      client_.untold_appends().add(hash, fate);
-    }
+    if (fate.may_have_happened()) client_.untold_appends().add(hash, fate);
     throw;
   }
 }

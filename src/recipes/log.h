@@ -39,7 +39,8 @@ class RecordLog {
     int64_t tag = 0;
   };
 
-  [[nodiscard]] uint64_t hash_with(std::string_view record) const;
+  [[nodiscard]] SecretHash hash_with(std::string_view record) const;
+  bool still_has(std::string_view record, int64_t counter);
   [[nodiscard]] Length length_in(const Outcome& got) const;
   Length read_length() { return length_in(client_.get(length_key_)); }
   Outcome get(int64_t position);

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/secret_hash.h"
 #include "base/types.h"
 
 namespace holdfast::core {
@@ -15,8 +16,9 @@ namespace holdfast::core {
 // What a writer knows of its upload of a large array.
 struct UploadProgress {
   struct Chunk {
-    Version version = 0;  // 0 unless its last put was acknowledged.
-    uint64_t hash = 0;
+    Version version = 0;               // 0 unless its last put was acknowledged.
+    std::optional<uint32_t> checksum;  // Once it has been sent.
+    std::optional<SecretHash> hash;    // Taken when the call that stored it fails.
   };
 
   std::string array;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/secret_hash.h"
 #include "recipes/write_fate.h"
 
 namespace holdfast::core {
@@ -12,7 +13,7 @@ namespace holdfast::core {
 // repeat, under a hash of the log's name and the record. Thread-safe.
 class UntoldAppends {
  public:
-  void add(uint64_t hash, WriteFate fate) {
+  void add(const SecretHash& hash, WriteFate fate) {
     const std::scoped_lock lock(mutex_);
     fates_[{hash, ++last_}] = fate;
     by_age_[last_] = hash;
@@ -21,7 +22,7 @@ class UntoldAppends {
     by_age_.erase(by_age_.begin());
   }
 
-  std::optional<WriteFate> take(uint64_t hash) {
+  std::optional<WriteFate> take(const SecretHash& hash) {
     const std::scoped_lock lock(mutex_);
     const auto oldest = fates_.lower_bound({hash, 0});
     if (oldest == fates_.end() || oldest->first.first != hash) return std::nullopt;
@@ -34,8 +35,8 @@ class UntoldAppends {
 
   std::mutex mutex_;
   uint64_t last_ = 0;
-  std::map<std::pair<uint64_t, uint64_t>, WriteFate> fates_;  // By hash and age.
-  std::map<uint64_t, uint64_t> by_age_;
+  std::map<std::pair<SecretHash, uint64_t>, WriteFate> fates_;  // By hash and age.
+  std::map<uint64_t, SecretHash> by_age_;
 };
 
 }  // namespace holdfast::core

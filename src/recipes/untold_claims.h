@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/memory_reserve.h"
+#include "base/secret_hash.h"
 
 namespace holdfast::core {
 
@@ -18,14 +19,14 @@ struct TaskClaim {
 // takes them first, through whichever handle of their ledger. Thread-safe.
 class UntoldClaims {
  public:
-  void add(uint64_t ledger, TaskClaim claim) {
+  void add(const SecretHash& ledger, TaskClaim claim) {
     const ReserveAccess access(Need::kVital);
     const std::scoped_lock lock(mutex_);
     claims_.push_back({ledger, claim});
     if (claims_.size() > kMostKept) claims_.pop_front();
   }
 
-  std::optional<TaskClaim> take(uint64_t ledger) {
+  std::optional<TaskClaim> take(const SecretHash& ledger) {
     const std::scoped_lock lock(mutex_);
     const auto found = std::ranges::find(claims_, ledger, &Entry::ledger);
     if (found == claims_.end()) return std::nullopt;
@@ -37,7 +38,7 @@ class UntoldClaims {
  private:
   static constexpr size_t kMostKept = 65536;  // An older one is left to its lease.
   struct Entry {
-    uint64_t ledger = 0;  // A hash of its name.
+    SecretHash ledger{};  // Of its name.
     TaskClaim claim;
   };
 

@@ -9,6 +9,10 @@ struct WriteFate {
   Status status = Status::kUnavailable;
   uint64_t ticket = 0;
   int64_t number = 0;  // As in its Outcome.
+
+  [[nodiscard]] bool may_have_happened() const {
+    return status == Status::kOk || status == Status::kUnknown;
+  }
 };
 
 }  // namespace holdfast::core

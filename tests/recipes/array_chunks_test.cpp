@@ -1,5 +1,6 @@
 // Chunks that no array needs are freed, and all others are kept.
 #include "tests/recipes/large_array.h"
+#include "tests/support/colliding_values.h"
 
 namespace holdfast::core {
 namespace {
@@ -206,6 +207,19 @@ TEST_F(LargeArray, ARestoreIntoASmallerJobFreesTheUploadsOfRanksThatItLacks) {
   ASSERT_EQ(job_.keys_with("chunk/").size(), 2);
   collect();
   EXPECT_THAT(job_.keys_with(""), IsEmpty());
+}
+
+TEST_F(LargeArray, AChunkOfAFailedPutIsNotTakenForAnotherOfTheSameHash) {
+  auto [first, second] = colliding_values(ArrayHead::kChunkBytes);
+  first.resize(kBytes);
+  second.resize(kBytes);
+  const ArrayShape shape{"u1", false, {kBytes}};
+  writer_.at(is_commit, [] { return Fault::kUnavailable; });
+  EXPECT_THROW(put_array(writer_, "a", shape, first.data()), CallFailed);
+  put_array(writer_, "a", shape, second.data());
+  std::string read(kBytes, '-');
+  get_array(other_, "a", {{}, {}, [&](const ArrayShape&) { return read.data(); }});
+  EXPECT_TRUE(read == second);
 }
 
 }  // namespace

@@ -474,5 +474,35 @@ TEST_F(SavedModel, AWriterThatCannotLearnTheFreeMemoryIsNotToldFull) {
   EXPECT_EQ(model[0].put(2, 0, {1}), Status::kUnavailable);
 }
 
+TEST_F(SavedModel, AStepBelowTheKeptOnesIsRefusedAndAKeptOneIsReplaced) {
+  std::deque<ModelProcess> model = start();
+  for (const int64_t step : {10, 8, 9}) save(model, step, 1);
+  const size_t keys = job_.table.size();
+  EXPECT_THROW(model[0].put(8, 0, {2}), std::invalid_argument);
+  EXPECT_EQ(job_.table.size(), keys);
+  save(model, 9, 2);
+  EXPECT_THAT(reader_.lives_in(9), ElementsAre(2, 2));
+}
+
+TEST_F(SavedModel, AnUnchangedPartOfASecondSaveIsNoRepeatOfAFailedPut) {
+  for (const bool comes_first : {false, true}) {
+    job_.table.clear();
+    std::deque<ModelProcess> model = start();
+    model[0].put(1, 0, {1});
+    model[1].process.at(
+        [](const Call& call) { return call.op == Op::kPutIf && call.key.ends_with("steps"); },
+        [] { return FakeProcess::Fault::kUnknownButDone; });
+    ASSERT_EQ(model[1].put(1, 1, {1}), Status::kUnknown);
+    ASSERT_EQ(reader_.latest(), 1);
+    if (comes_first) {
+      save(model, 2, 1);
+      model[1].put(1, 1, {1});
+    }
+    model[0].put(1, 0, {2});
+    if (!comes_first) model[1].put(1, 1, {1});
+    EXPECT_THAT(reader_.lives_in(1), ElementsAre(2, 1));
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -128,6 +128,9 @@ class FakeProcess::Calls final : public Flight {
     }
   }
   Arrivals collect(Duration timeout) override {
+    if (int& left = process_.collects_until_interrupted; left >= 0 && left-- == 0) {
+      throw CallFailed::interruption();
+    }
     if (arrived_.empty()) process_.job_.time += timeout;
     if (process_.job_.time > Time(std::chrono::hours(2))) throw std::logic_error("it never ends");
     return drain();

@@ -62,6 +62,7 @@ class FakeProcess final : public Client {
   // If it is set, the process keeps this view until an answer shows that there is a newer one.
   CrewPtr old_crew;
   bool only_reads = false;
+  int collects_until_interrupted = -1;  // Never, if it is negative.
   // Makes that happen once, at the first call for which `is_it` is true.
   void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
 

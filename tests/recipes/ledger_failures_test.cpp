@@ -278,7 +278,11 @@ TEST_F(CrashingTask, AJobWithNoRankToSpareTriesAgainOnlyAfterASingleFailure) {
   EXPECT_TRUE(on(2).claim());
 }
 
-TEST_F(CrashingTask, RecordsWithoutTheFieldsForFailuresCarryOn) {
+// The parameter is whether the release that wrote them had the fields for failures.
+class OlderLedgerRecords : public CrashingTask, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Releases, OlderLedgerRecords, testing::Bool());
+
+TEST_P(OlderLedgerRecords, CarryOn) {
   tasks_ = 500;
   work_off(on(1, kLongLease, "over"));
   on(1, kLongLease, "retired").pages().retire();
@@ -287,7 +291,14 @@ TEST_F(CrashingTask, RecordsWithoutTheFieldsForFailuresCarryOn) {
   half.claim();
   for (auto& [key, stored] : job_.table) {
     if (key.find("done/") != std::string::npos || stored.value.size() == 0) continue;
-    const size_t added = key.find("seat/") != std::string::npos ? 2 : 1;
+    size_t added = key.find("seat/") != std::string::npos ? 2 : 1;
+    if (GetParam()) added = 0;
+    if (key.ends_with("/ledger") || key.find("/retired/") != std::string::npos) {
+      LedgerHeader header = decode_value<LedgerHeader>(stored.value).value();
+      header.id = 0;
+      stored.value = encode_value(header);
+      added += 2;
+    }
     stored.value = Value::copy_of(stored.value.bytes().substr(0, stored.value.size() - added));
   }
   job_.restore();

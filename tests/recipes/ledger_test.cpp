@@ -160,7 +160,9 @@ TEST_F(TaskLedger, RetiringThatFailsIsUnknownIfItHasChangedAnything) {
     };
     const Status status = status_of([&] { ledger_.pages().retire(); });
     if (status == Status::kOk) break;
-    EXPECT_EQ(status, first_refused == 0 ? Status::kUnavailable : Status::kUnknown);
+    EXPECT_EQ(status, job_.table.size() == unretired.size() && job_.keys_with("retired/").empty()
+                          ? Status::kUnavailable
+                          : Status::kUnknown);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/recipes/fake_job.h"
+#include "tests/support/colliding_values.h"
 
 namespace holdfast::core {
 namespace {
@@ -191,6 +192,25 @@ TEST_F(Logs, AFollowerThatHasCaughtUpWaitsWithOneCall) {
   other_.append("2");
   EXPECT_EQ(texts_of(log_.read(2, 100, kNever)), Texts{"2"});
   EXPECT_EQ(calls, (std::vector{Op::kWait, Op::kGet, Op::kWait, Op::kGet}));
+}
+
+TEST_F(Logs, AnotherRecordOfTheSameHashIsNoRepeat) {
+  const auto [first, second] = colliding_values(1000);
+  process_.at([](const Call&) { return true; }, [] { return Fault::kUnknownButDone; });
+  EXPECT_THROW(log_.append(first), CallFailed);
+  EXPECT_EQ(log_.append(second), 1);
+  EXPECT_EQ(all_from(0), (Texts{first, second}));
+}
+
+TEST_F(Logs, AFailedAppendToAnErasedLogHidesNoneToTheNext) {
+  for (const int others : {0, 1, 2}) {
+    begin_again(0);
+    process_.at([](const Call&) { return true; }, [] { return Fault::kUnknownButDone; });
+    EXPECT_THROW(log_.append("0"), CallFailed);
+    begin_again(others);
+    EXPECT_EQ(log_.append("0"), others);
+    EXPECT_EQ(log_.end(), others + 1);
+  }
 }
 
 }  // namespace

@@ -5,15 +5,9 @@ of the key does not free them either.
 Promise: ensemble.h ("After any error you may repeat it as it is", docs/ensembles.md), ensemble.h
 (ensemble.h: a repeat sends only the rest, and `erase_array` frees the chunks).
 
-Cause (read): `ChunkedPut::upload` (src/recipes/chunked_put.cpp) catches only `CallFailed`. The
-interruption is a `Failure`, so the upload is neither ended nor noted in `unfinished_uploads`. It stays
-open, as its writer is up, until `UploadSweep::kPatience` has passed.
-
 The ranks are paused once most chunks are stored, and then SIGALRM's handler raises. With --control no
 signal comes, and the put ends as its time runs out. Needs NumPy.
 """
-
-# Expected to fail: bug 2072.
 
 import signal
 import time

@@ -7,15 +7,9 @@ UNKNOWN", and a plain write is INTERRUPTED only if it is known not to happen. do
 that a write which was sent still happens after Ctrl-C; Python must raise KeyboardInterrupt there,
 but C has UNKNOWN.
 
-Cause (read): `SessionFlight::collect` (src/api/session_client.cpp) throws INTERRUPTED. `Client::run_all`
-(src/recipes/client.cpp) then drains the flight, and so learns that the write is OK or unknown, but
-rethrows the same status. `collect` in src/api/batch.cpp keeps the write's own result.
-
 The writer is a rank. The two others are paused for 0.4 s, and SIGALRM sets the flag that the option
 `interrupted` reads. With --control the writes are plain ones. Needs gcc and NumPy.
 """
-
-# Expected to fail: bug 2071.
 
 import subprocess
 import time

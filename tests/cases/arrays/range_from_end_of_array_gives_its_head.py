@@ -7,14 +7,9 @@ Promise: holdfast.h: a negative offset "counts from the end", and "a range is cl
 array's value has a tail. For a larger array the same read is refused, as the test
 `cases.arrays.range_of_large_array_is_its_head` demands.
 
-Cause (read): `ArrayHead::with` (src/recipes/array_head.cpp) puts the head behind the elements, and
-`translate` (src/api/translate.cpp) refuses a range only if the value names chunks.
-
 A read may be refused, or must give elements. With --control the same bytes are stored by `put`.
 Needs NumPy.
 """
-
-# Expected to fail: bug 2050.
 
 import struct
 

@@ -6,14 +6,9 @@ Promise: holdfast.h: "A key that contains "\\0holdfast1/" is the library's own, 
 written." Erases are writes everywhere else in that header. Bug 12's fix left them out on purpose,
 so that such keys of an older release can still be removed; `erase_prefix` can do that too.
 
-Cause (read): `fault_in_key` (src/api/translate.cpp) checks only puts and adds, and
-`holdfast_erase_array` (src/api/c_arrays.cpp) does not call `check_name`.
-
 The program has to spell the key out, as scans hide it; docs/snapshot-format.md gives the log's. With
 --control it puts these keys instead, which is refused. Needs NumPy.
 """
-
-# Expected to fail: bug 2073.
 
 from job import CONTROL, run
 

@@ -8,15 +8,9 @@ the put of part 1 is no repeat.
 
 Promise: checkpoints.h: "A step that is put again is replaced once it has all its parts again."
 
-Cause (read): `CheckpointWriter::finish_failed_put` (src/recipes/checkpoint_writer.cpp) keeps a failed
-put's hash for the rest of the life. It takes any put of that step and part with the same bytes for
-the repeat, even if the step has a newer, unfinished save, which so never gets the part.
-
 With --control the model repeats the failed put at once. Several models run side by side, as the
 pause must meet a put after it has stored its part. Needs NumPy.
 """
-
-# Expected to fail: bug 2045.
 
 import time
 

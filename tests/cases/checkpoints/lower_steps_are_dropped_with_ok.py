@@ -7,15 +7,9 @@ restarted model goes on from its last whole step". checkpoints.h says that `late
 step, but no page says that a put may be OK and store nothing. For `wait` it says "OK once the
 handle's background puts have stored their parts".
 
-Cause (read): `CheckpointRecord::make_whole` (src/recipes/checkpoint_record.cpp) keeps the highest
-numbers, so it drops the save that it has just made whole. `CheckpointWriter::finish`
-(src/recipes/checkpoint_writer.cpp) sees that the save is gone, and returns.
-
 A put may be refused, or its step must be readable right after it. With --control the second run's
 numbers go on from the first's. Needs NumPy.
 """
-
-# Expected to fail: bug 2044.
 
 from job import CONTROL, run
 

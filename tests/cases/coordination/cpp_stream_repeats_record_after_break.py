@@ -7,13 +7,8 @@ all languages). Python's `follow` and `results`, and C++'s `Cursor`, go on with 
 a `break`. log_handle.h promises to carry on "where the last one stopped" after an Error, and is
 silent on `break`.
 
-Cause (read): `RecordStream::Iterator` (include/holdfast/log_handle.h) moves on only in `operator++`,
-which a `break` skips. `Cursor` (handles.h) has `is_first_seen_` for this.
-
 With --control each stream is read by one loop. Needs g++.
 """
-
-# Expected to fail: bug 2049.
 
 import sys
 import tempfile

@@ -5,15 +5,9 @@ Promise: ensemble.h, docs/ensembles.md ("`finish` is true exactly once") and ens
 is 1 for exactly one claim of each task, and then only once", "One other store may repeat it too").
 It is the rest of bug 696.
 
-Cause (read): `Ledger::finish` and `Ledger::store_result` (src/recipes/ledger.cpp). A store with no
-record of the claim trusts the mark in the claim's ID, and gives 1 if the slot was finished by that
-claim. Nothing in the ledger notes that a repeat has been answered.
-
 A guest in C keeps a copy of its failed claim, as one does who hands it to another thread or process.
 With --control both repeats go through the first store. Needs gcc and NumPy.
 """
-
-# Expected to fail: bug 2047.
 
 import subprocess
 import time

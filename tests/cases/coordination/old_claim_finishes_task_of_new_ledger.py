@@ -7,13 +7,8 @@ finished by another claim, and the new task was never this worker's. An erased l
 old readers, and erased checkpoints give their old writers `Conflict`. No page forbids reusing the
 name of an erased ledger, and docs/command.md offers `erase --prefix` for ledgers.
 
-Cause (read): `Ledger::store_result` (src/recipes/ledger.cpp) finishes any slot that is not finished,
-whichever claim it is given. Neither a claim nor a page says which ledger of that name it belongs to.
-
 With --control the second ledger has another name. Needs NumPy.
 """
-
-# Expected to fail: bug 2046.
 
 from job import CONTROL, run
 

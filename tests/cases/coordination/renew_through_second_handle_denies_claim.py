@@ -6,16 +6,10 @@ Promise: ensemble.h: "Begins the lease afresh. `number` is 0 if the task has bee
 finished, else 1." A claim is a plain struct, and `finish` takes it "through any handle of the
 ledger".
 
-Cause (read): `Ledger::change` (src/recipes/ledger.cpp) judges the claim by the handle's cached page,
-and reads the page only if the cache lacks the slot, or a write conflicts. A cache with the slot's
-earlier owner says no, so `Ledger::renew` neither writes nor reads.
-
 The second handle has claimed a task of the same page while a rank owned the other. That rank is killed,
 and the first handle takes its task over. With --control the claim is renewed through the first handle.
 Needs gcc and NumPy.
 """
-
-# Expected to fail: bug 2048.
 
 import subprocess
 

@@ -1,0 +1,112 @@
+// A claim belongs to one ledger, and is told once that it has won, whoever holds a copy of it.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "recipes/ledger.h"
+#include "tests/recipes/fake_job.h"
+
+namespace holdfast::core {
+namespace {
+
+class SharedClaim : public testing::Test {
+ protected:
+  using Fault = FakeProcess::Fault;
+  static constexpr Duration kLease = std::chrono::seconds(1);
+
+  static bool is_page_write(const Call& call) { return call.op == Op::kPutIf; }
+  static Ledger open(Client& client, int64_t tasks = 1) { return {client, "l", tasks, kLease}; }
+  std::string result() { return std::string(open(one_).pages().result(0).value().bytes()); }
+
+  FakeJob job_;
+  FakeProcess one_{job_};
+  FakeProcess other_{job_};
+};
+
+TEST_F(SharedClaim, OfAnErasedLedgerFinishesNothingThroughAnyHandle) {
+  Ledger old = open(one_);
+  const TaskClaim stale = old.claim().value();
+  job_.table.clear();
+  Ledger next = open(other_);
+  const TaskClaim claim = next.claim().value();
+  for (const std::string& late : {std::string("old"), std::string(100, 'o')}) {
+    EXPECT_FALSE(old.finish(stale, late));
+    EXPECT_FALSE(next.finish(stale, late));
+  }
+  EXPECT_TRUE(next.finish(claim, "new"));
+  EXPECT_EQ(result(), "new");
+}
+
+TEST_F(SharedClaim, TheHandleOfAnErasedLedgerLeavesTheNextAlone) {
+  constexpr int64_t kTasks = 96;
+  for (int64_t finished = 0; finished < 6; ++finished) {
+    job_.table.clear();
+    Ledger old = open(one_, kTasks);
+    for (int64_t task = 0; task < finished; ++task) old.finish(old.claim().value(), "old");
+    job_.table.clear();
+    Ledger next = open(other_, kTasks);
+    EXPECT_THROW(old.claim(), CallFailed);
+    EXPECT_THROW(old.pages().progress(), CallFailed);
+    old.pages().retire();
+    int64_t won = 0;
+    while (const auto claim = next.claim()) won += next.finish(*claim, "new") ? 1 : 0;
+    EXPECT_EQ(won, kTasks);
+    EXPECT_THROW(old.pages().result(0), CallFailed);
+  }
+}
+
+TEST_F(SharedClaim, IsRenewedThroughAHandleThatLastSawAnEarlierOwner) {
+  Ledger idle = open(one_);
+  const TaskClaim first = idle.claim().value();
+  const TaskClaim second = open(other_).claim().value();
+  EXPECT_TRUE(idle.renew(second));
+  EXPECT_FALSE(idle.renew(first));
+}
+
+TEST_F(SharedClaim, KeepsTheLargeResultOfTheClientThatWon) {
+  const TaskClaim claim = open(one_).claim().value();
+  one_.at([](const Call& call) { return call.op == Op::kPut; },
+          [&] {
+            EXPECT_TRUE(open(other_).finish(claim, std::string(100, 'w')));
+            return Fault::kNone;
+          });
+  EXPECT_FALSE(open(one_).finish(claim, std::string(100, 'l')));
+  EXPECT_EQ(result(), std::string(100, 'w'));
+  EXPECT_THAT(job_.keys_with("result/"), testing::SizeIs(1));
+}
+
+TEST_F(SharedClaim, IsTrueOnceIfTwoClientsRepeatItThroughFaults) {
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 dice(seed);
+    job_.table.clear();
+    one_.before_call = other_.before_call = nullptr;
+    std::array ledgers{open(one_), open(other_)};
+    const TaskClaim claim = ledgers[0].claim().value();
+    const std::string given(seed % 2 == 0 ? 1 : 100, 'r');
+    const auto unknown = [&] {
+      return dice() % 2 == 0 ? Fault::kUnknownButDone : Fault::kUnknownAndNotDone;
+    };
+    one_.at(is_page_write, unknown);
+    ASSERT_THROW(ledgers[0].finish(claim, given), CallFailed);
+
+    FakeProcess third(job_);
+    bool is_retired = false;
+    one_.before_call = other_.before_call = [&](const Call&) {
+      if (dice() % 32 == 0 && !std::exchange(is_retired, true)) open(third).pages().retire();
+      return dice() % 4 == 0 ? unknown() : Fault::kNone;
+    };
+    int trues = 0;
+    for (std::array has_answer{false, false}; !has_answer[0] || !has_answer[1];) {
+      const size_t who = dice() % 2;
+      bool is_untold = true;
+      status_of([&] {
+        trues += ledgers[who].finish(claim, given, &is_untold) ? 1 : 0;
+        has_answer[who] = true;
+      });
+    }
+    ASSERT_TRUE(trues == 1 || (trues == 0 && is_retired)) << trues << " with seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::core
