@@ -7,6 +7,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "base/digest.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -133,7 +135,9 @@ bool FragmentEncoder::step() {
 std::vector<Value> FragmentEncoder::finish() {
   while (!step()) {
   }
-  for (size_t row = 0; row < hashes_.size(); ++row) rows_[row].set_digest(hashes_[row].result());
+  for (size_t row = 0; row < hashes_.size(); ++row) {
+    rows_[row].set_digest(draw_digest(static_cast<uint32_t>(hashes_[row].result())));
+  }
   hashes_.clear();
   return std::move(rows_);
 }
@@ -208,7 +212,9 @@ std::optional<Value> FragmentDecoder::finish() {
   while (!step()) {
   }
   std::optional<Value> value = std::exchange(value_, std::nullopt);
-  if (value && !out_.empty()) value->set_digest(hash_.result());
+  if (value && !out_.empty()) {
+    value->set_digest(draw_digest(static_cast<uint32_t>(hash_.result())));
+  }
   if (value && value->checksum() != checksum_) value.reset();
   return value;
 }

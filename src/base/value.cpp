@@ -11,6 +11,7 @@
 
 #include "base/block_pool.h"
 #include "base/checksum.h"
+#include "base/digest.h"
 #include "base/memory_reserve.h"
 
 namespace holdfast::core {
@@ -25,6 +26,7 @@ struct StoredLink {
   StoredLink* next = nullptr;
   std::atomic<bool> is_stored = false;
   std::atomic<bool> is_lent = false;
+  std::atomic<bool> is_offered = false;
   std::atomic<bool> may_reuse_pages = true;
 };
 
@@ -153,7 +155,7 @@ Value Value::copy_of(std::string_view bytes, std::string_view tail, void (*betwe
     take(step, done);
   }
   take(tail, bytes.size());
-  value.set_digest(hash.result());
+  value.set_digest(draw_digest(static_cast<uint32_t>(hash.result())));
   return value;
 }
 
@@ -161,7 +163,8 @@ Value Value::written_by(size_t size, absl::FunctionRef<void(char*)> write) {
   Value value = uninitialized(size, 0);
   if (size == 0) return value;
   write(value.block_->data);
-  value.set_digest(hash_of(value.bytes()));
+  const uint32_t checksum = checksum_of(value.bytes());
+  value.set_digest(value.large() ? draw_digest(checksum) : checksum);
   return value;
 }
 
@@ -222,6 +225,16 @@ void Value::note_stored() const {
 bool Value::was_stored() const {
   const StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
   return link != nullptr && link->is_stored;
+}
+
+void Value::note_offered() const {
+  if (StoredLink* link = block_ != nullptr ? block_->owner_link() : nullptr)
+    link->is_offered = true;
+}
+
+bool Value::was_offered() const {
+  const StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  return link != nullptr && link->is_offered;
 }
 
 bool Value::is_shared() const {

@@ -52,6 +52,8 @@ class Value {
   void note_stored() const;
   void note_lent() const;
   [[nodiscard]] bool was_stored() const;
+  void note_offered() const;  // To another process, which may so have pieces of it.
+  [[nodiscard]] bool was_offered() const;
   [[nodiscard]] bool is_shared() const;  // Another copy or a slice of it exists.
   // A socket may still read the pages of this large value after it has been freed.
   void never_reuse_pages() const;
@@ -60,8 +62,8 @@ class Value {
   [[nodiscard]] std::string_view bytes() const;
   [[nodiscard]] size_t size() const;
   [[nodiscard]] uint32_t checksum() const;
-  // The whole hash of a large value, of which the checksum is half; 0 if it is not known.
-  // A hollow value has only that half, and only if it has been set.
+  // Names a large value's bytes: see base/digest.h. 0 if it is not known.
+  // A hollow value has only the checksum, and only if it has been set.
   [[nodiscard]] uint64_t digest() const;
   void set_digest(uint64_t digest);  // And so the checksum. Call it before sharing the value.
   [[nodiscard]] bool has_checksum() const { return checksum() != 0; }

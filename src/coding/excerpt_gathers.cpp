@@ -3,6 +3,8 @@
 #include "base/checksum.h"
 #include "wire/codec.h"
 
+#include "base/digest.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -35,7 +37,7 @@ uint32_t start_of_row(const Head& head, uint32_t row) {
 void ExcerptGathers::Joining::end(bool is_whole) {
   if (!done) return;
   Value bytes = std::move(room);
-  if (is_whole) bytes.set_digest(hash_of(bytes.bytes()));
+  if (is_whole) bytes.set_digest(draw_digest(checksum_of(bytes.bytes())));
   std::exchange(done, {})(is_whole ? std::optional(std::move(bytes)) : std::nullopt);
 }
 

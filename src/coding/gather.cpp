@@ -1,5 +1,7 @@
 #include "coding/gather.h"
 
+#include "base/digest.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -247,7 +249,7 @@ bool Gather::join_in_place() {
       const std::span<char> part = part_for(fragment);
       if (!placed_.has(fragment.row)) fragment.bytes.bytes().copy(part.data(), part.size());
     }
-    place_.set_digest(head_.digest != 0 ? head_.digest : hash_of(place_.bytes()));
+    place_.set_digest(head_.digest != 0 ? head_.digest : draw_digest(checksum_of(place_.bytes())));
     block_ = place_;
   }
   place_ = {};
@@ -271,6 +273,7 @@ void Gather::decode(int64_t& work) {
   arrived_ = {};
   if (!block) parts_.context.count("stripe_failed_its_checksum");
   block_ = block.value_or(Value{});
+  if (block_.digest() != 0 && head_.digest != 0) block_.set_digest(head_.digest);
   stop(block ? State::kWhole : State::kFailed);
 }
 

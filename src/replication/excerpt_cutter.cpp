@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
 #include "wire/uncut_values.h"
 
 namespace holdfast::core {
@@ -11,6 +12,10 @@ constexpr uint64_t kRoomPerExcerptByte = 4;
 constexpr uint64_t kLeastExcerptRoom = uint64_t{4} << 20;
 // Copying more than this in one step would hold up heartbeats.
 constexpr uint64_t kMostExcerptRoom = uint64_t{32} << 20;
+
+void name_after(uint64_t whole, const Value& excerpt, Value& part) {
+  if (part.large()) part.set_digest(digest_of_excerpt(whole, excerpt.bytes(), part.checksum()));
+}
 
 }  // namespace
 
@@ -30,6 +35,7 @@ void ExcerptCutter::cut(const Asked& asked, const ReturnPath& path, Outcome& out
     if (!should_cut(size, bytes.size())) return;
     part = Value::or_refused(size, [&] { return excerpt->cut(bytes, 0, bytes.size()); });
     if (part->is_refused()) return;
+    name_after(outcome.value.digest(), asked.excerpt, *part);
     note_copy(asked, outcome.version, *part, path);
   }
   outcome.number = std::ssize(bytes);
@@ -61,9 +67,11 @@ bool ExcerptCutter::answer_from_keepers(ReturnPath& path, const Asked& asked, co
   // The origin and the hops must not take the transfer's time for a queue in the network.
   if (room.is_block()) services_.replier.pass_back({path, Verdict::kHeld});
   // The read is confirmed, so it is answered even if this rank stops being the primary meanwhile.
-  auto done = [&replier = services_.replier, path, outcome,
+  auto done = [&replier = services_.replier, path, outcome, whole = head->digest,
+               encoded = asked.excerpt,
                hold = stripes_.hold(*head)](std::optional<Value> part) mutable {
     if (!part) return replier.pass_back({std::move(path), Verdict::kRefused});
+    name_after(whole, encoded, *part);
     outcome.value = std::move(*part);
     replier.answer(std::move(path), std::move(outcome));
   };

@@ -31,6 +31,7 @@ void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
                  call.op == Op::kSettle ? machine.calls.settle_given_up(call) : std::nullopt) {
     machine.calls.complete(id, std::move(*known));
   } else {
+    machine.calls.recognize_repeat(id, call);
     machine.submit(id, std::move(call), waited);
   }
 }

@@ -16,6 +16,7 @@ constexpr size_t kMostDirectReaders = 2;
 BlockSender::Blocks::iterator BlockSender::block_for(const Value& value) {
   const auto [known, is_new] = ids_.try_emplace(value.bytes().data());
   if (!is_new) return blocks_.find(known->second);
+  value.note_offered();
   known->second = {host_.self(), ++last_number_};
   const auto size = static_cast<uint32_t>(value.size());
   return blocks_.insert_or_assign(known->second, Block{State::kWhole, value, size}).first;

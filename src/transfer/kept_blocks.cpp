@@ -18,7 +18,8 @@ constexpr Duration kKeptReviewPeriod = milliseconds(10);
 }  // namespace
 
 KeptBlocks::Key KeptBlocks::key_of(const BlockHandle& handle) {
-  return {handle.size, handle.digest, handle.digest == 0 ? handle.block : BlockId{}};
+  return {handle.size, handle.checksum, handle.digest,
+          handle.digest == 0 ? handle.block : BlockId{}};
 }
 
 bool KeptBlocks::may_repeat(const BlockHandle& offer, const BlockHandle& earlier,

@@ -54,8 +54,8 @@ class KeptBlocks {
   Time tick();
 
  private:
-  // The size, and the digest or else the name.
-  using Key = std::tuple<uint32_t, uint64_t, BlockId>;
+  // The size, the checksum, and the digest or else the name.
+  using Key = std::tuple<uint32_t, uint32_t, uint64_t, BlockId>;
   struct Entry : Try {
     Time kept_until;
   };

@@ -49,10 +49,7 @@ void PartialValue::add(const Piece& piece) {
 
 bool PartialValue::is_intact() const {
   if (hash_ == nullptr || value_.bytes().empty()) return true;
-  const uint64_t hash = hash_->result();
-  const bool has_digest = value_.digest() != 0 && value_.bytes().size() == value_.size();
-  return static_cast<uint32_t>(hash) == value_.checksum() &&
-         (!has_digest || hash == value_.digest());
+  return static_cast<uint32_t>(hash_->result()) == value_.checksum();
 }
 
 }  // namespace holdfast::core

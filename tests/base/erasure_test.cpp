@@ -38,7 +38,7 @@ std::optional<Value> decoded(std::vector<Fragment> fragments, Code code, const V
 bool gives_back(const Value& value, std::vector<Fragment> fragments, Code code) {
   const std::optional<Value> back = decoded(std::move(fragments), code, value);
   return back && back->size() == value.size() && back->bytes() == value.bytes() &&
-         back->digest() == value.digest();
+         back->checksum() == value.checksum() && (back->digest() != 0) == (value.digest() != 0);
 }
 
 TEST(Erasure, EverySetOfRowsDecodes) {

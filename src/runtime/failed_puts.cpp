@@ -1,0 +1,31 @@
+#include "runtime/failed_puts.h"
+
+#include <utility>
+
+namespace holdfast::core {
+
+void FailedPuts::on_begun(CallId id, Call& call) {
+  Value& value = call.value;
+  if (!value.is_block()) return;
+  Try own{std::hash<std::string>()(call.key), value.checksum(), value.digest()};
+  for (Try& earlier : failed_) {
+    if (!earlier.hash || earlier.key_hash != own.key_hash || earlier.checksum != own.checksum)
+      continue;
+    if (!own.hash) own.hash = secret_hash_of({value.bytes()});
+    if (own.hash != earlier.hash) continue;
+    own = std::exchange(earlier, {});
+    value.set_digest(own.digest);
+    break;
+  }
+  under_way_.try_emplace(id, own, value);
+}
+
+void FailedPuts::on_ended(CallId id, Status status) {
+  auto ended = under_way_.extract(id);
+  if (!ended || (status != Status::kUnavailable && status != Status::kUnknown)) return;
+  auto& [own, value] = ended.mapped();
+  if (!own.hash && value.was_offered()) own.hash = secret_hash_of({value.bytes()});
+  if (own.hash) failed_[failures_++ % failed_.size()] = own;
+}
+
+}  // namespace holdfast::core

@@ -1,0 +1,26 @@
+#include "runtime/failed_puts.h"
+
+#include "tests/support/colliding_values.h"
+
+namespace holdfast::core {
+namespace {
+
+TEST(FailedPuts, OnlyTheSameBytesGetTheDigestOfAFailedTry) {
+  const auto [first, second] = colliding_values(2 * kMostLoggedBytes);
+  FailedPuts puts;
+  const auto digest_of_put = [&](const std::string& bytes, Status status) {
+    Call call{Op::kPut, "key", Value::copy_of(bytes)};
+    puts.on_begun(1, call);
+    call.value.note_offered();
+    puts.on_ended(1, status);
+    return call.value.digest();
+  };
+  const uint64_t failed = digest_of_put(first, Status::kUnavailable);
+  EXPECT_NE(digest_of_put(second, Status::kUnknown), failed);
+  EXPECT_EQ(digest_of_put(first, Status::kUnknown), failed);
+  EXPECT_EQ(digest_of_put(first, Status::kOk), failed);
+  EXPECT_NE(digest_of_put(first, Status::kOk), failed);
+}
+
+}  // namespace
+}  // namespace holdfast::core
