@@ -1,6 +1,6 @@
 # C++: after a `break`, the next loop over a log's or a ledger's `RecordStream` gives the last record again
 
-Rank: 1. Status: open. Tests: `cases.coordination.cpp_stream_repeats_record_after_break`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.cpp_stream_repeats_record_after_break`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -8,3 +8,9 @@ Rank: 1. Status: open. Tests: `cases.coordination.cpp_stream_repeats_record_afte
 With --control each stream is read by one loop. Needs g++.
 
 **Cause** (read): `RecordStream::Iterator` (include/holdfast/log_handle.h) moves on only in `operator++`, which a `break` skips. `Cursor` (handles.h) has `is_first_seen_` for this.
+
+**Fix.** The stream notes that a record has been handed out, as `Cursor` does.
+
+**Test.** The case shows the fault at 1a94ae0c, and passes now, also with `--control`.
+
+**Cost.** None.

@@ -14,8 +14,7 @@ e3f1ec6's header already has `finish` write to the claim.
 
 **Cost.** One small allocation in each `finish`. A store keeps the records of its last 65,536 claims with a failed call.
 
-**Limits.** Another store has only the mark and the page. So it gives 0 for an unmarked copy of the claim, or once the ledger is retired. A program that copies a failed claim, and repeats the call in two stores, hears 1 in both.
-To tell those apart each repeat would need a write of its own, which could end `Unknown` in turn.
+**Limits.** Another store has only the mark and the page. So it gives 0 for an unmarked copy of the claim, or once the ledger is retired. That a claim could be true in two stores was bug 2047.
 
 **Tried.** A claim's ID carried bits of its handle, and any other handle took a slot that this claim had finished for its win. The case then passed, but a copy of a claim that had won was true again through another handle
 (`recipes.TaskLedger.ASecondFinishOfAClaimIsFalseAndChangesNothing`). It was taken back.
