@@ -1,6 +1,6 @@
 # A put ends OK but stores an earlier put's bytes, if the two have the same size and XXH3-64
 
-Rank: 1. Status: fixed. Tests: `cases.coding.put_stores_other_value_of_same_hash`, `runtime.FailedPuts.OnlyTheSameBytesGetTheDigestOfAFailedTry`.
+Rank: 1. Status: fixed. Tests: `cases.coding.put_stores_other_value_of_same_hash`, `flow.FailedPuts.OnlyTheSameBytesGetTheDigestOfAFailedTry`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 

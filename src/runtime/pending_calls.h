@@ -9,8 +9,8 @@
 
 #include "base/shrink.h"
 #include "flow/deadlines.h"
+#include "flow/failed_puts.h"
 #include "runtime/call_shares.h"
-#include "runtime/failed_puts.h"
 #include "runtime/late_outcomes.h"
 #include "wire/answer_part.h"
 #include "wire/call.h"

@@ -25,7 +25,10 @@ def put(store, key, value):
 
 
 def scenario(lab):
-    ranks, wrong = lab.launch(NODES, wired=True, each=lambda rank: {"retry_for": 60} if rank else {}), 0
+    ranks, wrong = (
+        lab.launch(NODES, wired=True, each=lambda rank: {"retry_for": 60} if rank else {}),
+        0,
+    )
     for n in range(2):
         first, second = of_one_xxh3(16 * MiB, n)
         lab.shape(0, MBIT)

@@ -1,4 +1,4 @@
-#include "runtime/failed_puts.h"
+#include "flow/failed_puts.h"
 
 #include <utility>
 
@@ -6,7 +6,9 @@ namespace holdfast::core {
 
 void FailedPuts::on_begun(CallId id, Call& call) {
   Value& value = call.value;
-  if (!value.is_block()) return;
+  if (value.bytes().size() <= kMostLoggedBytes) return;
+  constexpr size_t kMostKept = 256;  // The repeat of an older one begins afresh.
+  failed_.resize(kMostKept);
   Try own{std::hash<std::string>()(call.key), value.checksum(), value.digest()};
   for (Try& earlier : failed_) {
     if (!earlier.hash || earlier.key_hash != own.key_hash || earlier.checksum != own.checksum)

@@ -1,4 +1,4 @@
-#include "runtime/failed_puts.h"
+#include "flow/failed_puts.h"
 
 #include "tests/support/colliding_values.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/secret_hash.h"
 #include "wire/call.h"
@@ -27,7 +27,7 @@ class FailedPuts {
   };
 
   std::map<CallId, std::pair<Try, Value>> under_way_;
-  std::array<Try, 256> failed_{};  // The repeat of an older one begins afresh.
+  std::vector<Try> failed_;  // A ring.
   size_t failures_ = 0;
 };
 
