@@ -34,3 +34,9 @@ So claims are tied to their slot by inherited bits, and handles to their ledger 
 
 The first build read the header for each page. That made it a hot key: 819 calls where `sim.Ensemble.ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey` allows 100.
 A handle now asks the last page that it knows to be its own, and the header only if that page has changed its first claim's bits.
+
+## With a constant hash
+
+`hash_of` and `RunningHash` were once made to give one constant. All 169 tests of the recipes passed, and 52 of the simulator's 58 on transfers, coding, excerpts and bursts.
+Three of the six repeat a put, and the simulator did not yet have `FailedPuts`. The other three are bursts of hollow values, whose load sets each digest to the checksum; they were not traced further.
+The tests of real processes were not run so.
