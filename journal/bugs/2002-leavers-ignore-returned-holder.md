@@ -1,6 +1,6 @@
 # In a job of three domains, two crashes cost the whole last snapshot, if its ranks end by `leave`
 
-Rank: 1. Status: open. Tests: `cases.snapshots.leavers_ignore_returned_holder`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.leavers_ignore_returned_holder`.
 
 **Found by** a model testing copies and fragments, at 1a94ae0c.
 
@@ -8,4 +8,10 @@ Rank: 1. Status: open. Tests: `cases.snapshots.leavers_ignore_returned_holder`.
 Promise: docs/snapshots.md (the last snapshot has every acknowledged write, and needs one holder a range), docs/guarantees.md.
 --control leaves the pause out.
 
-**Cause** (read): as in last_snapshot_ignores_returned_holder. Repair::plan and the thin list of View::apply_promotion bring a reserve back only through a list that meets the floor.
+**Cause**, at 1a94ae0c. as in last_snapshot_ignores_returned_holder. Repair::plan and the thin list of View::apply_promotion bring a reserve back only through a list that meets the floor.
+
+**Fix.** That of [bug 2001](2001-last-snapshot-ignores-returned-holder.md).
+
+**Test.** The case fails at 1a94ae0c, as its finder ran it. It passed after the fix, with and without `--control`.
+
+**Cost.** None known.

@@ -23,5 +23,6 @@ The simulator's test fails if either the thin list or the last rank's recovery i
 **What was tried or considered.** Letting leavers take copies, the finder's guess, does nothing for a job that is down to two nodes. Reading one holder's table without changing the list
 would have to merge its uncommitted entries into the cut. The first recovery declared every leaver dead, and failed in 1 of 120 runs, as one still answered. Such a rank now votes.
 
-**Cost.** A holder that was dropped as silent no longer stands in if the others then die too.
-A job that has shrunk to one rank still loses all since its newest snapshot with that rank. So does one whose dead could have run it alone; `close` says so.
+The thin list dropped silent holders for good, which was [bug 2003](2003-last-snapshot-forgets-paused-holders.md). The last snapshot now changes no list.
+
+**Cost.** A job that has shrunk to one rank still loses all since its newest snapshot with that rank. So does one whose dead could have run it alone; `close` says so.

@@ -235,6 +235,7 @@ class Membership::Roles {
       } else {
         context_.send(from, acceptor_.answer(ask));
       }
+      if (acceptor_.has_accepted_recovery()) closer_.hold_roll();
     }
   }
 
@@ -475,7 +476,10 @@ void Membership::on_call(CallId id, Call&& call) {
   if (call.op == Op::kStop) return roles.on_stop(id);
   if (call.op == Op::kJoin) return roles.joins_.on_call(id, call);
   if (call.op == Op::kDrain) return roles.drains_.on_call(id, call);
-  if (call.op == Op::kRecover) return roles.recoveries_.on_call(id, call);
+  if (call.op == Op::kRecover) {
+    roles.closer_.hold_roll();
+    return roles.recoveries_.on_call(id, call);
+  }
   roles.context_.host.complete(id, {Status::kInvalid});
 }
 

@@ -252,7 +252,7 @@ Repair::Step Repair::step_to_thin() {
     // One that is leaving stays until another can take its place.
     if (!view.meets_floor(list)) list = with_log_only_members(up);
     if (!view.meets_floor(list) && list.size() < view.floor().nodes) {
-      if (leaves_copy_out && !state().waived) return {};
+      if (!state().waived) return {};
       list = up;
     }
   }

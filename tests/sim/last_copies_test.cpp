@@ -80,5 +80,32 @@ TEST(LastCopies, AJoinerThatRefusesABlockOfTheTailIsPassedOver) {
   EXPECT_EQ(job.read(0), "old");
 }
 
+TEST(LastCopies, AreReadFromAReserveThatHasNoMemory) {
+  FillJob job;
+  job.begin_fill(FaultKind::kPause);
+  job.write_some();
+  job.lose_survivors(FaultKind::kKill);
+  for (const size_t place : {2, 3}) job.cluster.process(job.holder(place)).memory().limit(0);
+  job.faults.heal();
+  job.pass(30s);
+  ASSERT_EQ(job.read(2), "unavailable") << "If bug 2131 is fixed, expect the old value.";
+  for (Process& process : job.cluster.processes()) process.memory().lift();
+  job.pass(15s);
+  ASSERT_EQ(job.read_some(), "new not_found old");
+  GTEST_SKIP() << "Expected to fail: bug 2131.";
+}
+
+TEST(LastCopies, AreReadThoughNoOtherRankHasMemoryForTheTail) {
+  FillJob job;
+  starve_all_but_members(job);
+  job.faults.reject({job.holder(0), job.holder(1)}, kForGood);
+  job.pass(30s);
+  ASSERT_EQ(job.read(2), "unavailable") << "If bug 2133 is fixed, expect the old value.";
+  job.faults.heal();
+  job.pass(15s);
+  ASSERT_EQ(job.read(2), "old");
+  GTEST_SKIP() << "Expected to fail: bug 2133.";
+}
+
 }  // namespace
 }  // namespace holdfast::sim

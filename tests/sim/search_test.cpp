@@ -33,6 +33,12 @@ TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   }
 }
 
+TEST(Search, AThinListThatLosesItsLogOnlyMembersKeepsItsReserves) {
+  for (const uint64_t seed : {1004310, 1019510}) {
+    EXPECT_EQ(run_trial(kFirstScarceSeed + seed).violation, "") << seed;
+  }
+}
+
 TEST(Search, TheQuickSeedsKeepEveryPromiseAndReachTheRarePaths) {
   const SearchResult result = search({.first = 1, .last = 1000, .jobs = 4});
   for (const auto& [seed, violation] : result.failures) {

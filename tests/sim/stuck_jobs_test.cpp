@@ -65,6 +65,29 @@ TEST(StuckJob, NoRecoveryRevivesAJobThatHasEndedOnOneRank) {
   EXPECT_EQ(job.finish(answer).status, Status::kClosed);
 }
 
+TEST(StuckJob, NoRollEndsAJobUnderARecoveryThatItsRankHasAccepted) {
+  int recovered = 0;
+  for (Span lead = 0ms; lead < 200ms; lead += 2ms) {
+    Job shape = Script::job(20, 3);
+    shape.model.one_machine = true;
+    shape.model.latency = 5ms;
+    Script job(shape);
+    const Rank any{0};
+    const Rank first = job.view().ring().before(any, job.view().ring().position(any));
+    const Rank last = job.view().ring().after(first, 10);
+    const Recovery recovery{.dead = job.faults.all_but({first, last}), .accept_old_values = true};
+    job.faults.apply(FaultKind::kKill, recovery.dead, kForGood);
+    const auto answer = job.start(first, {.op = Op::kRecover, .value = encode_value(recovery)});
+    job.pass(lead);
+    for (const Rank rank : {first, last}) job.start(rank, {.op = Op::kClose, .timeout = 1min});
+    const bool has_recovered = job.finish(answer).status == Status::kOk;
+    job.until([&] { return job.cluster.ended(); });
+    recovered += has_recovered ? 1 : 0;
+    EXPECT_FALSE(has_recovered && job.count("closed_without_council") > 0) << lead.count();
+  }
+  EXPECT_GT(recovered, 0);
+}
+
 // A job loses the smaller of its two domains, so no range serves until one of those ranks is back.
 // By then one range has only a filler left, and reserves that have the head of its block. They
 // stay reserves, as they have no memory for a key that they missed.

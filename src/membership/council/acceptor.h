@@ -33,6 +33,7 @@ class Acceptor {
   [[nodiscard]] bool allows(const Change& change) const {
     return change.fork || !accepted_.change.fork;
   }
+  [[nodiscard]] bool has_accepted_recovery() const { return !accepted_.change.recoveries.empty(); }
   [[nodiscard]] const Ballot& promised() const { return promised_; }
 
   void on_view() { *this = {}; }

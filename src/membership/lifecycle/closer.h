@@ -28,6 +28,7 @@ class Closer {
   void on_view();
   void on_heard(Member from) { record_check_.on_heard(from); }
   void on_roll(Member from, Epoch epoch) { roll_call_.on_roll(from, epoch); }
+  void hold_roll() { roll_call_.hold(); }
   void on_farewell(Member from, const Farewell& farewell);
   void on_probe_answer(Member from, Time sent, const ProbeAnswer& answer) {
     hearsay_.on_probe_answer(from, sent, answer);

@@ -18,7 +18,13 @@ void RollCall::on_finished() { due_ = std::min(due_, context_.now + kFirstRoundA
 
 void RollCall::on_roll(Member from, Epoch epoch) {
   if (epoch < context_.view->epoch()) return context_.send(from, Nudge{});
+  if (context_.now < held_until_) return;
   if (std::exchange(roll_of_, epoch) != epoch && due_ != kNever) due_ = context_.now;
+}
+
+void RollCall::hold() {
+  held_until_ = context_.now + context_.settings.call_deadline;
+  roll_of_ = complete_in_ = std::nullopt;
 }
 
 bool RollCall::council_is_gone() const {
@@ -79,7 +85,10 @@ void RollCall::check_restarts() {
 // The roll is passed on again in every round, as the next rank may have exited with it.
 Time RollCall::tick() {
   if (context_.now >= due_) {
-    if (council_is_gone() && (roll_of_ == context_.view->epoch() || is_first())) pass_on();
+    if (context_.now >= held_until_ && council_is_gone() &&
+        (roll_of_ == context_.view->epoch() || is_first())) {
+      pass_on();
+    }
     due_ = context_.now + kRound;
   }
   if (complete_in_) check_restarts();

@@ -20,6 +20,9 @@ class RollCall {
 
   void on_finished();
   void on_roll(Member from, Epoch epoch);
+  // A recovery may yet carry on with this rank's vote, and so needs its copies. Only a roll that
+  // comes after that recovery's time is up counts.
+  void hold();
   Time tick();
 
   [[nodiscard]] bool everyone_is_done() const { return done_in_ == context_.view->epoch(); }
@@ -32,7 +35,8 @@ class RollCall {
   void check_restarts();
 
   const Context& context_;
-  Time due_ = kNever;             // Until this rank has finished.
+  Time due_ = kNever;  // Until this rank has finished.
+  Time held_until_ = Time::min();
   std::optional<Epoch> roll_of_;  // The view of the last roll that came.
   // The view in which the roll has got all the way, while the restarts are being read.
   std::optional<Epoch> complete_in_;
