@@ -11,6 +11,7 @@
 #include "config/options.h"
 #include "holdfast/binding.h"
 #include "holdfast/store.h"
+#include "policy/tenancy.h"
 #include "recipes/array_head.h"
 #include "snapshot/series.h"
 #include "tools/system/files.h"
@@ -158,11 +159,13 @@ int scan(const Arguments& arguments) {
 std::string save_in_series(const Arguments& arguments) {
   // The shell's variables may be those of another job, so they count only if this one has none.
   const auto job = core::attach(arguments.guest.dir);
-  core::SeriesOptions series = fetch_view(*job)->plan().series;
+  const core::SavePlan plan = fetch_view(*job)->plan();
+  core::SeriesOptions series = plan.series;
   if (series.directory.empty()) series = core::series_options(core::process_environment);
   if (series.directory.empty()) {
     throw std::invalid_argument("name a new directory to save in, or set HOLDFAST_SNAPSHOT_DIR");
   }
+  if (plan.series.directory.empty()) core::refuse_anothers_series(series.directory, plan);
   const auto log = [](std::string_view line) { fmt::print(stderr, "holdfast: {}\n", line); };
   return core::extend_series(*job, series, {.log = log}).path;
 }

@@ -98,6 +98,9 @@ void note_loaded(const RankOptions& options, const SavePlan& plan) {
     LauncherMarks(config.dir).mark_lived(plan.lineage.launch, restarts);
   }
   if (!options.launch_notes.empty()) note_open_store(options.launch_notes);
+  if (const std::string& notes = options.notes_of_resume_passed_over; !notes.empty()) {
+    note_resume_passed_over(notes);
+  }
 }
 
 std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChooser& outset) {

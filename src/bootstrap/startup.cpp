@@ -8,6 +8,7 @@
 #include "bootstrap/rejoining.h"
 #include "directory/job_search.h"
 #include "directory/launcher_marks.h"
+#include "directory/restart_notes.h"
 #include "runtime/socket.h"
 #include "runtime/socket_table.h"
 
@@ -18,6 +19,7 @@ constexpr size_t kMaxPlaceNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kHostNewsInterval = 50ms;
 constexpr uint32_t kMaxGuessedRuns = 32;
+constexpr Duration kTimeToRestoreRecord = 4s;  // See RecordKeeper.
 
 void check(const RankConfig& config) {
   if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {
@@ -42,7 +44,10 @@ void check(const RankConfig& config) {
 // begun only once that has finished or is proved dead.
 class Startup {
  public:
-  Startup(const RankConfig& config, Networking& net) : start_(config, net) {}
+  Startup(const RankConfig& config, Networking& net) : start_(config, net) {
+    if (config.rank == 0 && has_any_notes(config.dir))
+      record_due_ = net.reactor.tick() + kTimeToRestoreRecord;
+  }
 
   ViewPtr through_directory();
   // For a start by all-gather: rank 0's meeting, and then each rank's way to the launch.
@@ -67,7 +72,10 @@ class Startup {
   [[nodiscard]] std::optional<Secret> rendezvous_of(const JobRecord& job) const;
   void pass_by(const JobRecord& job, Channel& gateway);
   [[noreturn]] void reject_second_job() const;
-  [[nodiscard]] bool directory_is_free() const { return !search_ || search_->job_is_dead(); }
+  [[nodiscard]] bool directory_is_free() const {
+    return search_ ? search_->job_is_dead()
+                   : recorded_ != Secret{} || start_.net.reactor.now() >= record_due_;
+  }
   [[nodiscard]] bool has_ended(const JobRecord& job) const;
   [[nodiscard]] bool may_replace(const JobRecord& job) const;
   [[nodiscard]] std::optional<Meeting> read_meeting() const;
@@ -86,6 +94,7 @@ class Startup {
   std::optional<JobSearch> search_;  // For the job on record, unless that has finished.
   ChannelPtr gateway_;               // What the search has found.
   Time search_began_;
+  Time record_due_;    // Until when a job whose record has been deleted may yet restore it.
   Time retry_at_;      // When to try a contact that has refused again.
   Secret recorded_{};  // Of the job on record, if there is one.
   // Of a job that has answered that it is closing, or has left this host, and so counts as ended.
@@ -145,6 +154,7 @@ void Startup::review_record() {
   if (const auto running = std::exchange(start_.running_job, {})) record_running_job(*running);
   const auto job = start_.directory.read_job();
   recorded_ = job ? job->secret : Secret{};
+  if (job) record_due_ = has_ended(*job) ? Time{} : start_.net.reactor.now() + kTimeToRestoreRecord;
   if (search_ && job == search_->job()) {
     if (start_.net.reactor.now() < retry_at_) return;
     retry_at_ = start_.net.reactor.now() + start_.poll_interval();
@@ -292,7 +302,7 @@ void Startup::record_running_job(const JobRecord& running) const {
 // A restart asks rank 0 only if the contacts on record do not answer, or all the restarts of a
 // chassis would land on that one rank. Another job on record gets as long to show that it is here.
 bool Startup::expects_gateway() const {
-  return start_.rendezvous && !directory_is_free() &&
+  return start_.rendezvous && search_ && !directory_is_free() &&
          (failed_rejoin_ || start_.net.reactor.now() < search_began_ + kAnswerTimeout);
 }
 
@@ -348,7 +358,7 @@ void Startup::back_off() {
     if (!was_free && failed_rejoin_ &&
         start_.net.reactor.now() < failed_rejoin_->when + between_attempts) {
       start_.obstacle = failed_rejoin_->reason;
-    } else if (!was_free && !gateway_) {
+    } else if (!was_free && search_ && !gateway_) {
       start_.obstacle = describe_silent_job();
     }
     start_.time_out();

@@ -133,7 +133,7 @@ bool is_elsewhere(const OpenStore& other, const std::string& dir) {
 bool names_snapshot(const std::filesystem::path& path) {
   std::error_code ignored;
   return series_number((path / "").lexically_normal().parent_path().filename().native()) ||
-         exists(path / kManifestName, ignored);
+         exists(path / kOriginName, ignored);
 }
 
 // Also through links whose target has been pruned, at which weakly_canonical stops.
@@ -154,13 +154,13 @@ bool names_restore(const holdfast_options& options) {
   return options.restore != nullptr && *options.restore != '\0';
 }
 
-// Drops what a private store has only inherited. `jobs_series` is empty if it is not known.
+// Drops what a private store has only inherited. `jobs` is empty if that store is not known.
 void leave_series_to_job(RankOptions& read, const holdfast_options& options, const Sources& sources,
-                         const std::string& jobs_series) {
+                         const OpenStore& jobs) {
   const auto is_jobs = [&](const std::string& path) {
     return !path.empty() && (is_same_place(path, sources.variable(kLaunchResumeVariable).text) ||
                              is_same_place(path, sources.variable(kLaunchSeriesVariable).text) ||
-                             is_same_place(path, jobs_series));
+                             is_same_place(path, jobs.series));
   };
   read.leaves_series_to_job = read.series.saves_itself() && is_jobs(read.series.directory);
   if (read.leaves_series_to_job) {
@@ -168,6 +168,7 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
     read.config.restarts.reset();  // It has nothing to resume from when the job does.
   }
   if (names_restore(options) || is_same_place(read.restore, read.series.directory)) return;
+  if (jobs.restore_variable && jobs.restore_variable != read.restore) return;
   const auto is_in_jobs = [&](const std::filesystem::path& snapshot) {
     // Another series may be a folder in the job's.
     return is_jobs((snapshot / "..").lexically_normal()) && names_snapshot(snapshot);
@@ -201,20 +202,22 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
   const bool is_side_store = is_resume_for_another(read, sources);
   if (is_side_store && !names_restore(options) && read.restore == resume.text) {
     read.restore = sources.variable(kUsersRestoreVariable).text;
+    read.notes_of_resume_passed_over = sources.variable(kLaunchNotesVariable).text;
   }
   const bool is_jobs =
       !is_side_store && jobs == others.end() && is_launchers_store(read.config.dir, sources);
   if (jobs != others.end()) {
-    leave_series_to_job(read, options, sources, jobs->series);
+    leave_series_to_job(read, options, sources, *jobs);
   } else if (series.given() && is_private_store(read.config, sources)) {
-    leave_series_to_job(read, options, sources, "");
+    leave_series_to_job(read, options, sources, {});
   } else if (is_jobs && (series.given() || resume.given())) {
     if (read.series.directory.empty()) read.series = {.directory = series.text, .at_close = false};
     read.launch_resume = resume.text;
     read.launch_notes = sources.variable(kLaunchNotesVariable).text;
   }
   if (read.owner) read.owner->is_main = is_jobs;
-  read.itself = {dir, read.series.saves_itself() ? read.series.directory : "", is_jobs};
+  read.itself = {dir, read.series.saves_itself() ? read.series.directory : "", is_jobs,
+                 sources.variable(kRestoreVariable).text};
   for (const OpenStore& other : others) {
     if (other.series.empty() || !is_same_place(other.series, read.itself.series) ||
         !is_elsewhere(other, dir))

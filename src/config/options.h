@@ -15,8 +15,9 @@ namespace holdfast::core {
 // A store that the process has open.
 struct OpenStore {
   std::string dir;
-  std::string series;    // Empty unless it saves itself.
-  bool is_jobs = false;  // It was opened in HOLDFAST_DIR.
+  std::string series;                           // Empty unless it saves itself.
+  bool is_jobs = false;                         // It was opened in HOLDFAST_DIR.
+  std::optional<std::string> restore_variable;  // As it was then. A guest cannot tell.
 };
 
 struct RankOptions {
@@ -28,6 +29,7 @@ struct RankOptions {
   std::optional<StoreOwner> owner;
   std::string launch_notes;
   std::string launch_resume;
+  std::string notes_of_resume_passed_over;  // launch_notes, if its snapshot is for another store.
   std::string earlier_launch;
   OpenStore itself;
   bool leaves_series_to_job = false;  // This store is a private one.

@@ -17,6 +17,7 @@ constexpr const char* kExitsMark = "exits";
 constexpr const char* kUnusedMark = "unused";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
+constexpr const char* kPassedOverSuffix = ".passed-over";
 constexpr std::string_view kLeftMark = "left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
@@ -161,6 +162,14 @@ void note_open_store(const std::filesystem::path& file) {
 
 bool has_noted_open_store(const std::filesystem::path& file) {
   return std::ifstream(file.native() + kOpenStoreSuffix).is_open();
+}
+
+void note_resume_passed_over(const std::filesystem::path& file) {
+  const std::ofstream mark(file.native() + kPassedOverSuffix, std::ios::app);
+}
+
+bool has_resume_gone_unused(const std::filesystem::path& file) {
+  return std::ifstream(file.native() + kPassedOverSuffix).is_open() && !has_noted_open_store(file);
 }
 
 std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem::path& file) {

@@ -19,12 +19,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxNoteBytes = 512;
+constexpr std::string_view kNotesPrefix = "holdfast.restarts.";
 constexpr std::string_view kThin = "thin";
 constexpr std::string_view kLowered = "lowered";
 constexpr std::string_view kFirstNote = "launched";
 
 fs::path folder_of(const std::string& directory, const Secret& job) {
-  return fs::path(directory) / fmt::format("holdfast.restarts.{:016x}", hash_of(encode(job)));
+  return fs::path(directory) / fmt::format("{}{:016x}", kNotesPrefix, hash_of(encode(job)));
 }
 
 // A note that exists is left alone, and its name alone is enough to keep `recover` safe.
@@ -112,6 +113,15 @@ void write_first_note(const std::string& directory, const Secret& job) {
 bool has_first_note(const std::string& directory, const Secret& job) {
   std::error_code ignored;  // A note that cannot be seen counts as missing.
   return fs::exists(folder_of(directory, job) / kFirstNote, ignored);
+}
+
+bool has_any_notes(const std::string& directory) {
+  std::error_code ignored;
+  for (fs::directory_iterator file(directory, ignored); file != end(file);
+       file.increment(ignored)) {
+    if (file->path().filename().native().starts_with(kNotesPrefix)) return true;
+  }
+  return false;
 }
 
 void remove_notes(const std::string& directory, const Secret& job) {

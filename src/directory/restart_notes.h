@@ -29,6 +29,7 @@ void note_lowering(const std::string& directory, const Secret& job, const Loweri
 // that one again. Ask for it after reading the others, in case they are being deleted.
 void write_first_note(const std::string& directory, const Secret& job);
 bool has_first_note(const std::string& directory, const Secret& job);
+bool has_any_notes(const std::string& directory);  // Of whichever job.
 // For a job that is over. It never throws.
 void remove_notes(const std::string& directory, const Secret& job);
 

@@ -178,7 +178,7 @@ std::string OutsetChooser::as_told() const {
   if (!fs::is_directory(options_.restore, ignored)) return options_.restore;
   refuse_if_being_closed(options_.restore);
   // A series may have begun as a copy of one snapshot, which those in it then outdate.
-  if (const auto newest = newest_in_series(options_.restore, {.log = options_.config.log})) {
+  if (const auto newest = newest_of_all(options_.restore, options_.config.log)) {
     return *newest;
   }
   if (!names_series_) return options_.restore;

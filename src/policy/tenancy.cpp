@@ -10,6 +10,7 @@
 #include "directory/directory.h"
 #include "guest/attach.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 #include "snapshot/writer.h"
 
 namespace holdfast::core {
@@ -17,22 +18,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Scripts that list a series know to pass over what is partial.
-constexpr std::string_view kClaimPrefix = ".tenant.partial-";
 // Some ranks of a store still answer for a moment after others have closed it.
 constexpr Duration kTimeToVacate = std::chrono::seconds(3);
 constexpr Duration kLongestTenantSilence = std::chrono::seconds(5);
 constexpr std::chrono::milliseconds kTenantLookInterval{100};
 constexpr int kMostClaimsTried = 8;
-
-std::vector<fs::path> claims_in(const fs::path& series) {
-  std::vector<fs::path> claims;
-  std::error_code ignored;
-  for (fs::directory_iterator file(series, ignored); file != end(file); file.increment(ignored)) {
-    if (file->path().filename().native().starts_with(kClaimPrefix)) claims.push_back(file->path());
-  }
-  return claims;
-}
 
 std::optional<Tenant> tenant_of_newest(const fs::path& series) {
   for (const SeriesEntry& entry : list_series(series)) {
@@ -91,6 +81,19 @@ std::vector<Tenant> tenants_of(const fs::path& series) {
   return tenants;
 }
 
+void refuse_anothers_series(const fs::path& series, const SavePlan& plan) {
+  for (const Tenant& other : tenants_of(series)) {
+    if (!is_same_place(fs::path(plan.source.path).parent_path(), series)) {
+      throw SnapshotError(
+          fmt::format("HOLDFAST_SNAPSHOT_DIR is {}, from which the job in {} would resume; name a "
+                      "new directory "
+                      "to save in",
+                      quoted_path(series), quoted_path(other.directory)));
+    }
+    refuse_if_held(series, other, {}, kLongestTenantSilence);
+  }
+}
+
 // Each store looks again once it has made its claim. So of two that start at once, at least one
 // sees the other, and withdraws until it knows whether that one runs.
 Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const BatchJob& job) {
@@ -109,12 +112,16 @@ Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const Bat
       return other != own && std::ranges::count(earlier, other) == 0;
     };
     if (std::ranges::any_of(tenants_of(series), is_new)) continue;
-    std::error_code ignored;
+    // Its ranks may not answer in its HOLDFAST_DIR as this host sees it.
+    refuse_if_being_closed(series);
     for (const fs::path& claim : claims_in(series)) {
-      if (std::ranges::count(earlier, claim.filename().native(), &Tenant::claim) > 0) {
-        remove_all(claim, ignored);
-      }
+      const std::optional<Tenant> other = read_tenant(claim);
+      if (!other || std::ranges::count(earlier, *other) == 0) continue;
+      std::error_code error;
+      remove_all(claim, error);
+      if (read_tenant(claim)) throw SnapshotError("remove an earlier store's claim", claim, error);
     }
+    end_others_saves(series, own);
     return own;
   }
   throw SnapshotError(

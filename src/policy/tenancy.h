@@ -11,9 +11,14 @@ namespace holdfast::core {
 // The stores that the series names, which may have ended.
 std::vector<Tenant> tenants_of(const std::filesystem::path& series);
 
+// For saving a store that has no series of its own. Throws SnapshotError if another store saves in
+// `series`, or has done so and this one does not carry it on.
+void refuse_anothers_series(const std::filesystem::path& series, const SavePlan& plan);
+
 // A series has one store at a time, or each would resume from what the other has saved. The series
 // names that store's directory: first in a claim, and then in each snapshot. Nothing need be
-// released, as a store that has ended or died does not answer there.
+// released, as a store that has ended or died does not answer there. One that was only silent is
+// stopped by snapshot/series_fence.
 class Tenancy {
  public:
   Tenancy() = default;

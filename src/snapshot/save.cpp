@@ -11,6 +11,7 @@
 
 #include "snapshot/collector.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -201,6 +202,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     const SnapshotManifest manifest = manifest_of(progress);
     sweep(staging, manifest);
     if (!is_whole) continue;
+    if (number_in_series(target, view.plan.series) > 0) check_right_to_publish(view.plan);
     publish(staging, target, manifest);
     std::move(abandon).Cancel();
     return summary_of(target, manifest);

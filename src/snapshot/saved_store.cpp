@@ -1,6 +1,9 @@
 #include "snapshot/saved_store.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cstdio>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -133,9 +136,16 @@ class SavedStore final : public Endpoint {
 
 }  // namespace
 
+std::filesystem::path snapshot_to_read(const std::filesystem::path& path) {
+  const std::filesystem::path given = std::filesystem::absolute(path);
+  const auto log = [](std::string_view line) {
+    std::fputs(fmt::format("holdfast: {}\n", line).c_str(), stderr);
+  };
+  return newest_of_all(given, log).value_or(given);
+}
+
 std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path) {
-  const std::filesystem::path directory = std::filesystem::absolute(path);
-  return std::make_unique<SavedStore>(newest_in_series(directory).value_or(directory));
+  return std::make_unique<SavedStore>(snapshot_to_read(path));
 }
 
 }  // namespace holdfast::core

@@ -7,6 +7,9 @@
 
 namespace holdfast::core {
 
+// The snapshot at `path`, or the newest in it. Says on stderr what it passes over.
+std::filesystem::path snapshot_to_read(const std::filesystem::path& path);
+
 // Answers gets and scans from a snapshot's files, with no job. A file is read when it is first
 // needed, and only its keys are kept. Any other call throws std::invalid_argument, and a damaged
 // file SnapshotError. `path` may also be a directory of snapshots, whose newest is opened.

@@ -36,6 +36,23 @@ bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) 
          });
 }
 
+// Numbers tell for a copy of one of the same line of runs. Other snapshots have only their time.
+bool may_be_newer(const fs::path& named, const SeriesEntry& entry) {
+  std::error_code ignored;
+  try {
+    if (const std::optional<SnapshotOrigin> origin = read_origin(named); origin && entry.origin) {
+      const uint64_t launch = origin->lineage.launch;
+      if (is_saved_by(entry, launch)) return origin->number > entry.origin->number;
+      if (std::ranges::count(entry.origin->lineage.ancestors, launch, &Ancestor::launch) > 0)
+        return false;
+    }
+  } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): its time decides.
+  }
+  return !equivalent(named / kManifestName, entry.path / kManifestName, ignored) &&
+         last_write_time(named / kManifestName, ignored) >=
+             last_write_time(entry.path / kManifestName, ignored);
+}
+
 }  // namespace
 
 std::string series_name(uint64_t number) { return fmt::format("{}{:06}", kSeriesPrefix, number); }
@@ -143,6 +160,31 @@ std::optional<SeriesEntry> newest_entry(const fs::path& directory, const SeriesS
   if (first_fault.empty()) return std::nullopt;
   throw SnapshotError(
       fmt::format("no snapshot in {} is whole: {}", quoted_path(directory), first_fault));
+}
+
+std::optional<fs::path> newest_of_all(const fs::path& directory, const SeriesSearch::Log& log) {
+  const std::optional<SeriesEntry> newest = newest_entry(directory, {.log = log});
+  std::error_code ignored;
+  if (!newest && exists(directory / kManifestName, ignored)) return directory;
+  for (fs::directory_iterator file(directory, ignored); file != end(file);
+       file.increment(ignored)) {
+    const std::string name = file->path().filename();
+    if (series_number(name) || name.find(kPartialMark) != std::string::npos ||
+        !exists(file->path() / kManifestName, ignored) ||
+        (newest && !may_be_newer(*file, *newest))) {
+      continue;
+    }
+    throw SnapshotError(
+        fmt::format("{} may be the newest snapshot in its directory, but is not called "
+                    "snapshot-NUMBER; name the "
+                    "snapshot that is wanted, or rename or move that one",
+                    quoted_path(*file)));
+  }
+  if (log && has_open_last_save(directory)) {
+    log(fmt::format("passing over a job's last snapshot in {}, which it has not finished",
+                    quoted_path(directory)));
+  }
+  return newest ? std::optional(newest->path) : std::nullopt;
 }
 
 std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {

@@ -43,8 +43,9 @@ bool supersedes(const SeriesEntry& other, const Lineage& lineage);
 void check_whole(const std::filesystem::path& snapshot);
 
 struct SeriesSearch {
+  using Log = std::function<void(std::string_view)>;
   std::function<bool(const SeriesEntry&)> wants;  // If unset, any will do.
-  std::function<void(std::string_view)> log;      // Hears of each one that is passed over.
+  Log log;                                        // Hears of each one that is passed over.
 };
 
 // The newest whole snapshot there. Throws SnapshotError if a newer one cannot be read, or if the
@@ -54,5 +55,10 @@ std::optional<SeriesEntry> newest_entry(const std::filesystem::path& directory,
 // Its path.
 std::optional<std::filesystem::path> newest_in_series(const std::filesystem::path& directory,
                                                       const SeriesSearch& search = {});
+
+// The snapshot that a user means by `directory`: the newest in it, or else that directory if it is
+// one. Also throws SnapshotError if a snapshot under a name of the user's may be newer.
+std::optional<std::filesystem::path> newest_of_all(const std::filesystem::path& directory,
+                                                   const SeriesSearch::Log& log);
 
 }  // namespace holdfast::core

@@ -182,6 +182,10 @@ TEST_F(TopologyFile, RefusesARowThatMayBeAColumnOff) {
   EXPECT_THAT([&] { read("Node,Chassis,Chassis\nName,Slot,ID\nn1,1,c1\n"); }, fails_with("twice"));
 }
 
+TEST_F(TopologyFile, KnowsATitleThatEndsInAShortenedNumber) {
+  EXPECT_EQ(read("Host,Rack,Chassis No.\nn1,r1,c1\nn2,r1,c2\n").domain_of("n2"), "c2");
+}
+
 TEST_F(TopologyFile, RefusesACommentThatWouldSplitADomain) {
   for (const char* text :
        {"host,chassis\nn1,c1\nn2,c1   #2024-05 new PSU\n",
@@ -206,6 +210,9 @@ TEST_F(TopologyFile, RefusesSuchACommentWithOrWithoutABlank) {
                                      {"c1", "n/a #2024 removed"},
                                      {"c1#2023 batch", "c1#2024 batch"},
                                      {"c1#4711", "c1#4712", "c2"},
+                                     {"c1#4711", "c1#4712"},
+                                     {"left #4711", "left #4712"},
+                                     {"left#2 fans", "left#3 disks"},
                                      {"rack#1", "rack#1#2024 new fan"},
                                      {"Rack #1", "Rack #1#4711", "Rack #2"}}) {
     EXPECT_THAT([&] { read_domains(domains); }, fails_with("begin a comment")) << domains[1];

@@ -12,6 +12,7 @@
 #include "config/sources.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
+#include "directory/launcher_marks.h"
 #include "tools/batch/earlier_runs.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
@@ -107,7 +108,13 @@ class Script {
       srun_.reset();
     }
     relay_.start();
-    const int code = supervise(std::move(*roster));
+    int code = supervise(std::move(*roster));
+    if (code == 0 && core::has_resume_gone_unused(environment_[core::kLaunchNotesVariable])) {
+      say("holdfast: no store has resumed from {:?}, which is of a store in HOLDFAST_DIR; open the "
+          "store there in every run, or give this launch a --stage name of its own\n",
+          environment_[core::kLaunchResumeVariable]);
+      code = 1;
+    }
     if (code == 0) note_success(orders_.stage_file);
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
     if (kill_at_) Errand(slurm_command({"scancel", "--quiet", step_})).await();

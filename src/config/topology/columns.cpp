@@ -33,8 +33,8 @@ std::string plain_title(std::string_view title) {
 }
 
 std::optional<size_t> find_column(const Cells& titles, std::span<const std::string_view> names) {
-  constexpr auto kEndings =
-      std::to_array<std::string_view>({"", "s", "name", "names", "list", "id", "number"});
+  constexpr auto kEndings = std::to_array<std::string_view>(
+      {"", "s", "name", "names", "list", "id", "number", "no", "no.", "nr", "nr.", "num"});
   for (const std::string_view name : names) {
     for (size_t column = 0; column < titles.size(); ++column) {
       const std::string title = plain_title(titles[column]);
@@ -143,6 +143,14 @@ HostsAndDomain Header::entry_of(const TopologyLine& row) const {
   const std::string domain = plain_title(filled_.titles[filled_.domain]);
   if (std::ranges::count(filled_.titles, domain, plain_title) > 1) {
     line_->refuse("has the domains' title twice; call the right column \"failure_domain\"");
+  }
+  const auto is_hardware = [](std::string_view title) {
+    return is_domain_title(title) && !plain_title(title).starts_with("domain");
+  };
+  if (domain.starts_with("domain") && std::ranges::any_of(filled_.titles, is_hardware)) {
+    line_->refuse(
+        "has a \"domain\" that may be one of DNS, and another column that may have the failure "
+        "domains; call the right one \"failure_domain\"");
   }
   Cells cells = cells_of(row, separator_);
   if (separator_ == kBlanks || cells.size() == 1) return between_blanks(row);

@@ -115,6 +115,12 @@ bool is_label(std::string_view text) {
   return text.find_first_not_of("0123456789", 1) >= text.size() - 1;
 }
 
+// As in "Rack #4711" or "R1#2", but not in "c1#4711" or "left#2 fans".
+bool may_count_hardware(std::string_view name, std::string_view stem) {
+  constexpr size_t kMostLabelBytes = 3;
+  return is_domain_title(last_word(stem)) || name.size() - stem.size() <= kMostLabelBytes;
+}
+
 // How many traits a # has of the one in "c1 #2024 new fan": a number before, a blank before, and
 // text after. If every name ends in a number sign, "Row 1 Rack #2A" has only the blank.
 ptrdiff_t comment_traits(std::string_view name, std::string_view stem, bool all_end_so) {
@@ -125,8 +131,8 @@ ptrdiff_t comment_traits(std::string_view name, std::string_view stem, bool all_
 }
 
 // A # that may begin a comment matters only if the domain would then be another name's, or none. It
-// is taken for a number sign if what stands before it is not like a whole name of this table, and
-// it has at most one trait of a comment.
+// is taken for a number sign if what stands before it is not like a whole name of this table, it
+// may count hardware, and it has at most one trait of a comment.
 void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& rows) {
   Names names;
   std::set<std::u32string> shared;
@@ -149,7 +155,10 @@ void refuse_comments(std::span<const TopologyLine> lines, const TopologyRows& ro
       if (std::ranges::none_of(skeletons_of(stem), is_shared) && !is_placeholder(stem)) continue;
       const bool is_whole = whole_series.contains(series_of(stem)) ||
                             whole_series.contains(series_of(without_zero_decimals(stem)));
-      if (!is_whole && comment_traits(row.domain, stem, all_end_so) < 2) continue;
+      if (!is_whole && may_count_hardware(row.domain, stem) &&
+          comment_traits(row.domain, stem, all_end_so) < 2) {
+        continue;
+      }
       line.refuse(kSignOrComment);
     }
   }

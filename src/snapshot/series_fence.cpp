@@ -1,0 +1,56 @@
+#include "snapshot/series_fence.h"
+
+#include <fmt/format.h>
+
+#include "snapshot/save.h"
+#include "snapshot/series_entries.h"
+
+namespace holdfast::core {
+
+std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series) {
+  std::vector<std::filesystem::path> claims;
+  std::error_code ignored;
+  for (std::filesystem::directory_iterator file(series, ignored); file != end(file);
+       file.increment(ignored)) {
+    if (file->path().filename().native().starts_with(kClaimPrefix)) claims.push_back(file->path());
+  }
+  return claims;
+}
+
+void end_others_saves(const std::filesystem::path& series, const Tenant& own) {
+  for (const SeriesEntry& entry : list_series(series)) {
+    if (entry.is_partial && read_tenant(entry.path).value_or(own) != own) {
+      discard_snapshot(entry.path);
+    }
+  }
+}
+
+// The claims are read first, as a store drops its own only once a snapshot names it.
+void refuse_if_taken_over(const SavePlan& plan) {
+  if (!plan.tenant) return;
+  const auto refuse_if_anothers = [&](const std::filesystem::path& folder) {
+    const std::optional<Tenant> other = read_tenant(folder);
+    if (!other || other == plan.tenant) return;
+    throw SnapshotError(fmt::format(
+        "another job, in {}, has taken over {} since this one started; give each store its own "
+        "HOLDFAST_SNAPSHOT_DIR, and save this one elsewhere with `holdfast snapshot PATH`",
+        quoted_path(other->directory), quoted_path(plan.series.directory)));
+  };
+  std::ranges::for_each(claims_in(plan.series.directory), refuse_if_anothers);
+  for (const SeriesEntry& entry : list_series(plan.series.directory)) {
+    // One that has been given another number was put there on purpose.
+    const bool is_as_saved =
+        !entry.is_partial && entry.origin && entry.origin->number == entry.number;
+    if (is_as_saved && entry.number > plan.lineage.newest_at_launch) refuse_if_anothers(entry.path);
+  }
+}
+
+// A store may have had no room for its claim. Of two such savers, each ends the other's save.
+void check_right_to_publish(const SavePlan& plan) {
+  if (!plan.tenant) return;
+  refuse_if_taken_over(plan);
+  end_others_saves(plan.series.directory, *plan.tenant);
+  refuse_if_taken_over(plan);
+}
+
+}  // namespace holdfast::core
