@@ -1,6 +1,6 @@
 # A failed write of the job's record was never repeated, nor a deleted record written again
 
-Rank: 1. Status: fixed. Tests: `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`.
+Rank: 1. Status: open. Tests: `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
 
 **Found by** a model following up leads.
 
@@ -18,3 +18,6 @@ know. Both cases failed before and pass now.
 
 **What is left.** A new job that launches within two seconds of a deletion still takes the directory. Nothing is left there to tell it of
 the old one.
+
+**Open.** The fix of bug 2034 covers a deleted record. If the whole directory is emptied, or the job is also paused, a launch in the next 2 s still takes it, and the first job is not told. Its ranks keep their data; new guests reach the second job.
+Waiting in every empty directory would cover the first at 4 s a start, and was not built. Neither was a local name for the directory, which would cover launches on the same machines.

@@ -1,6 +1,6 @@
 # A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good
 
-Rank: 1. Status: open. Tests: `cases.startup.second_job_takes_live_jobs_directory`.
+Rank: 1. Status: fixed. Tests: `cases.startup.second_job_takes_live_jobs_directory`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -8,3 +8,7 @@ Rank: 1. Status: open. Tests: `cases.startup.second_job_takes_live_jobs_director
 It passes if the directory still leads to the first job's data 6 s after the second launch has opened or failed. In the control that launch comes 4 s after the deletion. It needs nothing special.
 
 **Cause** (read; the effect is shown): `Startup::directory_is_free` in src/bootstrap/startup.cpp takes a missing record for a free directory at once. The live job's keeper restores a record only at its second look, a second apart, and never replaces another job's. Bug 42 left this.
+
+**Fix.** If the record is missing but a job's notes are there, or the record vanishes during the start, rank 0 waits 4 s for that job to restore it. The case and its control exit with 0. A directory that was emptied is [bug 42](042-record-is-not-rewritten.md).
+
+**Cost.** A start takes 4 s longer after only `holdfast.job` was removed.

@@ -1,6 +1,6 @@
 # A topology table with single blanks was still read one column off
 
-Rank: 3. Status: fixed. Tests: `cases.topology.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`.
+Rank: 3. Status: open. Tests: `cases.topology.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`, `cases.topology.table_that_reads_two_ways_is_accepted`.
 
 **Found by** a model testing the fix of [36](036-two-word-title-shifts-columns.md).
 
@@ -16,3 +16,5 @@ Refusing every table with single blanks would, but `host chassis` over `n1 c1` i
 **Test.** The case failed before the fix.
 
 **Cost.** `host id chassis` now needs two blanks or commas.
+
+**Open,** for that limit. The file is letter for letter a right one, so no reader can refuse it without refusing sound tables. `holdfast plan --topology` shows the count of domains.

@@ -12,4 +12,6 @@ Rank: 1. Status: fixed. Tests: `cases.series.next_job_overtakes_last_save`.
 
 **Cost.** After a job was killed in its last save, the next start takes 3 s longer.
 
-**Limit.** A job that starts while its predecessor still works finds no such directory. The manual asks for one job at a time in a series.
+**What that left.** A job that starts while its predecessor still works finds no such directory. The manual asks for one job at a time in a series.
+
+**Later.** Such a store can no longer publish, and is told ([series-fence](../series-fence.md)).

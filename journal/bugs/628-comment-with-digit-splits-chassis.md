@@ -10,4 +10,6 @@ Rank: 1. Status: fixed. Tests: `kademlia.TopologyFile.RefusesACommentThatWouldSp
 
 **Fix.** An unquoted domain with a blank before `#` is refused, unless only digits follow, and what stands before it has no digit and is no domain itself.
 
-**Limit.** `left #4711` and `left #4712` cannot be told from two racks, if no row has a plain `left`.
+**What that left.** `left #4711` and `left #4712` cannot be told from two racks, if no row has a plain `left`.
+
+**Later.** Those are refused too. Where the readings differ, a `#` is a number sign only after a word such as `rack`, or before a label of one or two characters.

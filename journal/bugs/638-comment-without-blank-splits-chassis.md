@@ -13,4 +13,6 @@ Otherwise it is refused if the cut name is like a whole name of the table, as `c
 
 **Cost.** `R1#2 left` beside `R1#2 right` needs quotes, as does `c2#1` beside `c2#2` and `c1`. A lone `c1 #2024 new fan`, which splits nothing, is read again.
 
-**Limit.** `c1#4711` and `c1#4712` are two names, like `R1#1` and `R1#2`, if no row has a name like a plain `c1`. So are `left#2 fans` and `left#3 disks` if no row has `left`.
+**What that left.** `c1#4711` and `c1#4712` are two names, like `R1#1` and `R1#2`, if no row has a name like a plain `c1`. So are `left#2 fans` and `left#3 disks` if no row has `left`.
+
+**Later.** Those are refused too. Where the readings differ, a `#` is a number sign only after a word such as `rack`, or before a label of one or two characters.

@@ -31,4 +31,6 @@ The earlier fixes stay: a store that is known to be private should run, and not 
 **Cost.** To read the running job's snapshots, a nested job must name one of them, or pass `restore` to `open`. Each snapshot has one more small file, and the view one more field.
 A start waits 5 s if the last store's ranks are silent, and is refused while any of them answers.
 
-**Limit.** A store that is silent for those 5 s, or whose directory the new rank 0 cannot read, counts as ended. So does one that found no room for its claim, until it saves.
+**What that left.** A store that is silent for those 5 s, or whose directory the new rank 0 cannot read, counts as ended. So does one that found no room for its claim, until it saves.
+
+**Later.** Such a store can no longer publish, and is told ([series-fence](../series-fence.md)).

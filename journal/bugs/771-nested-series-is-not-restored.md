@@ -8,4 +8,6 @@ Rank: 1. Status: fixed. Tests: `cases.series.nested_series_is_not_restored_by_re
 
 **Fix.** It is dropped only if it is a snapshot: it has a snapshot's name, or a manifest.
 
-**Limit.** Any single snapshot that lies directly in the job's series counts as the job's, whoever saved it. The option `restore` loads it.
+**What that left.** Any single snapshot that lies directly in the job's series counts as the job's, whoever saved it. The option `restore` loads it.
+
+**Later.** Fixed as bug 2033.

@@ -11,7 +11,6 @@
 #include "policy/health.h"
 #include "snapshot/format.h"
 #include "snapshot/saved_store.h"
-#include "snapshot/series_entries.h"
 
 using namespace holdfast::core;
 
@@ -157,8 +156,7 @@ holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks, size_t ca
 holdfast_result holdfast_open_snapshot(const char* path, holdfast_store** store) {
   return create(store, [&] {
     if (required(path, "the path") == '\0') throw std::invalid_argument("the path is empty");
-    const std::filesystem::path given = std::filesystem::absolute(path);
-    const std::filesystem::path directory = newest_in_series(given).value_or(given);
+    const std::filesystem::path directory = snapshot_to_read(path);
     const auto session = std::make_shared<Session>(open_saved_store(directory), nullptr, nullptr);
     session->set_place({directory});
     session->set_call_options({.is_snapshot = true});

@@ -9,6 +9,7 @@
 #include "snapshot/save_news.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -57,14 +58,6 @@ std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
     }
   }
   return std::nullopt;
-}
-
-// A rank may wake long after its job was given up, and run again.
-bool has_successor(const SavePlan& plan) {
-  return std::ranges::any_of(list_series(plan.series.directory), [&](const SeriesEntry& entry) {
-    return entry.number > plan.lineage.newest_at_launch && entry.origin &&
-           entry.origin->lineage.launch != plan.lineage.launch;
-  });
 }
 
 }  // namespace
@@ -134,7 +127,8 @@ void Autosaver::work() {
 void Autosaver::recover(const std::vector<Rank>& dead) {
   std::string failure;
   try {
-    if (has_successor(plan_)) throw SnapshotError("another job has saved in its directory since");
+    // A rank may wake long after its job was given up.
+    refuse_if_taken_over(plan_.series.directory, plan_);
     Recovery recovery = rank_.recovery_of(dead);
     Status status{};
     // A rank that has left may not have heard so yet. It then answers, and has a vote.

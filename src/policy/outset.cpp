@@ -7,6 +7,7 @@
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 
 namespace holdfast::core {
 namespace {
@@ -37,6 +38,12 @@ void refuse_side_store(const fs::path& snapshot, const RankOptions& options) {
       "the job has been requeued, but {} is of a store that this stage had opened outside "
       "HOLDFAST_DIR; submit the job again, with that snapshot in HOLDFAST_RESTORE if it is wanted",
       quoted_path(snapshot)));
+}
+
+uint64_t newest_published(const fs::path& series) {
+  const std::vector<SeriesEntry> entries = list_series(series);
+  const auto newest = std::ranges::find(entries, false, &SeriesEntry::is_partial);
+  return newest != entries.end() ? newest->number : 0;
 }
 
 }  // namespace
@@ -83,6 +90,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     outset.plan.tenant = tenancy_.take(series.directory, options_.config, options_.system_job);
     claim_series(series.directory, options_.system_job);
   }
+  const uint64_t published = series.saves_itself() ? newest_published(series.directory) : 0;
   if (RestoreSource source = choose_source(dead); !source.path.empty()) {
     const bool is_named =
         named_ && source.reason == Reason::kNamed && source.path == options_.restore;
@@ -94,6 +102,16 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   }
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
+  }
+  if (outset.plan.tenant) {
+    // If this rank was paused, the lineage may count a rival's snapshot that the source lacks.
+    end_others_saves(series.directory, *outset.plan.tenant);
+    if (newest_published(series.directory) > published) {
+      throw SnapshotError(
+          fmt::format("another job has saved in {} while this one started; give each store its own "
+                      "HOLDFAST_SNAPSHOT_DIR",
+                      quoted_path(series.directory)));
+    }
   }
   return outset;
 }

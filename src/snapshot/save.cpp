@@ -202,7 +202,9 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     const SnapshotManifest manifest = manifest_of(progress);
     sweep(staging, manifest);
     if (!is_whole) continue;
-    if (number_in_series(target, view.plan.series) > 0) check_right_to_publish(view.plan);
+    if (number_in_series(target, view.plan.series) > 0) {
+      check_right_to_publish(view.plan.series.directory, view.plan);
+    }
     publish(staging, target, manifest);
     std::move(abandon).Cancel();
     return summary_of(target, manifest);

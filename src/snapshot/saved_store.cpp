@@ -141,7 +141,8 @@ std::filesystem::path snapshot_to_read(const std::filesystem::path& path) {
   const auto log = [](std::string_view line) {
     std::fputs(fmt::format("holdfast: {}\n", line).c_str(), stderr);
   };
-  return newest_of_all(given, log).value_or(given);
+  // A link such as `latest` may move on while the snapshot is being read.
+  return weakly_canonical(newest_of_all(given, log).value_or(given));
 }
 
 std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path) {

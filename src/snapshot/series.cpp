@@ -6,6 +6,7 @@
 
 #include "snapshot/save_news.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 #include "snapshot/writer.h"
 
 namespace holdfast::core {
@@ -22,9 +23,11 @@ Ancestor identity_of(const SeriesEntry& entry) {
   return {entry.origin->lineage.launch, entry.origin->number};
 }
 
+// Snapshots with no origin all have the launch 0, but may be of unrelated jobs.
 bool has_ancestor(const std::vector<Ancestor>& ancestors, Ancestor snapshot) {
   return std::ranges::any_of(ancestors, [&](const Ancestor& each) {
-    return each.launch == snapshot.launch && snapshot.last <= each.last;
+    return each.launch == snapshot.launch &&
+           (each.launch == 0 ? snapshot.last == each.last : snapshot.last <= each.last);
   });
 }
 
@@ -69,12 +72,6 @@ bool is_linked_from(const fs::path& snapshot, const std::vector<fs::path>& other
 // kept. A broken one does not count.
 void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
   const std::vector<SeriesEntry> entries = list_series(series.directory);
-  const auto is_later = [&](const SeriesEntry& entry) { return supersedes(entry, lineage); };
-  if (std::ranges::any_of(entries, is_later)) {
-    throw SnapshotError(
-        fmt::format("batch job {} has been requeued, and its later run has taken over {}",
-                    lineage.batch_job.id, quoted_path(series.directory)));
-  }
   std::vector<fs::path> kept;
   uint32_t own_kept = 0;
   for (const SeriesEntry& entry : entries) {
@@ -121,6 +118,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
   fs::create_directories(series.directory, error);
   if (error) throw SnapshotError("create", series.directory, error);
   const Lineage& lineage = view.plan.lineage;
+  refuse_if_taken_over(series.directory, view.plan);
   prune_series(series, lineage, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
     const uint64_t number = std::max(newest_number(series.directory), lineage.newest_at_launch) + 1;
@@ -145,6 +143,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
     }
     drop_tenants_claim(series.directory, view);
     try {
+      refuse_if_taken_over(series.directory, view.plan);
       prune_series(series, lineage, hooks.is_jobs_saver);
     } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.
     }

@@ -26,7 +26,13 @@ void end_others_saves(const std::filesystem::path& series, const Tenant& own) {
 }
 
 // The claims are read first, as a store drops its own only once a snapshot names it.
-void refuse_if_taken_over(const SavePlan& plan) {
+void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& plan) {
+  for (const SeriesEntry& entry : list_series(series)) {
+    if (!supersedes(entry, plan.lineage)) continue;
+    throw SnapshotError(
+        fmt::format("batch job {} has been requeued, and its later run has taken over {}",
+                    plan.lineage.batch_job.id, quoted_path(series)));
+  }
   if (!plan.tenant) return;
   const auto refuse_if_anothers = [&](const std::filesystem::path& folder) {
     const std::optional<Tenant> other = read_tenant(folder);
@@ -34,10 +40,10 @@ void refuse_if_taken_over(const SavePlan& plan) {
     throw SnapshotError(fmt::format(
         "another job, in {}, has taken over {} since this one started; give each store its own "
         "HOLDFAST_SNAPSHOT_DIR, and save this one elsewhere with `holdfast snapshot PATH`",
-        quoted_path(other->directory), quoted_path(plan.series.directory)));
+        quoted_path(other->directory), quoted_path(series)));
   };
-  std::ranges::for_each(claims_in(plan.series.directory), refuse_if_anothers);
-  for (const SeriesEntry& entry : list_series(plan.series.directory)) {
+  std::ranges::for_each(claims_in(series), refuse_if_anothers);
+  for (const SeriesEntry& entry : list_series(series)) {
     // One that has been given another number was put there on purpose.
     const bool is_as_saved =
         !entry.is_partial && entry.origin && entry.origin->number == entry.number;
@@ -46,11 +52,11 @@ void refuse_if_taken_over(const SavePlan& plan) {
 }
 
 // A store may have had no room for its claim. Of two such savers, each ends the other's save.
-void check_right_to_publish(const SavePlan& plan) {
+void check_right_to_publish(const std::filesystem::path& series, const SavePlan& plan) {
   if (!plan.tenant) return;
-  refuse_if_taken_over(plan);
-  end_others_saves(plan.series.directory, *plan.tenant);
-  refuse_if_taken_over(plan);
+  refuse_if_taken_over(series, plan);
+  end_others_saves(series, *plan.tenant);
+  refuse_if_taken_over(series, plan);
 }
 
 }  // namespace holdfast::core

@@ -19,8 +19,8 @@ std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series
 
 // These throw SnapshotError.
 void end_others_saves(const std::filesystem::path& series, const Tenant& own);
-void refuse_if_taken_over(const SavePlan& plan);
+void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& plan);
 // For a saver whose partial directory has its last name.
-void check_right_to_publish(const SavePlan& plan);
+void check_right_to_publish(const std::filesystem::path& series, const SavePlan& plan);
 
 }  // namespace holdfast::core

@@ -63,15 +63,15 @@ TEST_F(Series, AJobRemovesOnlyWhatItSavedOrDescendsFrom) {
   EXPECT_THAT(numbers(), ElementsAre(1, 2, 5, 7, 8)) << "5 came after the branch";
 }
 
-TEST_F(Series, SnapshotsWithNoOriginAreResumedAndRotatedLikeAnyOthers) {
+TEST_F(Series, ASnapshotWithNoOriginIsRotatedOnlyByThoseThatResumedFromIt) {
   save(launch(), 2);
   for (const uint64_t number : {1, 2}) remove(path / series_name(number) / kOriginName);
   save(launch(), 3);
   EXPECT_THAT(numbers(), ElementsAre(1, 2, 4, 5));
   save(launch(2));
-  EXPECT_THAT(numbers(), ElementsAre(2, 4, 5, 6));
+  EXPECT_THAT(numbers(), ElementsAre(1, 2, 4, 5, 6));
   save(launch(6));
-  EXPECT_THAT(numbers(), ElementsAre(4, 5, 6, 7));
+  EXPECT_THAT(numbers(), ElementsAre(1, 4, 5, 6, 7));
 }
 
 TEST_F(Series, RotationRemovesALinkAndNotWhatItPointsTo) {

@@ -8,14 +8,10 @@ empty and exits with 0. With an older snapshot-NUMBER beside it, that is loaded 
 Promise: docs/snapshots.md, Restoring: "Set HOLDFAST_RESTORE ... to a directory of them for the
 newest complete one" (docs/snapshots.md). No page says that only the names snapshot-NUMBER count
 there.
-Cause (shown by the control): list_series in src/snapshot/series_entries.cpp skips every other name,
-and OutsetChooser::as_told in src/policy/outset.cpp takes an empty list for a first run.
 A refusal, by `snapshot` or by `open`, would also do.
 Control: the snapshot is named snapshot-1200.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2030.
 
 from saving import CONTROL, HOLDFAST, main, until
 

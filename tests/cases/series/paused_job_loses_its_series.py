@@ -4,15 +4,9 @@ snapshots. Both then save there and close well, and the next run has the data of
 Promise: docs/snapshots.md ("While one store saves there, another that would save there fails in
 `open`", docs/snapshots.md) and docs/snapshots.md. The brief's pause of 20 s is an ordinary fault.
 
-Cause (read; the effect is shown): `still_saves_in` in src/policy/tenancy.cpp takes an attach that
-times out after 5 s for the store's end, and `Tenancy::take` then removes that store's claim. The
-woken store never looks at who holds the series before it saves. Bugs 740 and 625 left this.
-
 It passes if the second store is refused or waits, or if one of the two fails instead of closing
 well. The control does not pause the first job. It needs nothing special.
 """
-
-# Expected to fail: bug 2031.
 
 import contextlib
 import signal

@@ -6,17 +6,11 @@ Promise: docs/slurm.md (each stage resumes from its own snapshot; in doubt, `lau
 docs/slurm.md. journal/series.md says that such scripts resumed at b9d89b05, and lists this as a
 cost of the fix of bug 1850. The opposite order is refused with a message.
 
-Cause (read; the effect is shown): `resume_after_requeue` in tools/batch/job_directory.cpp tells the
-ranks that the snapshot was saved from `launch`'s directory. `is_resume_for_another` in
-src/config/options.cpp then takes any store elsewhere for a side store, and `choose_series` drops
-its HOLDFAST_RESTORE. Nothing notices that no store of the launch has loaded the snapshot.
-
 It passes if the store has its data, or if the job fails instead. In the control both programs meet
 in HOLDFAST_DIR. It needs root and Slurm.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2032.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -35,7 +35,7 @@ with holdfast.open() as store:
     print("OPEN")
     while not os.path.exists(sys.argv[2]): time.sleep(0.05)
 """
-AT_ONCE = 8
+AT_ONCE = 32  # A store that has lost its series tries to save for 20 s.
 
 
 def trial(place, pauser, operation, rival_closes_first):
@@ -48,7 +48,10 @@ def trial(place, pauser, operation, rival_closes_first):
         return place.rank(0, 1, [*prefix, *place.python(STORE), name, ends_at], **settings)
 
     first = start("first", root, "env", "LD_PRELOAD=" + pauser, f"PAUSE_AT={operation}")
-    if os.waitid(os.P_PID, first.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT).si_code != os.CLD_STOPPED:
+    if (
+        os.waitid(os.P_PID, first.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT).si_code
+        != os.CLD_STOPPED
+    ):
         assert first.wait() == 0, first.output()
         return None
 

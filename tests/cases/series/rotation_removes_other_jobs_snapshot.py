@@ -4,8 +4,6 @@ Two jobs that do not save themselves each save a backup, named by its date. A th
 later one, and saves itself beside them. In the control the first backup's name has no number.
 """
 
-# Expected to fail: bug 2360.
-
 import os
 
 from saving import CONTROL, main

@@ -6,14 +6,9 @@ are loaded", docs/snapshots.md). That page also says that a private store does n
 job's snapshot directory. But this variable is not inherited, and the snapshot is not one of the
 job's.
 
-Cause (read; the effect is shown): `leave_series_to_job` in src/config/options.cpp clears a restore
-path whose parent is the job's series and which has a manifest, whoever saved it. Bug 771 left this.
-
 It passes if the store has its data, or if the save or the `open` is refused. In the control the
 snapshot lies beside the job's folder. It needs nothing special.
 """
-
-# Expected to fail: bug 2033.
 
 from saving import CONTROL, main
 

@@ -4,8 +4,6 @@ The job that is saved has no series, and the shell still has the other's HOLDFAS
 The control's shell names a new directory. A refusal is no fault.
 """
 
-# Expected to fail: bug 2361.
-
 from saving import CONTROL, HOLDFAST, main
 
 

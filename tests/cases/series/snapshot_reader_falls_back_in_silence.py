@@ -6,13 +6,9 @@ with 0 (or 2, "no such key") and print nothing about it. So old values pass for 
 
 Promise: docs/snapshots.md, "A snapshot with a missing or short file is passed over, and logged"
 (docs/snapshots.md); `--help` and holdfast.h, "the newest" in the directory (docs/snapshots.md).
-Cause (read): holdfast_open_snapshot in src/api/c_store.cpp and open_saved_store call
-newest_in_series with no log, and nothing in the answer names the snapshot that was read.
 The control leaves the newest snapshot whole. An error, or any word on stderr, is no fault.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2040.
 
 import glob
 import os

@@ -2,8 +2,6 @@
 
 The snapshot that was opened is still there, and intact. With --control the link stays.
 """
-# Expected to fail: bug 2334.
-
 from job import CONTROL, run
 
 CODE = """

@@ -4,8 +4,6 @@
 A refusal of the table is no fault.
 """
 
-# Expected to fail: bug 2365.
-
 from pathlib import Path
 
 from job import CONTROL, run

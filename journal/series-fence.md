@@ -1,0 +1,22 @@
+# Fencing a series
+
+A store that was silent for 5 s counted as ended, and nothing stopped it when it woke. Silence cannot be told from a loss of power, after which the next run must start unaided. So silence now decides only which store fails.
+
+| Option | Verdict |
+|---|---|
+| Numbered claims by exclusive creation, and restores prefer the highest | A new field in snapshots, and a file that stays in the series. A saver that is paused between its check and its rename still closes well, unsaved |
+| Keep each claim for the store's life | Not needed: a snapshot names its store, and one whose snapshots were archived is fenced like any other |
+| Refuse to start without a claim | A full disk would stop a job that could save later |
+| **The newcomer claims, and then removes others' partial directories. A saver stages, and then looks for a successor** | Whichever is second sees the other, and a removed directory cannot be renamed. No format changes |
+
+A saver also removes others' partial directories before it publishes, which settles two stores that both lack a claim.
+
+**What failed.** The first version lost 3 of 86 trials of `rival_starts_at_each_file_operation`. The store was paused between choosing its source and noting the series' highest number, so a whole rival's run counted as older than its start.
+It now fails its `open` if anything was published in between.
+
+The look at the last store and `refuse_if_being_closed` stay. They make the newcomer the one that fails, which has no work to lose.
+
+## Snapshots under other names
+
+Only `snapshot-NUMBER` has an order. Loading another name by its time could give a job a different store's data, as such a snapshot has no origin. So it is refused if it may be the newest.
+A renamed or copied snapshot of the same line of runs is ordered by the number in its origin. Any other is ordered by its manifest's time, which a copy that does not keep times can change.
