@@ -163,6 +163,7 @@ void View::prune_reserves(RangeId id) {
 }
 
 void View::reset_lost() {
+  if (codes_blocks_) ++block_resets_;
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
     RangeState& range = ranges_[id.value];
     if (!is_lost(id)) {

@@ -58,10 +58,7 @@ void View::apply(const Change& change) {
     }
   }
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
-  if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) {
-    reset_lost();
-    if (codes_blocks_) ++block_resets_;
-  }
+  if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
     if (range(id).fillers.empty()) continue;
     prune_reserves(id);
