@@ -1,6 +1,6 @@
 # With a rendezvous, a rank that was cut off while the job closed waited until it was killed
 
-Rank: 2. Status: fixed, with a stated limit. Tests: `cases.leaving.cut_off_rank_misses_end_at_rendezvous`, `cases.leaving.reset_rank_misses_end_at_rendezvous`.
+Rank: 2. Status: open. Tests: `cases.leaving.cut_off_rank_misses_end_at_rendezvous`, `cases.leaving.reset_rank_misses_end_at_rendezvous`.
 
 **Found by** reading the manual, which said so.
 

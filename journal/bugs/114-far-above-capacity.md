@@ -1,6 +1,6 @@
 # Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s
 
-Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_delays_calls`, `cases.overload.overload_stalls_keys`.
+Rank: 2. Status: open. Tests: `cases.overload.overload_delays_calls`, `cases.overload.overload_stalls_keys`.
 
 The runs of 16,000 ranks found it (F11 in [promises.md](../promises.md)), and a model testing stress reproduced it on one machine: 256 ranks on two cores, each offered 800 calls a second.
 A rank gets 0.76% of a core there, and its most delayed thread waits for a processor 92 to 97% of the time.

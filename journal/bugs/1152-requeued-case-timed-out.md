@@ -1,6 +1,6 @@
 # A test's requeued job did not end in 90 s
 
-Rank: 3. Status: open. Tests: `cases.snapshots.batch_node_set_down_is_not_saved`.
+Rank: 2. Status: open. Tests: `cases.snapshots.batch_node_set_down_is_not_saved`.
 
 **Found by** a model reviewing the design, in one run of the whole suite at b9d89b05. No log was kept. [Bug 834](834-requeue-skips-step-between-stages.md) notes a like failure.
 

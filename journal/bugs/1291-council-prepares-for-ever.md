@@ -1,6 +1,6 @@
-# 1291: A council keeps preparing, and decides nothing
+# A council keeps preparing, and decides nothing
 
-Rank: 3. Status: open. Test: `holdfast sim --seed 508296`, before the walks' wait for company was halved.
+Rank: 2. Status: open. Test: `holdfast sim --seed 508296`, before the walks' wait for company was halved.
 
 **Found by** a search of seeds; one in 30,000 showed it. Another seed gave the same report with walks turned off.
 

@@ -1,6 +1,6 @@
 # On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended
 
-Rank: 3. Status: open. There is no test: it has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
+Rank: 2. Status: open. There is no test: it has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
 
 Half of the 451 suspensions came in the 13 s after the chassis had returned. Most were of its own nodes, for silence, and the longest stalls that were logged were of its ranks.
 With 4,096 ranks the same moment stalled a call for 1.6 s at this rate, and for 2.2 s at the full one, but suspended nobody.

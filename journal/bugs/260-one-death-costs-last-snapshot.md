@@ -1,6 +1,6 @@
 # Once ranks had left, one death cost the job its last snapshot, though others held every key
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`.
+Rank: 1. Status: open. Tests: `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`.
 
 **Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
 
@@ -26,3 +26,5 @@ would have to merge its uncommitted entries into the cut. The first recovery dec
 The thin list dropped silent holders for good, which was [bug 2003](2003-last-snapshot-forgets-paused-holders.md). The last snapshot now changes no list.
 
 **Cost.** A job that has shrunk to one rank still loses all since its newest snapshot with that rank. So does one whose dead could have run it alone; `close` says so.
+
+**Open,** for that cost. A save before the job shrinks below three nodes would keep what three had acknowledged, and has not been tried.

@@ -1,6 +1,6 @@
 # After a reset, a retired ledger lost its count or ran again
 
-Rank: 1. Status: fixed. Tests: `cases.coordination.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`.
+Rank: 1. Status: open. Tests: `cases.coordination.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`, `cases.coordination.retired_ledger_runs_again_if_all_keys_are_reset`.
 
 **Found by** a model testing the clients, from a lead.
 
@@ -17,3 +17,5 @@ the ranges is lost, the chance is 8^-9, under 1 in 10^8, by calculation.
 **Cost.** A small retired ledger leaves 9 keys, not 2. In a job that has had a reset, opening a ledger and `progress` read 8 more keys.
 
 **Test.** Both unit tests fail with the fix undone.
+
+**Open,** for that limit, which is likely once most nodes are lost.

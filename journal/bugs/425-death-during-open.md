@@ -1,6 +1,6 @@
 # A node that died during `open` failed the whole start
 
-Rank: 3. Status: partly fixed. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`.
+Rank: 2. Status: open. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`.
 
 It was a known limit. No write has been acknowledged yet, so only the start is lost.
 

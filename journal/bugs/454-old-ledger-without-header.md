@@ -1,6 +1,6 @@
 # A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size
 
-Rank: 2. Status: fixed, with a stated limit. Tests: `recipes.TaskLedger.PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits`, `cases.coordination.old_ledger_is_lost_at_the_same_size`.
+Rank: 2. Status: open. Tests: `recipes.TaskLedger.PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits`, `cases.coordination.old_ledger_is_lost_at_the_same_size`.
 
 **Found by** a model that tried to break the fix of [bug 449](449-ledger-header-of-another-size.md), which caused it.
 

@@ -13,36 +13,133 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks (partly fixed) |
-| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty (partly fixed) |
-| [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms (partly fixed) |
-| [114](114-far-above-capacity.md) | 3 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s (partly fixed) |
+| [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
+| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
+| [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
+| [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
+| [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
+| [2022](2022-replaced-member-runs-on-after-cut.md) | 1 | A member whose node was cut off runs on beside its successor, and the job ends with its old state and code 0 |
+| [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
+| [2043](2043-zarr-writes-after-rank-is-replaced.md) | 1 | A process that was paused and replaced wakes, and overwrites its successor's Zarr chunk with OK |
+| [2051](2051-list-of-64-bit-ints-is-saved-rounded.md) | 1 | A list of 64-bit integers is saved with OK, and comes back as other numbers |
+| [2052](2052-dask-masked-array-loses-its-mask.md) | 1 | A masked Dask array is stored with OK, and its masked elements come back as data |
+| [2053](2053-wrapped-buffer-escapes-field-and-mask-checks.md) | 1 | An array inside a wrapper escapes the checks for masks, hidden fields and pointers |
+| [2054](2054-put-many-of-lazy-subclass-stores-last-value.md) | 1 | `put_many` of a dict or list subclass that makes its values on demand, in one buffer, stores the last value under every key, and gives a version for each |
+| [2055](2055-cpp-field-of-char-array-is-cut-short.md) | 1 | C++: Fields::add_bytes of a character array saves only the bytes before its first NUL, with OK |
+| [2056](2056-file-of-unknown-size-is-saved-empty.md) | 1 | A file whose size the system gives as 0, though it has contents, is saved as 0 bytes with OK |
+| [2057](2057-get-file-misses-file-without-name.md) | 1 | `get_file` says that it has replaced a file, and leaves it as it was, if the file has no name |
+| [2125](2125-damage-in-memory-goes-unseen.md) | 1 | A slice returns bytes that were damaged in memory, and a damaged fragment counts as safe |
+| [2196](2196-old-handle-works-on-next-ledger-after-reset.md) | 1 | After a reset, the handle of an erased ledger still works on the next one of its name |
+| [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
+| [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
+| [2335](2335-guests-repeated-append-is-doubled.md) | 1 | A guest's repeated append can put its record in the log twice |
+| [2336](2336-tail-follower-carries-on-in-new-log.md) | 1 | A follower that began at a log's end carries on in the next log of that name |
+| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
+| [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
+| [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
+| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
+| [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
+| [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
+| [1291](1291-council-prepares-for-ever.md) | 2 | 1291: A council keeps preparing, and decides nothing |
+| [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
+| [2013](2013-two-busy-nodes-stop-repair-of-blocks.md) | 2 | While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them |
+| [2059](2059-get-file-kills-rank-under-file-size-limit.md) | 2 | `get_file` of a field that is larger than `ulimit -f` kills the rank, and leaves a hidden file behind |
+| [2060](2060-ctrl-c-does-not-end-zarr-write.md) | 2 | After Ctrl-C in a Zarr write during an outage, the process lives on for a minute or more |
+| [2061](2061-fortran-huge-timeout-traps-overflow.md) | 2 | Fortran: `timeout=huge(1d0)` kills the rank with SIGFPE under -fdefault-real-8 -ffpe-trap=overflow |
+| [2084](2084-cut-link-fills-keeper.md) | 2 | With one link cut, a keeper of fragments grows without bound while blocks are overwritten |
+| [2085](2085-cut-link-makes-coded-store-full.md) | 2 | With one link cut, an empty store refuses puts, for as long as the cut lasts |
+| [2086](2086-cut-link-after-lost-domain-keeps-blocks-unreadable.md) | 2 | After the loss of a domain, one cut link keeps blocks unreadable for as long as it lasts |
+| [2088](2088-cut-link-hangs-drain.md) | 2 | With one link cut between two nodes, which all others reach, `holdfast drain` of one never ends |
+| [2089](2089-cut-link-hangs-leave.md) | 2 | With one link cut between two nodes, which all others reach, `leave` on one of them never returns |
+| [2090](2090-suspended-rank-cannot-leave.md) | 2 | A rank that is suspended for one cut link never returns from `leave`, with nothing to hand over |
+| [2091](2091-large-cut-fails-medium-gets.md) | 2 | If one link drops large packets, a reader's gets of 32 to 128 KiB fail for as long as that lasts |
+| [2095](2095-snapshot-doubles-coded-memory.md) | 2 | Blocks that are overwritten while a snapshot is saved take every rank far past its budget |
+| [2096](2096-planned-store-is-full-after-two-crashes.md) | 2 | A store with the memory that `holdfast plan` sets is Full, and stays unsafe, after two node crashes |
+| [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
+| [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
+| [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
+| [2100](2100-dead-guests-call-keeps-gateways-room.md) | 2 | A killed guest's put keeps its gateway's room while its range is down, which shuts out the other guests |
+| [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
+| [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
+| [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
+| [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
+| [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
+| [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
+| [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
+| [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
+| [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
+| [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
+| [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
+| [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
+| [2330](2330-late-followers-never-read-log.md) | 2 | Followers that are far behind in a log never get a record |
+| [2331](2331-results-that-grow-cannot-be-read.md) | 2 | A ledger's results cannot be read if the later ones are much larger |
+| [2332](2332-guest-never-reads-chunked-array.md) | 2 | A guest on a slow link never reads an array that has chunks |
+| [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
+| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
+| [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
+| [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
+| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
+| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
+| [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
-| [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 (partly fixed) |
-| [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s (partly fixed) |
+| [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 |
+| [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
-| [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down (partly fixed) |
+| [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
-| [425](425-death-during-open.md) | 3 | A node that died during `open` failed the whole start (partly fixed) |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
-| [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed (partly fixed) |
-| [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output (partly fixed) |
-| [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before (partly fixed) |
-| [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks (partly fixed) |
+| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
+| [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed |
+| [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output |
+| [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
+| [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
-| [1152](1152-requeued-case-timed-out.md) | 3 | A test's requeued job did not end in 90 s |
 | [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
-| [1291](1291-council-prepares-for-ever.md) | 3 | A council keeps preparing, and decides nothing |
-| [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded (partly fixed) |
+| [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
+| [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
-| [1956](1956-full-job-stalls-for-seconds.md) | 3 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
-| [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range (partly fixed) |
+| [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range |
+| [2062](2062-zarr-writes-after-handle-is-closed.md) | 3 | A Zarr store goes on writing, with OK, after the guest or confined handle that made it is closed |
+| [2063](2063-zarr-fails-on-rank-without-directory.md) | 3 | In a job that was opened from an MPI communicator, with no directory, a rank's Zarr store fails at its first call |
+| [2064](2064-zarr-misses-job-behind-link-and-dots.md) | 3 | A Zarr store looks for its job in another directory than its handle did, if the path has `link/..` |
+| [2065](2065-zarr-first-call-gives-up-after-5-s.md) | 3 | A Zarr store's first call in a process gives up after 5 s of an outage, though it has 60 s |
+| [2066](2066-making-zarr-store-gives-up-after-2-s.md) | 3 | On a guest with no `retry_for`, `store.zarr(path)` ends Unavailable after 2 s of an outage, where the Zarr store's calls have 60 s |
+| [2067](2067-zarr-counts-neighbours-chunks.md) | 3 | Zarr's array "u" also counts the chunks of "u10" |
+| [2068](2068-zarr-3-1-2-cannot-make-store.md) | 3 | With Zarr 3.1.2, `store.zarr` raises TypeError, so no Zarr store can be made at all |
+| [2074](2074-dtype-of-other-byte-order-is-ignored.md) | 3 | `get_array(key, dtype=">f8")` gives little-endian elements with OK: neither that type, nor a refusal |
+| [2075](2075-slice-of-field-moves-whole-field.md) | 3 | Reading one column of a checkpoint's field, 16 KB of 32 MB, moves the whole field over the network |
+| [2076](2076-busy-gateway-voids-guests-ticket.md) | 3 | At a gateway with 930 guests, a ticket is void after 100 more writing guests, not about 1,000 |
+| [2077](2077-put-command-gives-up-before-30-s.md) | 3 | `holdfast put` exits with 4, "the write may have happened", after 26 s instead of 30 |
+| [2078](2078-two-keys-are-shown-alike.md) | 3 | `scan` prints one text for two different keys, and `status --prometheus` gives them one series twice |
+| [2092](2092-link-that-drops-fragments-fails-calls.md) | 3 | One link that drops large packets makes calls on coded blocks fail for as long as it lasts, on all ranks |
+| [2093](2093-cut-link-fails-suspended-ranks-blocks.md) | 3 | A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end |
+| [2094](2094-cut-links-rewrite-blocks-for-ever.md) | 3 | With a primary cut off from two keepers, an idle job rewrites that primary's blocks every 10 s, for ever |
+| [2101](2101-snapshot-makes-coded-store-full.md) | 3 | Puts that fit without a snapshot end Full while one is being saved |
+| [2102](2102-full-coded-restore-fails-if-rank-dies.md) | 3 | The restore of a rather full store of coded blocks fails on every rank if one rank dies during it |
+| [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
+| [2104](2104-coded-writer-gets-full-with-room-to-spare.md) | 3 | A checkpoint writer that is one step ahead gets Full, though the store has room for four more steps |
+| [2105](2105-woken-keeper-makes-empty-store-full.md) | 3 | After a pause of two ranks, puts of blocks end Full in a store that is nearly empty |
+| [2106](2106-small-limit-gives-store-half-of-memory.md) | 3 | With many ranks on a node, the store's default budget is half of the job's memory, not a quarter |
+| [2107](2107-copy-of-part-is-never-given-back.md) | 3 | After `put_fields` has returned, the process keeps the part's size in memory for good, also after close |
+| [2108](2108-forked-guest-never-frees-memory.md) | 3 | A guest that is opened in a rank's forked child never gives back the memory of its values |
+| [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
+| [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
+| [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
+| [2124](2124-old-kernels-hide-socket-owners.md) | 3 | Before Linux 5.3, another user can still hide a launch's local sockets |
+| [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
+| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
+| [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
+| [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
+| [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
+| [2337](2337-exit-in-function-never-fails-a-task.md) | 3 | A task that ends Python guests by sys.exit(1) is never set aside |
+| [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
 
 ## Fixed
 
@@ -62,6 +159,16 @@ Numbers are not consecutive. All testers were models.
 | [12](012-marker-in-key.md) | 1 | A scan left out a user's key that contained the library's marker |
 | [13](013-list-of-masked-arrays.md) | 1 | A list of masked arrays was stored without its masks |
 | [14](014-second-loop-over-cursor.md) | 1 | In C++, a `break` and a second loop over a cursor dropped keys |
+| [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
+| [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
+| [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
+| [18](018-cancelled-thread.md) | 2 | `pthread_cancel` of a thread in `holdfast_wait` crashed the rank |
+| [19](019-ctrl-c-with-retry-for.md) | 2 | Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit` |
+| [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
+| [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
+| [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
+| [24](024-erase-prefix-patience.md) | 3 | `erase_prefix` ended with an error at one failover after a long scan with no match |
+| [25](025-close-on-frozen-directory.md) | 3 | With `HOLDFAST_DIR` on a frozen file system, `close` outlasted its timeout |
 | [26](026-restart-in-place-closes-job.md) | 1 | The restart of the last working rank, on its own node, closed the job |
 | [27](027-close-ends-job-under-working-rank.md) | 1 | With one link cut, the job closed under a rank that worked |
 | [28](028-stale-roll-ends-live-job.md) | 1 | A rank in `close` that woke from a pause ended a live job, after a rolling restart |
@@ -78,7 +185,15 @@ Numbers are not consecutive. All testers were models.
 | [39](039-version-given-out-twice.md) | 1 | After a forced recovery or a restore, a version could be given out again |
 | [40](040-floor-stays-low-after-reset.md) | 1 | After `--reset-lost`, a job that was safe again acknowledged writes on two nodes |
 | [41](041-recover-brings-back-erased-key.md) | 1 | `recover` brought an erased key back, without asking for its flag |
-| [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
+| [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
+| [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
+| [45](045-recover-among-the-dead.md) | 2 | `recover` could time out among dozens of silent nodes |
+| [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
+| [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
+| [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
+| [50](050-drain-expels-ranks-from-spares.md) | 3 | `drain` expelled the drained ranks' restarts from their spares |
+| [51](051-drained-paused-node-comes-back.md) | 3 | A paused node was reported as drained, and then came back with copies |
+| [52](052-drained-rank-is-never-closed.md) | 3 | A drained program's calls did not end `Closed` |
 | [53](053-respawn-starts-empty-store.md) | 1 | When all ranks crashed together under `--respawn`, an empty store started and deleted every good snapshot |
 | [54](054-warning-signal-kills-servers.md) | 1 | Slurm's warning signal killed every `serve`, and the store with them |
 | [55](055-requeue-with-new-directory.md) | 1 | A requeued job with a new `HOLDFAST_DIR` started empty, and deleted its own snapshots |
@@ -95,6 +210,16 @@ Numbers are not consecutive. All testers were models.
 | [66](066-snapshot-goes-to-other-job.md) | 1 | `holdfast snapshot` saved one job into another's series, from which that one then resumed |
 | [67](067-save-before-limit-is-lost.md) | 1 | The save before the time limit was lost to a full `HOLDFAST_DIR`, to one brief fault, or to an inherited `SQUEUE_PARTITION` |
 | [68](068-failed-rank-gives-success.md) | 1 | A failed rank gave exit code 0: under `run --respawn`, and on a spare |
+| [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
+| [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
+| [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
+| [72](072-second-launch-hangs.md) | 2 | The second `launch` of a batch script never started |
+| [73](073-serve-does-not-stop.md) | 2 | `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung |
+| [74](074-large-job-has-no-fallback.md) | 3 | Beyond 256 ranks a broken newest snapshot failed `open`, with no fall-back to a whole one |
+| [75](075-restart-needs-snapshot-files.md) | 3 | A rank could not rejoin once the snapshot's files were gone |
+| [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
+| [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
+| [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
 | [80](080-rollback-mixes-checkpoint.md) | 1 | After one kill and a respawn, `latest` named a step with parts of two lives |
 | [81](081-paused-first-cycle-joins-successor.md) | 1 | A member that was paused before its first put mixed its part into its successor's step |
 | [82](082-one-part-writer-overwrites.md) | 1 | With one part, a replaced writer overwrote acknowledged steps |
@@ -107,216 +232,18 @@ Numbers are not consecutive. All testers were models.
 | [89](089-rewritten-step-is-mixed.md) | 1 | Saving a whole step again left it mixed after one kill |
 | [90](090-copied-large-array-is-lost.md) | 1 | `store[a] = store[b]` copied only a large array's head, so a rename lost it |
 | [91](091-reset-leaves-lost-data-whole.md) | 1 | After `--reset-lost`, `latest` named a step that was gone, and a ledger was complete with results missing |
+| [92](092-unfinished-steps-fill-the-store.md) | 2 | Steps that were not whole filled the store, and no restart could save again |
+| [93](093-monitor-makes-endless-restarts.md) | 2 | A guest that only polled `latest` made the writers restart each other for ever |
+| [94](094-unknown-claim-strands-task.md) | 2 | A claim that ended `Unknown` stranded its task |
+| [95](095-polled-barrier-never-opens.md) | 2 | A barrier that was polled with short timeouts never opened |
+| [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways |
+| [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
+| [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
 | [99](099-blocks-pile-up-in-holders.md) | 1 | Blocks that waited for a follower, or had lost a race, grew all holders of a range without bound |
 | [100](100-full-with-room-to-spare.md) | 1 | A put ended `Full` with one byte in the store |
 | [101](101-checksum-of-a-changing-buffer.md) | 1 | A buffer that changed during a put was stored with a wrong checksum |
 | [102](102-locked-pages-reused-while-lent.md) | 1 | Under `mlockall`, a page could be used again while a socket still read it |
 | [103](103-paused-follower-cuts-lease-short.md) | 1 | With leased reads, a follower's pause let the old primary serve stale values |
-| [118](118-misspelt-setting-ignored.md) | 1 | A misspelt `HOLDFAST_TOPOLOGY` or `HOLDFAST_RESTORE` was ignored in silence |
-| [120](120-settle-of-ensemble-call.md) | 1 | `settle` reported success for a `finish` or a checkpoint's `put` that had not happened |
-| [121](121-multiprocessing-threads.md) | 1 | In a child of `multiprocessing` the store closed while the rank's threads still worked |
-| [124](124-erase-prefix-count.md) | 1 | After a stall, `erase_prefix` counted keys that another rank had erased |
-| [125](125-cpp-finish-always-true.md) | 1 | In C++, `if (task.finish(...))` was true for every claim |
-| [126](126-fortran-polymorphic-array.md) | 1 | Fortran stored only the declared type's part of a `class(t)` array |
-| [127](127-implicit-close-hides-failure.md) | 1 | If Python's exit or the C++ destructor closed the store, a failed last snapshot still gave exit code 0 |
-| [130](130-python-exit-drops-handlers.md) | 1 | Python ranks that waited in the close at exit died of a signal that their program handled |
-| [131](131-own-sequence-of-masked-arrays.md) | 1 | A sequence class of the user's own still lost the masks of its arrays |
-| [133](133-fortran-array-from-intrinsic.md) | 1 | After `a = cshift(b, 1)`, Fortran's `put` stored other bytes |
-| [134](134-constexpr-char-array.md) | 1 | C++ took every `constexpr char` array for a string literal |
-| [135](135-global-store-hides-failure.md) | 1 | With a store in a C++ global, a failed last snapshot still gave exit code 0 |
-| [136](136-multiprocessing-exit-0.md) | 1 | A child of `multiprocessing` that called `sys.exit(0)` still closed the store under its threads |
-| [140](140-cleanup-makes-requeue-start-empty.md) | 1 | After an earlier job's snapshot was removed, a requeue ignored the job's own |
-| [141](141-damaged-snapshot-counts-as-kept.md) | 1 | Rotation kept a damaged snapshot, and deleted a whole one |
-| [143](143-failed-save-still-requeues.md) | 1 | An ensemble with no spare was requeued though its save had failed |
-| [144](144-full-disk-kills-launch.md) | 1 | A few seconds of a full disk under its output ended `launch`, and the store |
-| [145](145-lost-last-worker-is-success.md) | 1 | The job completed without the last worker, whose spare came too late |
-| [146](146-member-loses-colon-argument.md) | 1 | A member lost its arguments from a lone colon on |
-| [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
-| [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
-| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
-| [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
-| [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
-| [158](158-stage-gets-another-stores-data.md) | 1 | After a requeue, a script's second store started from the first one's snapshot |
-| [159](159-requeue-misses-programs-series.md) | 1 | A requeue missed the snapshots of a program that named its own series, or did not know its batch job |
-| [166](166-drain-delays-last-snapshot.md) | 1 | For 30 s after a drain, servers that were told to stop neither saved nor exited |
-| [167](167-drain-passes-node-that-holds-copies.md) | 1 | `drain` said that a node could be switched off, while a rank that had restarted on it held copies |
-| [169](169-restored-record-forgets-notes.md) | 1 | After the job's notes were deleted, `recover` brought an erased key back without its flag |
-| [172](172-slow-drain-of-last-rank.md) | 1 | A drain of the last working rank that took over 30 s still ended the job as a success |
-| [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
-| [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
-| [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
-| [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order |
-| [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
-| [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole |
-| [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives |
-| [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
-| [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed |
-| [198](198-broken-step-evicts-intact-one.md) | 1 | After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one |
-| [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
-| [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
-| [231](231-guest-wait-ends-early.md) | 1 | A guest's wait ended up to 80 ms before its timeout |
-| [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` |
-| [233](233-faulthandler-signal-at-exit.md) | 1 | A signal that `faulthandler` handled killed Python ranks in the close at exit |
-| [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
-| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
-| [261](261-stage-is-mistaken-after-requeue.md) | 1 | After a requeue, a `launch` resumed from another stage's snapshot, or missed its own |
-| [262](262-second-open-goes-back.md) | 1 | After a requeue, a program's second `open` went back to the old snapshot |
-| [263](263-job-resumes-from-private-store.md) | 1 | After a requeue, the job resumed from the snapshot of a rank's private store |
-| [264](264-inherited-restart-count.md) | 1 | A job that a requeued job had submitted started empty after its own requeue |
-| [266](266-savers-own-disk-hangs.md) | 1 | If the saver's own disk hung, no other rank took over |
-| [267](267-restart-in-last-save-gets-full.md) | 1 | A rank that was restarted during the last save got `Full` from a store with ample room |
-| [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
-| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost (a limit remains) |
-| [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
-| [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
-| [295](295-lopsided-job-has-worse-odds.md) | 1 | A lopsided job's default copies left odds of loss of up to 1 in 160 |
-| [320](320-closed-guest-hides-restart.md) | 1 | A model's guest that closed its store before its put hid a restart |
-| [322](322-old-life-resumes-after-reset.md) | 1 | After a reset, an old life could resume and replace the present one |
-| [380](380-barrier-left-out-restarted-rank.md) | 1 | A woken gatherer opened a barrier without a rank that was up |
-| [381](381-ledger-loop-ended-at-reset.md) | 1 | A guest's loop over a ledger ended at a reset, with tasks unfinished |
-| [382](382-guest-evicted-intact-step.md) | 1 | A put just after a reset erased the last intact checkpoint |
-| [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
-| [400](400-node-lost-after-close.md) | 1 | A job completed with 0, though a node was lost while its rank wrote its results |
-| [404](404-full-directory-hides-failure.md) | 1 | With `HOLDFAST_DIR` full as the ranks ended, a rank's exit code 7 became the job's 0 |
-| [407](407-stream-of-keys.md) | 1 | C++'s `get_many` over a stream of keys read the last key for all |
-| [410](410-drained-spare-not-replaced.md) | 1 | A drained spare's rank was not restarted, if its node's first rank had ended before the move |
-| [413](413-launch-takes-another-stage.md) | 1 | After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted |
-| [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
-| [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
-| [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
-| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled |
-| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended |
-| [424](424-simulated-steps-are-mixed.md) | 1 | A restarted rank that was slow to call `latest` completed the step of the old life |
-| [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
-| [440](440-second-look-drops-a-step.md) | 1 | All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled |
-| [441](441-rollback-that-reads-all-parts.md) | 1 | Survivors that went back and read all parts made a mixed step whole |
-| [443](443-survivors-complete-dead-ranks-step.md) | 1 | Survivors that shared out a killed rank's part made a step whole with its old part |
-| [444](444-retire-forgets-a-finish.md) | 1 | `progress` of a ledger that was retired beside its workers missed a finish |
-| [447](447-failed-put-skipped-in-next-life.md) | 1 | A put after `resume` could be skipped, as the repeat of one that had failed in the last life |
-| [449](449-ledger-header-of-another-size.md) | 1 | A ledger gave other tasks' results after a job of another size lost its header |
-| [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step |
-| [452](452-new-handle-mixes-first-step.md) | 1 | A restart in the first step mixed it, if one survivor kept its handle and another opened a new one |
-| [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
-| [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
-| [466](466-scratch-store-saves-in-jobs-series.md) | 1 | A scratch store of the job's size saved in the job's series, and the next job started from it |
-| [467](467-restarts-put-saves-off.md) | 1 | Restarts of rank 0 put the periodic saves off |
-| [471](471-drained-rank-respawns-on-its-node.md) | 1 | With `--respawn`, a drained rank was restarted on the drained node after it had moved |
-| [474](474-cut-off-node-ends-suspended-job.md) | 1 | A node that was cut off ended the whole job, unsaved, when Slurm suspended the others |
-| [475](475-stage-ahead-takes-snapshots.md) | 1 | A stage lost the snapshots of a run to one that had run ahead of it |
-| [492](492-ditto-mark-is-a-domain.md) | 1 | A ditto mark in a topology table was read as a failure domain |
-| [494](494-absent-rank-makes-restarts-start-empty.md) | 1 | A rank that the job had started without made its restarts start empty |
-| [550](550-daemon-thread-in-finalizer.md) | 1 | A Python daemon thread in a finalizer crashed its rank at a normal end |
-| [552](552-launch-kills-only-the-wrapper.md) | 1 | `launch` killed only the shell of a rank that a wrapper script had started |
-| [600](600-guests-scratch-store-saves-in-jobs-series.md) | 1 | A guest's scratch store saved in the job's series, and the next job started from it |
-| [602](602-upgrade-under-a-job.md) | 1 | Once the command's file was replaced, `launch` could neither save its job nor restart anything |
-| [621](621-submitted-job-inherits-requeues-snapshot.md) | 1 | A job that a requeued job's rank submitted started from the snapshot of before the requeue |
-| [622](622-repeated-open-after-failed-restore-is-empty.md) | 1 | After a requeue, an `open` that was repeated because its restore had failed got an empty store |
-| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
-| [625](625-next-job-overtakes-last-save.md) | 1 | A job that started while its predecessor wrote its last snapshot started without that, and buried it |
-| [626](626-private-store-loads-series-spelt-otherwise.md) | 1 | A private store started from the job's series if its path was spelt in two ways |
-| [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
-| [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
-| [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
-| [634](634-other-ditto-marks-are-domains.md) | 1 | `as above`, `do.`, `idem`, `TBA` and typeset ditto marks counted as a domain |
-| [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submitted, and that did not use `launch`, started from the snapshot of before the requeue |
-| [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` named one snapshot of the job's series |
-| [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs` |
-| [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
-| [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
-| [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
-| [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
-| [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded |
-| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
-| [683](683-array-write-denies-itself.md) | 1 | An array's erase or put ended `Full` or `Closed`, though it had taken effect |
-| [684](684-erase-prefix-tears-array.md) | 1 | An `erase_prefix` beside a large `put_array` left an acknowledged array `Lost` for good |
-| [686](686-rejected-writer-loses-array.md) | 1 | A large `put_array` succeeded and stored nothing, if its rank was taken for dead just before the commit |
-| [687](687-failed-put-drops-saved-part.md) | 1 | A second put of a part that ended `Full` had discarded the first, so the step never became whole |
-| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told |
-| [693](693-caretaker-voids-committed-upload.md) | 1 | A large `put_array` took effect twice, and undid a later `put_if` |
-| [694](694-overlapped-rollback-mixes-step.md) | 1 | Without `resume`, a part from before a rollback completed a step while its writer was putting it again |
-| [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
-| [702](702-finish-true-twice.md) | 1 | `finish` was true twice if two threads finished one claim |
-| [704](704-signal-loses-results.md) | 1 | A signal made Python's `Task.wait` hang, or lost results of a task, a queue, a scan or `finish` |
-| [705](705-fortran-refused-get-array-says-ok.md) | 1 | Fortran's `get_array` said OK and read nothing into an array that it should have refused |
-| [706](706-put-array-closed-but-stored.md) | 1 | A large `put_array` ended `Closed`, though it had replaced the array |
-| [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
-| [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
-| [740](740-nested-run-saves-in-jobs-series.md) | 1 | A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data |
-| [741](741-stop-hides-failed-last-save.md) | 1 | `serve --stop` exited with 0 though the job had closed without its last snapshot |
-| [743](743-early-failure-loads-other-stage.md) | 1 | With `--respawn`, a stage whose ranks failed once before `open` started from another stage's snapshot |
-| [744](744-upgraded-stage-loads-earlier-stage.md) | 1 | If a job was requeued across an upgrade from e3f1ec6, each later stage started from the first one's snapshot |
-| [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
-| [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
-| [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
-| [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
-| [763](763-guest-of-killed-job-makes-next-private.md) | 1 | A guest of a killed job opened the next job as a private store, which started empty and saved nothing |
-| [764](764-killed-first-task-hides-failures.md) | 1 | `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did |
-| [770](770-comment-after-word-splits-rack.md) | 1 | `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan` |
-| [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
-| [784](784-retire-ends-full-but-erases.md) | 1 | `retire` ended `Full`, though it had erased the results and ended all loops |
-| [800](800-put-array-undoes-later-array.md) | 1 | A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix` |
-| [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none |
-| [833](833-launch-ends-job-under-another.md) | 1 | Of two launches side by side, one requeued or cancelled the job under the other, which lost its data |
-| [834](834-requeue-skips-step-between-stages.md) | 1 | After a requeue, a stage that carried on from the series missed what an `srun` step had saved there |
-| [835](835-rerun-stage-buries-interrupted-one.md) | 1 | After a requeue, a stage lost its own snapshots if an earlier stage of the same series ran again |
-| [837](837-wrapper-hides-notes-from-requeue.md) | 1 | If a wrapper passed the ranks only the manual's variables, a requeued job started empty |
-| [839](839-next-turn-gets-last-turns-data.md) | 1 | After a requeue, a named stage in a loop began its next turn from its last turn's snapshot |
-| [841](841-mpi-scratch-store-saves-in-jobs-series.md) | 1 | With MPI and no directory, a second store saved in the job's series, and the next run started from it |
-| [842](842-stop-takes-cut-off-servers-for-workers.md) | 1 | `serve --stop` took servers that were cut off from the job for ranks that still work |
-| [845](845-waiting-job-cuts-in-between-stages.md) | 1 | A job that waited for another's series took it between two stages, and the next stage resumed from the wrong data |
-| [880](880-refused-lifes-look-is-miscounted.md) | 1 | Without `resume`, a start after a `Conflict` could mix a model's first step |
-| [881](881-prefix-ends-inside-the-mark.md) | 1 | `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model" |
-| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
-| [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
-| [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
-| [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
-| [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
-| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array (the compiler's own fault) |
-| [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked (never released) |
-| [1100](1100-view-of-some-fields.md) | 1 | `get_into` a view of some fields overwrote the others |
-| [1101](1101-ctypes-pointers-are-stored.md) | 1 | Python stored a ctypes array of pointers as addresses |
-| [1102](1102-head-as-result.md) | 1 | A task could be finished with the bare head of a large array |
-| [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
-| [1121](1121-retired-ledger-looks-unfinished.md) | 1 | A retired ledger's results looked unfinished, and the manual's example failed after a pause |
-| [1124](1124-spreadsheet-cells-are-misread.md) | 1 | A line break, `#` or apostrophe in a table's cell changed its hosts or domains |
-| [1140](1140-slow-sync-loses-snapshot.md) | 1 | On a disk that was slow but never stopped, a job closed without its last snapshot |
-| [1142](1142-restarting-saver.md) | 1 | While rank 0 kept restarting, the job saved nothing and logged no failure |
-| [1143](1143-thread-limit-loses-snapshot.md) | 1 | A rank at its limit of threads cost the job its last snapshot |
-| [1146](1146-savers-undo-each-other.md) | 1 | The saver and its deputy could end each other's save |
-| [1147](1147-cyclic-job-has-two-rank-numbers.md) | 1 | With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's |
-| [1150](1150-ranks-reread-scripts-input.md) | 1 | Ranks got the input that the batch script had already read |
-| [1201](1201-recover-succeeds-before-ranges-serve.md) | 1 | `recover` exited with 0 though ranges did not serve |
-| [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
-| [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
-| [1460](1460-lost-block-comes-back.md) | 1 | A coded block that had been called `Lost` could be read again later |
-| [1464](1464-filler-acknowledges-unsafe-block.md) | 1 | A primary that was still being filled acknowledged a coded put that had no fragment to spare |
-| [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
-| [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
-| [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
-| [1411](1411-launch-loads-srun-step.md) | 1 | A requeued launch started from the snapshot of an `srun` step |
-| [1412](1412-restart-loads-earlier-stage.md) | 1 | Restarted ranks with no job on record resumed from an earlier stage's snapshot |
-| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
-| [15](015-guest-never-reconnects.md) | 2 | After 1 s of rejected connections a guest never reconnected |
-| [16](016-mpi4py-exit.md) | 2 | With mpi4py, one rank's `sys.exit` deadlocked the job |
-| [17](017-signal-handler-behind-batch.md) | 2 | A Python signal handler's call waited behind the batch that it had interrupted |
-| [18](018-cancelled-thread.md) | 2 | `pthread_cancel` of a thread in `holdfast_wait` crashed the rank |
-| [19](019-ctrl-c-with-retry-for.md) | 2 | Ctrl-C did not end some calls with `retry_for`, and gave `SystemError` in `submit` |
-| [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
-| [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
-| [45](045-recover-among-the-dead.md) | 2 | `recover` could time out among dozens of silent nodes |
-| [46](046-restart-stuck-after-reject.md) | 2 | A restart during 2 s of rejected connections never joined, and said that the live job had ended |
-| [47](047-mpi-rerun-never-starts.md) | 2 | With MPI and `HOLDFAST_PORTS`, a rerun after a killed job never started |
-| [48](048-drain-never-returns.md) | 2 | `drain` never returned if another node had lost most of its ranks |
-| [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed (a limit remains) |
-| [69](069-foreign-directory-is-obeyed.md) | 2 | `launch` obeyed files in a directory that another user had made |
-| [70](070-dead-partial-blocks-saves.md) | 2 | After one kill in mid-save, every later save failed in the room that the runbook asks for |
-| [71](071-stuck-disk-stops-saves.md) | 2 | One rank's hung disk stopped all saves, with no log line |
-| [72](072-second-launch-hangs.md) | 2 | The second `launch` of a batch script never started |
-| [73](073-serve-does-not-stop.md) | 2 | `serve --stop` did not stop a rendezvous job, and SIGTERM to all but one hung |
-| [92](092-unfinished-steps-fill-the-store.md) | 2 | Steps that were not whole filled the store, and no restart could save again |
-| [93](093-monitor-makes-endless-restarts.md) | 2 | A guest that only polled `latest` made the writers restart each other for ever |
-| [94](094-unknown-claim-strands-task.md) | 2 | A claim that ended `Unknown` stranded its task |
-| [95](095-polled-barrier-never-opens.md) | 2 | A barrier that was polled with short timeouts never opened |
 | [104](104-idle-waits-storm.md) | 2 | Idle waits, well within their limit, took the whole job down |
 | [105](105-slow-puts-hold-up-repair.md) | 2 | Two slow puts held up an urgent repair for up to 55 s |
 | [106](106-two-gets-of-a-shared-block.md) | 2 | Two gets at once of a block that many ranks had read both failed, again and again |
@@ -325,312 +252,549 @@ Numbers are not consecutive. All testers were models.
 | [109](109-large-put-starts-from-nothing.md) | 2 | A large put started from nothing at each try, so a poor path never delivered it |
 | [110](110-repeated-call-starves.md) | 2 | A repeated call starved for over 30 s beside lossy nodes, and for over 4 s in an overloaded job |
 | [111](111-large-get-refused-at-rest.md) | 2 | A get of a large value from a healthy range was refused at rest |
+| [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
+| [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
+| [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
+| [118](118-misspelt-setting-ignored.md) | 1 | A misspelt `HOLDFAST_TOPOLOGY` or `HOLDFAST_RESTORE` was ignored in silence |
+| [120](120-settle-of-ensemble-call.md) | 1 | `settle` reported success for a `finish` or a checkpoint's `put` that had not happened |
+| [121](121-multiprocessing-threads.md) | 1 | In a child of `multiprocessing` the store closed while the rank's threads still worked |
 | [122](122-guest-of-cut-off-rank.md) | 2 | A guest stayed with a rank that was cut off from the job |
+| [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
+| [124](124-erase-prefix-count.md) | 1 | After a stall, `erase_prefix` counted keys that another rank had erased |
+| [125](125-cpp-finish-always-true.md) | 1 | In C++, `if (task.finish(...))` was true for every claim |
+| [126](126-fortran-polymorphic-array.md) | 1 | Fortran stored only the declared type's part of a `class(t)` array |
+| [127](127-implicit-close-hides-failure.md) | 1 | If Python's exit or the C++ destructor closed the store, a failed last snapshot still gave exit code 0 |
 | [128](128-error-exit-from-thread.md) | 2 | `exit(3)` from a worker thread made a static store close instead of leave |
 | [129](129-snapshot-queue.md) | 2 | On `open_snapshot`, one failing call failed its batch, and hung or crashed a queue |
+| [130](130-python-exit-drops-handlers.md) | 1 | Python ranks that waited in the close at exit died of a signal that their program handled |
+| [131](131-own-sequence-of-masked-arrays.md) | 1 | A sequence class of the user's own still lost the masks of its arrays |
 | [132](132-queue-refuses-in-calm-job.md) | 2 | The fix of bug 20 refused the puts of a program that submits for seconds and then collects |
+| [133](133-fortran-array-from-intrinsic.md) | 1 | After `a = cshift(b, 1)`, Fortran's `put` stored other bytes |
+| [134](134-constexpr-char-array.md) | 1 | C++ took every `constexpr char` array for a string literal |
+| [135](135-global-store-hides-failure.md) | 1 | With a store in a C++ global, a failed last snapshot still gave exit code 0 |
+| [136](136-multiprocessing-exit-0.md) | 1 | A child of `multiprocessing` that called `sys.exit(0)` still closed the store under its threads |
 | [137](137-cancel-of-short-waits.md) | 2 | `pthread_cancel` never ended a thread whose waits each lasted under 0.1 s |
 | [138](138-guest-of-cut-off-node.md) | 2 | If a cut-off node had several ranks, a guest could still stay with one of them |
 | [139](139-handler-drains-queue.md) | 2 | A Python signal handler that drained the queue whose submit it had interrupted hung |
+| [140](140-cleanup-makes-requeue-start-empty.md) | 1 | After an earlier job's snapshot was removed, a requeue ignored the job's own |
+| [141](141-damaged-snapshot-counts-as-kept.md) | 1 | Rotation kept a damaged snapshot, and deleted a whole one |
 | [142](142-staggered-deaths-never-resume.md) | 2 | If all ranks died within a second, and one restart rejoined before the last had died, the job did not resume |
+| [143](143-failed-save-still-requeues.md) | 1 | An ensemble with no spare was requeued though its save had failed |
+| [144](144-full-disk-kills-launch.md) | 1 | A few seconds of a full disk under its output ended `launch`, and the store |
+| [145](145-lost-last-worker-is-success.md) | 1 | The job completed without the last worker, whose spare came too late |
+| [146](146-member-loses-colon-argument.md) | 1 | A member lost its arguments from a lone colon on |
+| [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
 | [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
+| [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
+| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
+| [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
 | [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
+| [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
 | [154](154-survived-sigterm-ends-spares.md) | 2 | A SIGTERM that the ranks outlived ended the spares |
 | [155](155-unfinished-drain-never-uses-spare.md) | 2 | A drain that outlasted its command never moved its ranks to a spare |
 | [156](156-mpi-open-hangs-if-one-cannot-save.md) | 2 | With MPI, if one rank could not create `HOLDFAST_SNAPSHOT_DIR`, the others hung in `open` |
 | [157](157-full-disk-stops-requeue.md) | 2 | A requeued job could not start while its snapshots' disk was full |
+| [158](158-stage-gets-another-stores-data.md) | 1 | After a requeue, a script's second store started from the first one's snapshot |
+| [159](159-requeue-misses-programs-series.md) | 1 | A requeue missed the snapshots of a program that named its own series, or did not know its batch job |
 | [160](160-one-cut-link-stops-reseating.md) | 2 | One cut link between two seats kept the council from ever filling a seat |
 | [161](161-rank-0-cannot-rejoin-by-rendezvous.md) | 2 | With a rendezvous, rank 0 could not rejoin once all other ranks had restarted |
 | [162](162-cut-node-keeps-keys-down.md) | 2 | One node lost three links, the council suspended the healthy ends, and keys stayed unavailable |
+| [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
+| [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
+| [165](165-random-loss-passes-for-a-cut.md) | 3 | A node that lost packets at random was now and then suspended as cut off |
+| [166](166-drain-delays-last-snapshot.md) | 1 | For 30 s after a drain, servers that were told to stop neither saved nor exited |
+| [167](167-drain-passes-node-that-holds-copies.md) | 1 | `drain` said that a node could be switched off, while a rank that had restarted on it held copies |
 | [168](168-drained-process-blocks-close.md) | 2 | A drained process that ran on kept a job without a council from closing |
+| [169](169-restored-record-forgets-notes.md) | 1 | After the job's notes were deleted, `recover` brought an erased key back without its flag |
 | [170](170-full-directory-keeps-range-down.md) | 2 | With the directory full, a range that had no room for a copy could be neither read nor erased |
 | [171](171-guest-sticks-to-drained-process.md) | 2 | After a rolling drain, a guest stayed with a drained process and got `Unavailable` |
+| [172](172-slow-drain-of-last-rank.md) | 1 | A drain of the last working rank that took over 30 s still ended the job as a success |
 | [173](173-interrupted-drain-ends-rank.md) | 2 | After `drain --timeout` ran out, the drained rank ended `Closed` and was never restarted |
+| [180](180-large-put-lost-to-conditional-write.md) | 1 | An acknowledged large array was lost to a write that was conditional on the version before it |
+| [181](181-barrier-threads-mark-next-rank.md) | 1 | More than 8 threads of a rank in one barrier marked the next rank as arrived |
 | [182](182-suspended-rank-never-ends-put.md) | 2 | A suspended rank's `put_array` of over 10 s began again for ever |
 | [183](183-barrier-never-opens-after-reset.md) | 2 | After `--reset-lost`, a barrier that ranks were waiting in never opened |
+| [184](184-reset-lets-old-writer-back.md) | 3 | After `--reset-lost`, a replaced checkpoint writer's puts were accepted |
+| [185](185-latest-fails-in-full-store.md) | 3 | In a full store a guest's `latest` ended `Full` |
+| [186](186-progress-forgets-late-finishes.md) | 3 | `progress` forgot tasks that were finished during `retire` |
 | [187](187-get-array-starves.md) | 2 | `get_array` neither returned nor failed while the array kept being replaced |
+| [188](188-threads-get-false-conflict.md) | 1 | Threads that put a handle's first parts together got `Conflict` for a restart that never happened |
+| [189](189-first-step-in-another-order.md) | 1 | A restart of guests in a model's first step can mix that step, if it puts its parts in another order |
+| [190](190-second-put-of-a-part-is-lost.md) | 1 | A part that was put again before its step was whole was acknowledged, and `get` gave the older value |
+| [191](191-rollback-with-halo-mixes.md) | 1 | Survivors that went back through their old handles made a mixed step whole |
+| [192](192-calm-ranks-mix-two-lives.md) | 1 | Ranks that took a member over while no rank was down mixed two lives |
+| [193](193-third-look-mixes.md) | 1 | A successor that called `latest` three times was invisible, and a step was mixed |
 | [194](194-read-back-restarts-model.md) | 2 | A writer that called `latest` gave the others `Conflict` |
 | [195](195-one-shot-monitor-voids-first-step.md) | 2 | A monitor that was a new process at each poll kept a model from ever saving |
 | [196](196-guests-that-only-look.md) | 2 | A model in which all call `latest` and only some put can never save a step |
+| [197](197-two-restarts-mix.md) | 1 | After two restarts in a row, with survivors that kept their handles, a step was mixed |
+| [198](198-broken-step-evicts-intact-one.md) | 1 | After `--reset-lost`, a put completed a step that had lost a part, which erased the only intact one |
+| [199](199-abandoned-life-refuses-the-next.md) | 3 | A life that resumed from an outdated step, and died in its first, cost the next life a `Conflict` |
+| [200](200-one-put-wakes-too-many-waits.md) | 3 | One put that woke thousands of waits overflowed a link, and the waits failed |
 | [201](201-slow-readers-pin-old-values.md) | 2 | Each slow reader of a key that kept changing held another old value in its primary's memory |
+| [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
+| [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
 | [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
+| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
 | [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
 | [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
+| [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
+| [220](220-plan-ignores-uneven-blocks.md) | 3 | `plan`'s memory setting was too small for blocks, so planned puts ended `Full` with no fault |
 | [221](221-plan-leaves-no-room-after-loss.md) | 2 | `plan`'s memory setting left no room for the loss of a domain |
+| [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
+| [223](223-status-watch-fails-at-end.md) | 3 | `status --watch` exited with 1 when a healthy job ended |
+| [225](225-nested-subcommand-words.md) | 3 | `holdfast sim overload --load .5` was refused |
+| [231](231-guest-wait-ends-early.md) | 1 | A guest's wait ended up to 80 ms before its timeout |
+| [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` |
+| [233](233-faulthandler-signal-at-exit.md) | 1 | A signal that `faulthandler` handled killed Python ranks in the close at exit |
 | [234](234-rank-closes-under-its-children.md) | 2 | A rank that `multiprocessing` started closed the job under its own child processes |
 | [235](235-parent-waits-for-child-ranks.md) | 2 | A Python rank hung at exit if its child processes were ranks too |
 | [236](236-cancel-in-loop-of-barriers.md) | 2 | `pthread_cancel` never ended a thread whose barriers each lasted under 0.1 s |
+| [237](237-dropped-python-guests.md) | 3 | Python guests that were dropped without `close` were never freed |
+| [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
 | [239](239-handler-in-ensemble-call.md) | 2 | A Python signal handler hung in a call on the handle whose call it had interrupted |
+| [240](240-unknown-without-ticket.md) | 3 | A write that its caller gave up ended `Unknown` with no ticket |
+| [261](261-stage-is-mistaken-after-requeue.md) | 1 | After a requeue, a `launch` resumed from another stage's snapshot, or missed its own |
+| [262](262-second-open-goes-back.md) | 1 | After a requeue, a program's second `open` went back to the old snapshot |
+| [263](263-job-resumes-from-private-store.md) | 1 | After a requeue, the job resumed from the snapshot of a rank's private store |
+| [264](264-inherited-restart-count.md) | 1 | A job that a requeued job had submitted started empty after its own requeue |
 | [265](265-lost-node-blocks-resume.md) | 2 | If all ranks died over a lost node, `launch` never used its spare, and could not resume |
+| [266](266-savers-own-disk-hangs.md) | 1 | If the saver's own disk hung, no other rank took over |
+| [267](267-restart-in-last-save-gets-full.md) | 1 | A rank that was restarted during the last save got `Full` from a store with ample room |
+| [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
+| [269](269-drained-close-succeeds-unsaved.md) | 3 | `close` succeeded on a rank that was drained in it, with no last snapshot |
 | [270](270-foreign-abstract-socket-is-trusted.md) | 2 | `launch` trusted abstract sockets of any user |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
+| [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
 | [291](291-empty-word-names-rank-0.md) | 2 | `recover --dead-ranks ""` declared rank 0 dead |
+| [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
 | [293](293-unfinished-drain-beside-crashed-rank.md) | 2 | A drain that outlasted its command never moved a node's ranks, if one of them had crashed |
+| [295](295-lopsided-job-has-worse-odds.md) | 1 | A lopsided job's default copies left odds of loss of up to 1 in 160 |
+| [296](296-drain-leaves-write-unknown.md) | 3 | A drain ended its rank's writes `Unknown`, in a healthy job |
+| [320](320-closed-guest-hides-restart.md) | 1 | A model's guest that closed its store before its put hid a restart |
 | [321](321-polling-writer-taken-for-restart.md) | 2 | A writer that called `latest` and then put a step again, or an earlier one, was taken for a restart |
+| [322](322-old-life-resumes-after-reset.md) | 1 | After a reset, an old life could resume and replace the present one |
 | [323](323-polling-guests-taken-for-dead.md) | 2 | Guests that poll got `Conflict` if one had exited, or its gateway had failed |
 | [350](350-chain-hides-a-cut-from-blocks.md) | 2 | With one link cut that a range's chain does not use, its large puts failed for good |
 | [351](351-slow-reader-fails-other-readers.md) | 2 | One reader on a slow link made other ranks' gets of the same block fail |
 | [352](352-room-that-never-comes.md) | 2 | In a full store, writes waited for good for room that was never freed |
-| [354](354-large-packets-dropped-between-two.md) | 2 | If large packets were dropped between two nodes only, their ranges' large puts failed for good |
-| [401](401-warning-to-script-ends-job.md) | 2 | A warning SIGTERM to the batch script ended the job unsaved |
-| [405](405-second-launch-after-lost-node.md) | 2 | After a node was lost in a script's first `launch`, its second never started |
-| [408](408-python-refusal-strands-mpi-ranks.md) | 2 | With mpi4py, an option that Python refused on one rank left the others in `open` |
-| [411](411-second-launch-waits-for-dead-spare.md) | 2 | After an idle spare had died, a script's next `launch` stood still for 300 s |
-| [442](442-polling-model-never-saves.md) | 2 | After one kill, a model whose writer called `latest` could never save again |
-| [446](446-member-loses-its-counter.md) | 2 | `member.f90` could not start again once its count of lives was lost |
-| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size (a limit remains) |
-| [462](462-dead-store-without-spare.md) | 2 | A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued |
-| [468](468-warning-during-start-ends-launch.md) | 2 | A warning SIGTERM ended `launch` while it started its step |
-| [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
-| [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
-| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
-| [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
-| [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacked a node and a spare was not requeued if its ranks all died, one a moment early |
-| [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes did not serve again if a node was cut off and its spare was then lost |
-| [490](490-full-queue-repeats-pieces.md) | 2 | A full queue of small messages filled the bulk link with copies of the same pieces |
-| [493](493-store-closes-before-drained-ranks-spare.md) | 2 | After a drain, the store closed before a slow spare had opened it |
-| [495](495-second-fault-in-open.md) | 2 | A second death during `open` hung the start, and a cut that ended there failed it |
-| [520](520-slow-or-lossy-path-between-holders.md) | 2 | If only the path between two holders was slow or lossy, their ranges' large puts failed for good |
-| [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
-| [601](601-one-stop-ends-two-jobs.md) | 2 | One `serve --stop` also stopped the script's next job |
-| [603](603-slow-path-stalls-ranges.md) | 2 | A slow path between two holders stopped their ranges' small calls, again and again |
-| [620](620-ranks-miss-signals-under-cgroups.md) | 2 | Where Slurm tracks processes by cgroups, the ranks of `launch` got none of its signals |
-| [623](623-early-leaver-blocks-resume.md) | 2 | A job did not resume from its snapshot if one of its ranks had ended before the others died |
-| [629](629-full-store-of-blocks-does-not-restore.md) | 2 | The snapshot of a full store of large values did not restore with the same settings |
-| [641](641-restart-gets-no-notice.md) | 2 | A restart that was cut off just after its `open` never heard of the job's end |
-| [644](644-notice-is-not-passed-on.md) | 2 | A rank whose two senders were cut off too never heard of the job's end |
-| [685](685-suspended-rank-hangs-in-barrier.md) | 2 | A suspended rank never passed a barrier once all others had called `close` |
-| [690](690-survivor-of-polling-writer-is-refused.md) | 2 | A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put |
-| [692](692-handler-finish-deadlocks.md) | 2 | A signal handler's `finish` hung its process for good, if another thread was finishing a task |
-| [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
-| [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
-| [703](703-handler-close-hangs-in-retire.md) | 2 | A Python signal handler's `close` hung if it had interrupted `retire` |
-| [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
-| [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
-| [745](745-lost-half-with-all-deaths-never-resumes.md) | 2 | After the loss of half the nodes and the death of the other ranks, `launch` moved ranks to spares, but the job never resumed |
-| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
-| [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
-| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
-| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
-| [769](769-early-leaver-on-lost-node-blocks-resume.md) | 2 | A job did not resume from its snapshot if a rank had ended early and its node was then lost |
-| [772](772-killed-task-blocks-resume.md) | 2 | After a task of `launch` was killed, a job whose ranks all died never resumed |
-| [776](776-array-task-is-never-cancelled.md) | 2 | A task of a job array that had lost its batch node held its nodes after its ranks had ended |
-| [777](777-drained-node-restarts-moved-rank.md) | 2 | When a store resumed, a drained node started a rank that had moved to a spare, and the job never ended |
-| [781](781-claim-repeated-on-new-handle.md) | 2 | A claim that ended `Unknown` stranded its task if it was repeated through a new handle |
-| [801](801-erase-prefix-starves-put-array.md) | 2 | A large `put_array` never ended while another process kept erasing its prefix |
-| [802](802-second-puts-starve-each-other.md) | 2 | A second put of a large part never ended while another writer kept putting its own part again |
-| [803](803-item-of-replaced-array.md) | 2 | Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read |
-| [805](805-killed-guests-first-array-stays.md) | 2 | A killed guest's first large array outlasted its cures, and could keep the store `Full` for good |
-| [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing |
-| [821](821-slow-uplinks-keep-node-out.md) | 2 | Where all domains' uplinks were equally slow, a mended node never returned from suspension |
-| [832](832-large-input-harms-members.md) | 2 | With `--members`, an input of some megabytes killed or hung healthy members |
-| [900](900-two-early-leavers-block-resume.md) | 2 | A job did not resume if ranks had ended early on two nodes, and one of those was lost |
-| [902](902-ensembles-kill-each-others-members.md) | 2 | Of two ensembles side by side, a member that restarted killed the other's of that number |
-| [904](904-slow-link-between-two-domains-keeps-node-out.md) | 2 | With two domains and a slow link between them, a mended node did not return from suspension |
-| [905](905-drain-succeeds-into-outage.md) | 2 | `drain` succeeded though a node had fallen silent meanwhile, and no range served |
-| [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain stopped ranges that the drained nodes could have kept serving |
-| [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
-| [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
-| [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
-| [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
-| [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
-| [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused (never released) |
-| [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds (never released) |
-| [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
-| [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
-| [1290](1290-lossy-machine-found-late.md) | 3 | A machine that keeps dropping packets is often found late |
-| [1520](1520-lossy-nodes-stay-on-crowded-cores.md) | 2 | On crowded cores, nodes that lost 30% of their packets stayed in |
-| [1521](1521-healthy-node-blamed-for-the-network.md) | 3 | A healthy node was suspended for a fault of the whole network |
-| [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
-| [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
-| [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |
-| [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
-| [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
-| [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
-| [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
-| [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
-| [1465](1465-restarts-wait-for-a-filler.md) | 2 | Restarts in a coded job waited for `recover`, though no key was lost |
-| [1740](1740-no-witness-among-the-ranks-that-are-up.md) | 2 | A small job stayed down after two crashes, as its other survivors were suspended |
-| [1742](1742-recovery-revives-an-ended-job.md) | 2 | A recovery revived a job that had already ended on some ranks |
-| [1462](1462-full-keepers-stay-unsafe.md) | 2 | A full store that lost a domain stayed unsafe after the domain was back |
-| [20](020-queue-result-late.md) | 3 | A queue's result came up to 2.8 s after its submit |
-| [21](021-retry-for-ignored.md) | 3 | `retry_for` was ignored behind an uncollected error, and beyond 131,072 pending calls |
-| [23](023-guest-get-after-pause.md) | 3 | A guest that was paused in a large get gave up, with most of `retry_for` left |
-| [24](024-erase-prefix-patience.md) | 3 | `erase_prefix` ended with an error at one failover after a long scan with no match |
-| [25](025-close-on-frozen-directory.md) | 3 | With `HOLDFAST_DIR` on a frozen file system, `close` outlasted its timeout |
-| [50](050-drain-expels-ranks-from-spares.md) | 3 | `drain` expelled the drained ranks' restarts from their spares |
-| [51](051-drained-paused-node-comes-back.md) | 3 | A paused node was reported as drained, and then came back with copies |
-| [52](052-drained-rank-is-never-closed.md) | 3 | A drained program's calls did not end `Closed` |
-| [74](074-large-job-has-no-fallback.md) | 3 | Beyond 256 ranks a broken newest snapshot failed `open`, with no fall-back to a whole one |
-| [75](075-restart-needs-snapshot-files.md) | 3 | A rank could not rejoin once the snapshot's files were gone |
-| [76](076-one-death-fails-restore.md) | 3 | One death failed a restore that was slow, or of a full store |
-| [77](077-good-last-save-fails-close.md) | 3 | A last snapshot that was saved was reported as missing, and failed the job |
-| [78](078-controller-outage-gives-member-up.md) | 3 | A member was given up if its node was lost while the Slurm controller was down |
-| [96](096-chunks-never-freed.md) | 3 | The chunks of large arrays were left for good in five ways |
-| [97](097-many-claims-never-expire.md) | 3 | Leases never ended when one process watched over 65,536 claims |
-| [98](098-retire-fails-in-full-store.md) | 3 | `retire` failed in a full store, and freed nothing |
-| [112](112-slow-writer-holds-the-window.md) | 3 | One slow writer made other ranks' blocks to the same primary fail |
-| [113](113-wait-unavailable-in-a-calm-job.md) | 3 | A wait ended `Unavailable` in a calm job |
-| [117](117-loss-passes-for-a-cut.md) | 3 | Heavy packet loss sometimes passes for a cut, and many cuts can take seconds to settle |
-| [123](123-attach-on-earlier-record.md) | 3 | `attach` waited on a silent earlier run, though the requeued job came up meanwhile |
-| [163](163-two-cut-links-stall-keys.md) | 3 | Two cut links at one node stalled keys for 7 to over 30 s |
-| [164](164-starts-over-job-of-other-version.md) | 3 | A job started over a running one of an older version, whose record it took for damaged |
-| [165](165-random-loss-passes-for-a-cut.md) | 3 | A node that lost packets at random was now and then suspended as cut off |
-| [184](184-reset-lets-old-writer-back.md) | 3 | After `--reset-lost`, a replaced checkpoint writer's puts were accepted |
-| [185](185-latest-fails-in-full-store.md) | 3 | In a full store a guest's `latest` ended `Full` |
-| [186](186-progress-forgets-late-finishes.md) | 3 | `progress` forgot tasks that were finished during `retire` |
-| [199](199-abandoned-life-refuses-the-next.md) | 3 | A life that resumed from an outdated step, and died in its first, cost the next life a `Conflict` |
-| [200](200-one-put-wakes-too-many-waits.md) | 3 | One put that woke thousands of waits overflowed a link, and the waits failed |
-| [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
-| [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
-| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
-| [220](220-plan-ignores-uneven-blocks.md) | 3 | `plan`'s memory setting was too small for blocks, so planned puts ended `Full` with no fault |
-| [223](223-status-watch-fails-at-end.md) | 3 | `status --watch` exited with 1 when a healthy job ended |
-| [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
-| [225](225-nested-subcommand-words.md) | 3 | `holdfast sim overload --load .5` was refused |
-| [237](237-dropped-python-guests.md) | 3 | Python guests that were dropped without `close` were never freed |
-| [240](240-unknown-without-ticket.md) | 3 | A write that its caller gave up ended `Unknown` with no ticket |
-| [269](269-drained-close-succeeds-unsaved.md) | 3 | `close` succeeded on a rank that was drained in it, with no last snapshot |
-| [296](296-drain-leaves-write-unknown.md) | 3 | A drain ended its rank's writes `Unknown`, in a healthy job |
 | [353](353-two-ranks-pull-from-each-other.md) | 3 | Two ranks pulled one block from each other for ever |
+| [354](354-large-packets-dropped-between-two.md) | 2 | If large packets were dropped between two nodes only, their ranges' large puts failed for good |
 | [355](355-rejected-link-flaps.md) | 3 | A node that was suspended for a link that rejects connections kept returning across it |
 | [356](356-freeing-a-table-silences-a-rank.md) | 3 | A rank that dropped a large range was suspended for silence |
 | [357](357-half-cut-rank-fails-own-calls.md) | 3 | A rank that reached only one or two nodes failed some of its own calls |
 | [358](358-node-that-loses-what-it-sends-stays.md) | 3 | A node that lost the packets that it sent was not suspended for that |
+| [380](380-barrier-left-out-restarted-rank.md) | 1 | A woken gatherer opened a barrier without a rank that was up |
+| [381](381-ledger-loop-ended-at-reset.md) | 1 | A guest's loop over a ledger ended at a reset, with tasks unfinished |
+| [382](382-guest-evicted-intact-step.md) | 1 | A put just after a reset erased the last intact checkpoint |
+| [400](400-node-lost-after-close.md) | 1 | A job completed with 0, though a node was lost while its rank wrote its results |
+| [401](401-warning-to-script-ends-job.md) | 2 | A warning SIGTERM to the batch script ended the job unsaved |
 | [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
 | [403](403-earlier-record-stops-respawn.md) | 3 | `--respawn` restarted no rank that failed before `open`, if the directory had had a job |
+| [404](404-full-directory-hides-failure.md) | 1 | With `HOLDFAST_DIR` full as the ranks ended, a rank's exit code 7 became the job's 0 |
+| [405](405-second-launch-after-lost-node.md) | 2 | After a node was lost in a script's first `launch`, its second never started |
 | [406](406-drained-server-not-restarted.md) | 3 | Under `launch`, a drained `holdfast serve` was not restarted on the spare |
+| [407](407-stream-of-keys.md) | 1 | C++'s `get_many` over a stream of keys read the last key for all |
+| [408](408-python-refusal-strands-mpi-ranks.md) | 2 | With mpi4py, an option that Python refused on one rank left the others in `open` |
 | [409](409-short-wait-in-queue-is-late.md) | 3 | A queue handed over the result of a wait of 1.5 s after 2.9 s |
+| [410](410-drained-spare-not-replaced.md) | 1 | A drained spare's rank was not restarted, if its node's first rank had ended before the move |
+| [411](411-second-launch-waits-for-dead-spare.md) | 2 | After an idle spare had died, a script's next `launch` stood still for 300 s |
 | [412](412-interrupted-launch-leaves-ranks.md) | 3 | SIGINT ended `launch` but not its ranks, so the script's next `launch` was refused |
+| [413](413-launch-takes-another-stage.md) | 1 | After a requeue, a new `launch` loaded the snapshot of another stage that had failed or was interrupted |
+| [414](414-requeue-resumes-from-second-store.md) | 1 | After a requeue, the job resumed from a scratch store that all its ranks had opened elsewhere |
+| [415](415-second-open-without-series.md) | 1 | With default settings, a second `open` after a requeue still went back to the old snapshot |
+| [416](416-private-store-keeps-jobs-restore.md) | 1 | A private store in Python started from the job's series, or failed to open |
+| [420](420-standby-mixes-step.md) | 1 | Without `resume`, a survivor completed a hung writer's step if the successor was a standby that had polled |
+| [421](421-ended-writer-mixes-first-step.md) | 1 | Without `resume`, a first step that is put in another order mixes though the old writer has ended |
 | [423](423-resume-ends-full.md) | 3 | In a full store, `resume` ended `Full` after a life that had saved nothing |
+| [424](424-simulated-steps-are-mixed.md) | 1 | A restarted rank that was slow to call `latest` completed the step of the old life |
 | [426](426-returned-node-accuses-the-healthy.md) | 3 | A node that had lost packets got healthy ones suspended when it returned |
+| [427](427-parting-rank-counts-as-finished.md) | 1 | Draining the last rank at work closed the job at once, if that rank was writing |
 | [428](428-simulated-get-is-not-answered.md) | 3 | In one simulated seed of 74,250, a get from a healthy range was never answered |
+| [440](440-second-look-drops-a-step.md) | 1 | All puts of a first step succeeded and it was not saved, if one writer called `latest` twice and another polled |
+| [441](441-rollback-that-reads-all-parts.md) | 1 | Survivors that went back and read all parts made a mixed step whole |
+| [442](442-polling-model-never-saves.md) | 2 | After one kill, a model whose writer called `latest` could never save again |
+| [443](443-survivors-complete-dead-ranks-step.md) | 1 | Survivors that shared out a killed rank's part made a step whole with its old part |
+| [444](444-retire-forgets-a-finish.md) | 1 | `progress` of a ledger that was retired beside its workers missed a finish |
 | [445](445-killed-guests-part-fills-store.md) | 3 | The chunks of a part that a killed guest was putting kept its restarts from saving |
+| [446](446-member-loses-its-counter.md) | 2 | `member.f90` could not start again once its count of lives was lost |
+| [447](447-failed-put-skipped-in-next-life.md) | 1 | A put after `resume` could be skipped, as the repeat of one that had failed in the last life |
 | [448](448-late-part-is-never-freed.md) | 3 | A part that a replaced writer stored just before it died was never freed |
+| [449](449-ledger-header-of-another-size.md) | 1 | A ledger gave other tasks' results after a job of another size lost its header |
 | [450](450-many-writers-overload-the-record.md) | 3 | A step of 4,096 writers took three times as long as in e3f1ec6, and some puts failed |
+| [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step |
+| [452](452-new-handle-mixes-first-step.md) | 1 | A restart in the first step mixed it, if one survivor kept its handle and another opened a new one |
 | [453](453-drained-rank-costs-a-step.md) | 3 | After a drain, one writer's call of `latest` cost the step that the drained rank had put |
+| [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
+| [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
+| [462](462-dead-store-without-spare.md) | 2 | A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued |
 | [463](463-nohup-does-not-protect.md) | 3 | Under `nohup`, a hang-up still ended `run` and `serve` |
 | [464](464-stop-during-start.md) | 3 | `serve --stop` exited with 0 and stopped nothing while the servers gathered |
 | [465](465-status-hides-full-disk.md) | 3 | `status` exited with 0 though it could not write its report |
+| [466](466-scratch-store-saves-in-jobs-series.md) | 1 | A scratch store of the job's size saved in the job's series, and the next job started from it |
+| [467](467-restarts-put-saves-off.md) | 1 | Restarts of rank 0 put the periodic saves off |
+| [468](468-warning-during-start-ends-launch.md) | 2 | A warning SIGTERM ended `launch` while it started its step |
+| [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
+| [471](471-drained-rank-respawns-on-its-node.md) | 1 | With `--respawn`, a drained rank was restarted on the drained node after it had moved |
+| [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
+| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
+| [474](474-cut-off-node-ends-suspended-job.md) | 1 | A node that was cut off ended the whole job, unsaved, when Slurm suspended the others |
+| [475](475-stage-ahead-takes-snapshots.md) | 1 | A stage lost the snapshots of a run to one that had run ahead of it |
+| [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
+| [477](477-staggered-deaths-without-spare.md) | 2 | A job that lacked a node and a spare was not requeued if its ranks all died, one a moment early |
+| [478](478-returning-node-is-ended-though-needed.md) | 2 | A job of three nodes did not serve again if a node was cut off and its spare was then lost |
 | [479](479-warning-ends-starting-tasks.md) | 3 | A warning SIGTERM to the job's steps failed a `launch` whose tasks were just starting |
+| [490](490-full-queue-repeats-pieces.md) | 2 | A full queue of small messages filled the bulk link with copies of the same pieces |
 | [491](491-recover-asks-for-declared-dead.md) | 3 | With two seats left, `recover` demanded an answer from a node that was already declared dead |
+| [492](492-ditto-mark-is-a-domain.md) | 1 | A ditto mark in a topology table was read as a failure domain |
+| [493](493-store-closes-before-drained-ranks-spare.md) | 2 | After a drain, the store closed before a slow spare had opened it |
+| [494](494-absent-rank-makes-restarts-start-empty.md) | 1 | A rank that the job had started without made its restarts start empty |
+| [495](495-second-fault-in-open.md) | 2 | A second death during `open` hung the start, and a cut that ended there failed it |
+| [520](520-slow-or-lossy-path-between-holders.md) | 2 | If only the path between two holders was slow or lossy, their ranges' large puts failed for good |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few |
 | [522](522-large-cut-to-caller.md) | 3 | If large packets were dropped between a caller and a primary that share no range, half its blocks failed |
+| [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
 | [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes woke seconds late |
+| [550](550-daemon-thread-in-finalizer.md) | 1 | A Python daemon thread in a finalizer crashed its rank at a normal end |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
+| [552](552-launch-kills-only-the-wrapper.md) | 1 | `launch` killed only the shell of a rank that a wrapper script had started |
+| [600](600-guests-scratch-store-saves-in-jobs-series.md) | 1 | A guest's scratch store saved in the job's series, and the next job started from it |
+| [601](601-one-stop-ends-two-jobs.md) | 2 | One `serve --stop` also stopped the script's next job |
+| [602](602-upgrade-under-a-job.md) | 1 | Once the command's file was replaced, `launch` could neither save its job nor restart anything |
+| [603](603-slow-path-stalls-ranges.md) | 2 | A slow path between two holders stopped their ranges' small calls, again and again |
 | [604](604-lookup-and-recover-too-careful.md) | 3 | A lookup left out a close rank, and `recover` counted as dead a rank that it heard from |
 | [605](605-launch-by-srun-hides-the-mistake.md) | 3 | `srun holdfast launch` sometimes failed without naming the mistake |
 | [606](606-way-out-signal-in-mid-step.md) | 3 | `users.way_out` failed now and then, as its signal could come in the midst of a step |
+| [620](620-ranks-miss-signals-under-cgroups.md) | 2 | Where Slurm tracks processes by cgroups, the ranks of `launch` got none of its signals |
+| [621](621-submitted-job-inherits-requeues-snapshot.md) | 1 | A job that a requeued job's rank submitted started from the snapshot of before the requeue |
+| [622](622-repeated-open-after-failed-restore-is-empty.md) | 1 | After a requeue, an `open` that was repeated because its restore had failed got an empty store |
+| [623](623-early-leaver-blocks-resume.md) | 2 | A job did not resume from its snapshot if one of its ranks had ended before the others died |
+| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
+| [625](625-next-job-overtakes-last-save.md) | 1 | A job that started while its predecessor wrote its last snapshot started without that, and buried it |
+| [626](626-private-store-loads-series-spelt-otherwise.md) | 1 | A private store started from the job's series if its path was spelt in two ways |
+| [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
+| [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
+| [629](629-full-store-of-blocks-does-not-restore.md) | 2 | The snapshot of a full store of large values did not restore with the same settings |
 | [630](630-no-respawn-after-warning.md) | 3 | For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank |
+| [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
 | [632](632-overtaken-snapshot-command-fails.md) | 3 | A `holdfast snapshot` that two periodic saves overtook failed, and blamed its path |
 | [633](633-stop-misses-job-after-killed-one.md) | 3 | If a directory's last job had been killed, `serve --stop` did not stop the one that was gathering |
+| [634](634-other-ditto-marks-are-domains.md) | 1 | `as above`, `do.`, `idem`, `TBA` and typeset ditto marks counted as a domain |
+| [635](635-resubmitted-srun-job-inherits-resume.md) | 1 | A job that a requeued job's rank submitted, and that did not use `launch`, started from the snapshot of before the requeue |
+| [636](636-private-store-loads-named-snapshot-of-series.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` named one snapshot of the job's series |
+| [637](637-rotation-removes-target-of-linked-files.md) | 1 | Rotation removed a snapshot whose files a kept one linked to, as after `cp -rs` |
+| [638](638-comment-without-blank-splits-chassis.md) | 1 | In a topology table, a comment with no blank before its `#` and a digit after it, as in `c1#2024 new fan`, makes a domain of its own |
 | [639](639-other-warning-kills-task-before-it-runs.md) | 3 | A warning signal other than SIGTERM, SIGUSR1 or SIGUSR2 that killed a task of `launch` as it started held the job up for five minutes |
+| [640](640-stale-notice-ends-recovered-job.md) | 1 | A notice from ranks that `recover` had declared dead let a later short cut end the job |
+| [641](641-restart-gets-no-notice.md) | 2 | A restart that was cut off just after its `open` never heard of the job's end |
 | [642](642-two-cuts-fail-start.md) | 3 | Two cuts of different nodes during `open` fail the start |
+| [643](643-one-domain-in-two-spellings.md) | 1 | A table's `1` and `1.0`, or `Süd` and `SÜD`, counted as two domains |
+| [644](644-notice-is-not-passed-on.md) | 2 | A rank whose two senders were cut off too never heard of the job's end |
 | [645](645-broken-link-blames-healthy-rank.md) | 3 | A large start with one blocked link failed only at its timeout, and named a healthy rank |
 | [646](646-numbered-racks-refused.md) | 3 | Tables with names like `Row 1 Rack #2`, or a rack `DO`, were refused |
-| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [660](660-ticket-of-another-job.md) | 3 | `settle` took another job's ticket for one of its own |
 | [661](661-retry-for-ends-early.md) | 3 | A call with `retry_for` ended early on a rank that had been paused |
 | [662](662-cut-to-busy-caller.md) | 3 | Across a bad link to a primary that shares no range with it, a busy caller's small calls kept failing |
+| [680](680-last-step-dropped-in-silence.md) | 1 | Without `resume`, all puts of a last step succeeded and it was not saved |
+| [681](681-late-starter-drops-a-step.md) | 1 | Without `resume` or a barrier, a late starter discarded its fellows' parts and succeeded |
+| [682](682-writers-that-read-back-drop-a-step.md) | 1 | Without `resume`, a last step is dropped with no error if two writers call `latest` and read their own parts while it is unfinished |
+| [683](683-array-write-denies-itself.md) | 1 | An array's erase or put ended `Full` or `Closed`, though it had taken effect |
+| [684](684-erase-prefix-tears-array.md) | 1 | An `erase_prefix` beside a large `put_array` left an acknowledged array `Lost` for good |
+| [685](685-suspended-rank-hangs-in-barrier.md) | 2 | A suspended rank never passed a barrier once all others had called `close` |
+| [686](686-rejected-writer-loses-array.md) | 1 | A large `put_array` succeeded and stored nothing, if its rank was taken for dead just before the commit |
+| [687](687-failed-put-drops-saved-part.md) | 1 | A second put of a part that ended `Full` had discarded the first, so the step never became whole |
+| [688](688-woken-writer-drops-a-step.md) | 1 | Without `resume`, a replaced writer's late put can discard a survivor's part, and only the late one is told |
 | [689](689-polled-barrier-leaves-keys.md) | 3 | A barrier that was polled with short timeouts left two keys, not one |
+| [690](690-survivor-of-polling-writer-is-refused.md) | 2 | A restart by the manual's recipe ended `Conflict` if the killed writer had called `latest` before its last put |
 | [691](691-waiting-barrier-ends-full.md) | 3 | Ranks that waited at a barrier ended `Full` if the store filled meanwhile |
+| [692](692-handler-finish-deadlocks.md) | 2 | A signal handler's `finish` hung its process for good, if another thread was finishing a task |
+| [693](693-caretaker-voids-committed-upload.md) | 1 | A large `put_array` took effect twice, and undid a later `put_if` |
+| [694](694-overlapped-rollback-mixes-step.md) | 1 | Without `resume`, a part from before a rollback completed a step while its writer was putting it again |
+| [695](695-simultaneous-rollback-gets-conflict.md) | 2 | Without `resume`, ranks that go back with no `get` and put at the same moment can get `Conflict` |
+| [696](696-finish-repeated-on-new-handle.md) | 1 | A `finish` that ended `Unknown` and is repeated through a new handle is true for nobody |
+| [697](697-interrupted-claim-strands-task.md) | 2 | A signal handler's exception in a ledger's `for` drops the task that was just claimed |
 | [700](700-cpp-values-no-longer-compile.md) | 3 | C++ programs that stored the right bytes no longer compiled |
 | [701](701-fortran-refuses-strided-row.md) | 3 | Fortran refused `z(::4, :)` if that was one row |
+| [702](702-finish-true-twice.md) | 1 | `finish` was true twice if two threads finished one claim |
+| [703](703-handler-close-hangs-in-retire.md) | 2 | A Python signal handler's `close` hung if it had interrupted `retire` |
+| [704](704-signal-loses-results.md) | 1 | A signal made Python's `Task.wait` hang, or lost results of a task, a queue, a scan or `finish` |
+| [705](705-fortran-refused-get-array-says-ok.md) | 1 | Fortran's `get_array` said OK and read nothing into an array that it should have refused |
+| [706](706-put-array-closed-but-stored.md) | 1 | A large `put_array` ended `Closed`, though it had replaced the array |
+| [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
+| [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
 | [709](709-guests-evict-each-other.md) | 3 | Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job |
+| [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
+| [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
 | [720](720-caretaker-races-with-open.md) | 3 | A rank's caretaker read the store's options while `open` still wrote them |
+| [740](740-nested-run-saves-in-jobs-series.md) | 1 | A `holdfast run` that a rank started saved in the job's series, and the job's next run resumed from its data |
+| [741](741-stop-hides-failed-last-save.md) | 1 | `serve --stop` exited with 0 though the job had closed without its last snapshot |
 | [742](742-backslash-in-directory-fails-launch.md) | 3 | `launch` could not start its tasks in a directory whose name has a backslash |
+| [743](743-early-failure-loads-other-stage.md) | 1 | With `--respawn`, a stage whose ranks failed once before `open` started from another stage's snapshot |
+| [744](744-upgraded-stage-loads-earlier-stage.md) | 1 | If a job was requeued across an upgrade from e3f1ec6, each later stage started from the first one's snapshot |
+| [745](745-lost-half-with-all-deaths-never-resumes.md) | 2 | After the loss of half the nodes and the death of the other ranks, `launch` moved ranks to spares, but the job never resumed |
 | [746](746-undecided-drain-blocks-respawn.md) | 3 | After a `drain` that timed out and was never granted, `--respawn` never restarted that node's ranks |
 | [747](747-failed-start-uses-up-all-respawns.md) | 3 | After one start that timed out, the restarts of `--respawn` failed at once with its error, and used up their tries |
 | [748](748-here-document-is-dropped.md) | 3 | `launch` gave its ranks an empty input in place of a here-document, and said nothing |
 | [749](749-launches-side-by-side-share-a-store.md) | 3 | Two launches that a script started side by side made one store out of ranks of both programs |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
+| [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
+| [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
+| [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
+| [763](763-guest-of-killed-job-makes-next-private.md) | 1 | A guest of a killed job opened the next job as a private store, which started empty and saved nothing |
+| [764](764-killed-first-task-hides-failures.md) | 1 | `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did |
+| [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
 | [766](766-cut-off-spare-is-never-replaced.md) | 3 | Ranks that had moved to a spare with no network never moved on |
+| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
+| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
+| [769](769-early-leaver-on-lost-node-blocks-resume.md) | 2 | A job did not resume from its snapshot if a rank had ended early and its node was then lost |
+| [770](770-comment-after-word-splits-rack.md) | 1 | `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan` |
+| [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
+| [772](772-killed-task-blocks-resume.md) | 2 | After a task of `launch` was killed, a job whose ranks all died never resumed |
 | [773](773-scratch-store-in-restarting-job.md) | 3 | A guest's scratch store used the job's series while `--respawn` restarted all ranks |
 | [774](774-local-input-file-is-dropped.md) | 3 | Ranks silently got no input if that was a file on the batch node's own disk |
 | [775](775-members-get-no-input.md) | 3 | With `--members`, the program silently got an empty input |
+| [776](776-array-task-is-never-cancelled.md) | 2 | A task of a job array that had lost its batch node held its nodes after its ranks had ended |
+| [777](777-drained-node-restarts-moved-rank.md) | 2 | When a store resumed, a drained node started a rank that had moved to a spare, and the job never ended |
 | [780](780-suspended-rank-claims-own-task.md) | 3 | A suspended rank was given the task that it held, again and again |
+| [781](781-claim-repeated-on-new-handle.md) | 2 | A claim that ended `Unknown` stranded its task if it was repeated through a new handle |
 | [782](782-blocked-finish-holds-up-others.md) | 3 | A `finish` that was storing its result held up those of other claims |
 | [783](783-mpi4py-imported-after-open.md) | 3 | If mpi4py was imported after `open`, a rank that called `sys.exit(1)` counted as closing |
+| [784](784-retire-ends-full-but-erases.md) | 1 | `retire` ended `Full`, though it had erased the results and ended all loops |
 | [785](785-guest-wait-outlasts-timeout.md) | 3 | A guest's long wait outlasted its timeout by up to 1.9 s |
 | [786](786-cpp-u8-literal-keeps-nul.md) | 3 | C++ stores the final NUL of a `u8"..."` literal |
 | [787](787-guest-wait-gives-up-early.md) | 3 | A guest's wait for a large value ended `Unavailable` with most of its timeout left |
 | [788](788-busy-guests-never-move.md) | 3 | Busy guests never obeyed a request to move, and their writes ended `Unknown` in a calm job |
+| [800](800-put-array-undoes-later-array.md) | 1 | A large `put_array` on a new key took effect twice, and undid a later `put_array`, erase or `erase_prefix` |
+| [801](801-erase-prefix-starves-put-array.md) | 2 | A large `put_array` never ended while another process kept erasing its prefix |
+| [802](802-second-puts-starve-each-other.md) | 2 | A second put of a large part never ended while another writer kept putting its own part again |
+| [803](803-item-of-replaced-array.md) | 2 | Python's `store[key]` raised `InvalidArgument`, or never ended, if a large array was replaced while it read |
+| [804](804-void-head-wakes-waiters.md) | 1 | After `wait` had seen a large array, `get_array` found none |
+| [805](805-killed-guests-first-array-stays.md) | 2 | A killed guest's first large array outlasted its cures, and could keep the store `Full` for good |
 | [806](806-early-successor-is-refused.md) | 3 | Without `resume`, a start after a `Conflict` gets a second one, if a successor looked before the survivor was refused |
+| [820](820-slow-nodes-vouch-for-each-other.md) | 2 | Two slow nodes vouched for each other, and large puts kept failing |
+| [821](821-slow-uplinks-keep-node-out.md) | 2 | Where all domains' uplinks were equally slow, a mended node never returned from suspension |
 | [830](830-paused-guest-drops-answer.md) | 3 | A guest that was paused across a wait's timeout ended `Unavailable`, though the value had come in time |
 | [831](831-restart-in-open-changes-network.md) | 3 | A rank that was restarted during `open` moved the whole job to a worse network |
+| [832](832-large-input-harms-members.md) | 2 | With `--members`, an input of some megabytes killed or hung healthy members |
+| [833](833-launch-ends-job-under-another.md) | 1 | Of two launches side by side, one requeued or cancelled the job under the other, which lost its data |
+| [834](834-requeue-skips-step-between-stages.md) | 1 | After a requeue, a stage that carried on from the series missed what an `srun` step had saved there |
+| [835](835-rerun-stage-buries-interrupted-one.md) | 1 | After a requeue, a stage lost its own snapshots if an earlier stage of the same series ran again |
 | [836](836-lost-batch-node-drops-later-stages.md) | 3 | If the batch node was lost in a script's first stage, the rest never ran, and the events gave exit code 0 |
+| [837](837-wrapper-hides-notes-from-requeue.md) | 1 | If a wrapper passed the ranks only the manual's variables, a requeued job started empty |
+| [839](839-next-turn-gets-last-turns-data.md) | 1 | After a requeue, a named stage in a loop began its next turn from its last turn's snapshot |
 | [840](840-private-store-fails-once-link-is-pruned.md) | 3 | A private store could not open once the job had pruned the snapshot that `HOLDFAST_RESTORE` named by a link |
+| [841](841-mpi-scratch-store-saves-in-jobs-series.md) | 1 | With MPI and no directory, a second store saved in the job's series, and the next run started from it |
+| [842](842-stop-takes-cut-off-servers-for-workers.md) | 1 | `serve --stop` took servers that were cut off from the job for ranks that still work |
 | [843](843-start-waits-for-its-own-ports.md) | 3 | After a killed job, the next one on the same ports waited 5 s for itself, or never started |
+| [845](845-waiting-job-cuts-in-between-stages.md) | 1 | A job that waited for another's series took it between two stages, and the next stage resumed from the wrong data |
 | [861](861-stop-takes-restoring-servers-for-workers.md) | 3 | While servers still loaded a large snapshot, `serve --stop` exited with 0 before the last one |
+| [880](880-refused-lifes-look-is-miscounted.md) | 1 | Without `resume`, a start after a `Conflict` could mix a model's first step |
+| [881](881-prefix-ends-inside-the-mark.md) | 1 | `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model" |
+| [900](900-two-early-leavers-block-resume.md) | 2 | A job did not resume if ranks had ended early on two nodes, and one of those was lost |
 | [901](901-old-exit-code-ends-resumed-job.md) | 3 | `launch` ended a resumed job under a rank that had ended once before its task was killed |
+| [902](902-ensembles-kill-each-others-members.md) | 2 | Of two ensembles side by side, a member that restarted killed the other's of that number |
 | [903](903-leaver-taken-for-dead-counts-as-staying.md) | 3 | A rank that left while it was taken for dead could count as staying, and a later `leave` hung |
+| [904](904-slow-link-between-two-domains-keeps-node-out.md) | 2 | With two domains and a slow link between them, a mended node did not return from suspension |
+| [905](905-drain-succeeds-into-outage.md) | 2 | `drain` succeeded though a node had fallen silent meanwhile, and no range served |
+| [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
+| [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
+| [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
+| [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
+| [930](930-cpp-batch-keeps-dangling-views.md) | 1 | C++'s `get_many` over a view of a cursor read freed keys |
+| [931](931-fortran-extended-real-passes-for-quad.md) | 1 | Fortran reads an array of `real(10)` as `real(16)` |
+| [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
+| [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
+| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
+| [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
+| [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
+| [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked |
+| [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused |
+| [1003](1003-page-holds-up-a-fillers-rounds.md) | 2 | A lost page of rows held up a filler's rounds |
+| [1020](1020-burst-sends-its-bytes-again.md) | 2 | In a burst of large puts the links carried the same bytes again and again |
+| [1021](1021-repeated-array-starts-from-nothing.md) | 2 | A repeated `put_array` or `get_array` began with its first chunk, so a burst of them never ended |
 | [1022](1022-patient-put-is-sent-twice.md) | 3 | A slow put with `retry_for` was sent to every holder again each 3.2 s |
+| [1040](1040-slow-node-sets-the-pace.md) | 2 | A node with a narrow or distant link slowed the whole job, and was never suspended |
 | [1061](1061-repeated-call-starves-in-queue.md) | 3 | In an overload, a call that is repeated through a queue starves |
 | [1062](1062-pause-slows-next-verdicts.md) | 3 | After a pause, the next failures are noticed seconds late |
+| [1080](1080-fast-writers-take-the-slow-ones-room.md) | 2 | One slow writer stopped all saves of a model, for the rest of its life |
+| [1100](1100-view-of-some-fields.md) | 1 | `get_into` a view of some fields overwrote the others |
+| [1101](1101-ctypes-pointers-are-stored.md) | 1 | Python stored a ctypes array of pointers as addresses |
+| [1102](1102-head-as-result.md) | 1 | A task could be finished with the bare head of a large array |
 | [1103](1103-strided-array-outlasts-2s.md) | 3 | Python's `put` of an array that is not in C order took over 2 s |
+| [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |
 | [1105](1105-erase-array-has-no-version.md) | 3 | `erase_array` returned version 0 |
+| [1121](1121-retired-ledger-looks-unfinished.md) | 1 | A retired ledger's results looked unfinished, and the manual's example failed after a pause |
+| [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
+| [1124](1124-spreadsheet-cells-are-misread.md) | 1 | A line break, `#` or apostrophe in a table's cell changed its hosts or domains |
+| [1140](1140-slow-sync-loses-snapshot.md) | 1 | On a disk that was slow but never stopped, a job closed without its last snapshot |
+| [1141](1141-one-slow-file-restarts-snapshot.md) | 2 | One slow file made the whole snapshot begin again each minute |
+| [1142](1142-restarting-saver.md) | 1 | While rank 0 kept restarting, the job saved nothing and logged no failure |
+| [1143](1143-thread-limit-loses-snapshot.md) | 1 | A rank at its limit of threads cost the job its last snapshot |
 | [1144](1144-whole-snapshot-reported-failed.md) | 3 | A whole snapshot was reported as failed if its directory could not be listed |
 | [1145](1145-status-hides-failing-saves.md) | 3 | `status` said that all was well while every save failed or hung |
+| [1146](1146-savers-undo-each-other.md) | 1 | The saver and its deputy could end each other's save |
+| [1147](1147-cyclic-job-has-two-rank-numbers.md) | 1 | With `--distribution=cyclic`, `launch` gave processes other ranks than MPI's |
 | [1148](1148-launch-drops-cpus-per-task.md) | 3 | Under Slurm 22.05, `launch` bound each rank to one core despite `--cpus-per-task` |
 | [1149](1149-nprocs-counts-spares.md) | 3 | `SLURM_NPROCS` counted the tasks of spares |
+| [1150](1150-ranks-reread-scripts-input.md) | 1 | Ranks got the input that the batch script had already read |
+| [1151](1151-early-death-strands-ranks.md) | 2 | Under `launch`, a store that died in its first second could wait for ever for a rank that had left |
 | [1170](1170-cut-off-guests-fail-a-task.md) | 3 | Guests that were only cut off counted as crashed, and failed an innocent task |
 | [1171](1171-slow-crash-gets-a-third-owner.md) | 3 | A bad task got a third owner if its second was silent before it was found dead |
 | [1200](1200-second-try-waits-for-silent-ranks.md) | 3 | A crash soon after a silence stopped its ledger task for up to 30 s |
+| [1201](1201-recover-succeeds-before-ranges-serve.md) | 1 | `recover` exited with 0 though ranges did not serve |
 | [1202](1202-healthy-rank-never-proves-its-speed.md) | 3 | A healthy rank stays suspended, as its proof of speed never completes |
 | [1220](1220-missing-keys-fail-a-batch.md) | 3 | Gets of keys that a filler lacks made the rest of their batch fail |
-| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
+| [1221](1221-array-beside-lost-keys-stays-unknown.md) | 2 | Beside lost keys, `put_array` and `erase_array` ended `Unknown` at every repeat |
 | [1222](1222-down-range-fails-a-guests-batch.md) | 3 | Calls for a range that is down make the rest of a guest's batch fail |
 | [1223](1223-reset-forgets-write-of-surviving-key.md) | 3 | A reset that keeps a key still forgets its writes that are under way |
-| [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |
-| [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |
-| [1331](1331-blocks-give-way-to-others-delay.md) | 3 | On busy processors a lone block of 8 MiB ran out of time on idle links |
-| [1332](1332-slow-path-is-tested-for-ever.md) | 3 | The two ends of a slow path tested each other for ever |
-| [1333](1333-ranks-pull-a-block-from-each-other.md) | 3 | Two ranks pulled a block from each other until its call failed |
-| [1272](1272-rewrite-waits-for-leavers.md) | 2 | A rewrite waited for ever for keepers that had begun to leave |
-| [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
-| [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
-| [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |
-| [1350](1350-repeated-range-never-ends.md) | 3 | A large range on a slow link never arrived, however often it was repeated |
-| [1310](1310-reseating-floods-full-links.md) | 3 | A chassis that left or returned to full links stalled keys for seconds |
-| [1311](1311-speed-judged-on-wrong-readings.md) | 3 | A busy node was suspended as slow before its work had been measured |
-| [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
-| [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
-| [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |
+| [1224](1224-missing-keys-hold-up-other-calls.md) | 3 | Calls on keys that a filler lacks hold up a guest's other calls, and the rest of a batch of writes |
 | [1250](1250-gathered-get-lost-to-new-generation.md) | 3 | A get that its primary was gathering was dropped by a new generation |
 | [1251](1251-keepers-fill-a-slow-coders-link.md) | 3 | A slow node that wrote coded blocks nearly doubled the time of everybody's checkpoint |
 | [1252](1252-one-coders-backlog-idles-all-links.md) | 3 | Under a lasting overload of coded puts most links idled |
 | [1253](1253-rewrites-starve-copies.md) | 3 | Paced rewrites of coded blocks starved the copies of ranges |
-| [1741](1741-one-examiner-keeps-a-rank-out.md) | 3 | One examiner that always failed a healthy rank kept it suspended |
-| [1743](1743-answers-go-to-a-dropped-connection.md) | 3 | Long after a firewall had reset a rank's connections, answers to it were lost on them |
-| [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
-| [1745](1745-thin-list-waits-for-a-silent-rank.md) | 3 | A list below the floor waited 30 s for a silent rank |
-| [1746](1746-simulated-rank-keeps-its-old-link.md) | 3 | A simulated rank that restarted on another node kept its old node's link |
-| [1747](1747-two-false-alarms-of-the-search.md) | 3 | Two checks of the seed search objected to correct behaviour |
-| [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
-| [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
 | [1254](1254-bulk-links-close-contacts.md) | 3 | A burst of blocks closed a rank's links to its contacts |
-| [1540](1540-submit-with-retry-for-waits-out-outage.md) | 3 | With `retry_for`, a long asynchronous batch did not return during an outage |
-| [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1255](1255-old-denial-makes-block-lost.md) | 1 | A coded block was called lost on the word of a keeper that had got its fragment since |
+| [1270](1270-even-job-called-uneven.md) | 3 | `open` told a job of equal nodes to make its nodes equal |
+| [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |
+| [1272](1272-rewrite-waits-for-leavers.md) | 2 | A rewrite waited for ever for keepers that had begun to leave |
+| [1290](1290-lossy-machine-found-late.md) | 3 | 1290: A machine that keeps dropping packets is often found late |
+| [1310](1310-reseating-floods-full-links.md) | 3 | A chassis that left or returned to full links stalled keys for seconds |
+| [1311](1311-speed-judged-on-wrong-readings.md) | 3 | A busy node was suspended as slow before its work had been measured |
+| [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
+| [1331](1331-blocks-give-way-to-others-delay.md) | 3 | On busy processors a lone block of 8 MiB ran out of time on idle links |
+| [1332](1332-slow-path-is-tested-for-ever.md) | 3 | The two ends of a slow path tested each other for ever |
+| [1333](1333-ranks-pull-a-block-from-each-other.md) | 3 | Two ranks pulled a block from each other until its call failed |
+| [1350](1350-repeated-range-never-ends.md) | 3 | A large range on a slow link never arrived, however often it was repeated |
+| [1390](1390-du-shows-internal-names.md) | 3 | `du` printed the library's own key names |
+| [1391](1391-metrics-fail-promtool.md) | 3 | The Prometheus output failed `promtool`'s check |
+| [1392](1392-traces-misname-operations.md) | 3 | Histories and traces gave some operations the wrong name |
+| [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
+| [1411](1411-launch-loads-srun-step.md) | 1 | A requeued launch started from the snapshot of an `srun` step |
+| [1412](1412-restart-loads-earlier-stage.md) | 1 | Restarted ranks with no job on record resumed from an earlier stage's snapshot |
+| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
+| [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
+| [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
+| [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
+| [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
+| [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
+| [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
+| [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |
+| [1460](1460-lost-block-comes-back.md) | 1 | A coded block that had been called `Lost` could be read again later |
+| [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
+| [1462](1462-full-keepers-stay-unsafe.md) | 2 | A full store that lost a domain stayed unsafe after the domain was back |
+| [1463](1463-lost-blocks-go-unreported.md) | 3 | Alerts, snapshots and the chaos report knew nothing of lost or unsafe blocks |
+| [1464](1464-filler-acknowledges-unsafe-block.md) | 1 | A primary that was still being filled acknowledged a coded put that had no fragment to spare |
+| [1465](1465-restarts-wait-for-a-filler.md) | 2 | Restarts in a coded job waited for `recover`, though no key was lost |
 | [1480](1480-waiting-rank-is-suspended.md) | 3 | A rank that waited for a processor was suspended for silence |
 | [1481](1481-blocks-crowd-out-small-calls.md) | 3 | On busy processors, bursts and rewrites stalled small calls for up to 7 s |
-| [1602](1602-caller-sleeps-through-due-work.md) | 3 | A caller that ran the loop slept through work that was due, so a coded put took 21 ms a MiB |
+| [1520](1520-lossy-nodes-stay-on-crowded-cores.md) | 2 | 1520: On crowded cores, nodes that lost 30% of their packets stayed in |
+| [1521](1521-healthy-node-blamed-for-the-network.md) | 3 | 1521: A healthy node was suspended for a fault of the whole network |
+| [1540](1540-submit-with-retry-for-waits-out-outage.md) | 3 | With `retry_for`, a long asynchronous batch did not return during an outage |
+| [1560](1560-given-up-ranks-are-revived.md) | 3 | One rank's failure started again all the others, though each had been given up |
 | [1600](1600-cut-primary-cannot-gather.md) | 2 | Coded blocks stayed unreadable while their primary was cut off from many keepers |
+| [1602](1602-caller-sleeps-through-due-work.md) | 3 | A caller that ran the loop slept through work that was due |
 | [1640](1640-slow-node-returns-by-luck-of-controls.md) | 3 | A node that was still slow returned, if only one of its controls was fast |
 | [1700](1700-links-to-replaced-processes-stay-open.md) | 3 | Links to processes that lost power were never closed |
 | [1720](1720-hot-block-get-times-out.md) | 3 | A get of a hot block sometimes timed out in a healthy job |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
-| [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
-| [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | Two lossy nodes had a sound one suspended |
-| [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
-| [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
-| [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
-| [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
-| [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
-| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
-| [1900](1900-starved-machine-stays.md) | 2 | A machine that other programs starved of processor time stayed in, and slowed the whole job |
+| [1740](1740-no-witness-among-the-ranks-that-are-up.md) | 2 | A small job stayed down after two crashes, as its other survivors were suspended |
+| [1741](1741-one-examiner-keeps-a-rank-out.md) | 3 | One examiner that always failed a healthy rank kept it suspended |
+| [1742](1742-recovery-revives-an-ended-job.md) | 2 | A recovery revived a job that had already ended on some ranks |
+| [1743](1743-answers-go-to-a-dropped-connection.md) | 3 | Long after a firewall had reset a rank's connections, answers to it were lost on them |
+| [1745](1745-thin-list-waits-for-a-silent-rank.md) | 3 | A list below the floor waited 30 s for a silent rank |
+| [1746](1746-simulated-rank-keeps-its-old-link.md) | 3 | A simulated rank that restarted on another node kept its old node's link |
+| [1747](1747-two-false-alarms-of-the-search.md) | 3 | Two checks of the seed search objected to correct behaviour |
+| [1800](1800-lossy-nodes-accuse-a-sound-one.md) | 3 | 1800: Two lossy nodes had a sound one suspended |
 | [1820](1820-first-blocks-wait-for-unknown-room.md) | 3 | The first blocks of a range waited for each other, though there was room for all |
 | [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |
 | [1825](1825-detour-is-cut-too.md) | 3 | A rank that was cut off from many nodes kept taking a detour that was cut too |
+| [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
+| [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
+| [1900](1900-starved-machine-stays.md) | 2 | 1900: A machine that other programs starved stayed in |
+| [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
+| [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
+| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
+| [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
+| [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
+| [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
+| [2001](2001-last-snapshot-ignores-returned-holder.md) | 1 | A job loses one domain, and then its whole last snapshot, though a rank that runs has the keys |
+| [2002](2002-leavers-ignore-returned-holder.md) | 1 | In a job of three domains, two crashes cost the whole last snapshot, if its ranks end by `leave` |
+| [2003](2003-last-snapshot-forgets-paused-holders.md) | 1 | One crash costs a job its whole last snapshot, though two holders that run have every key |
+| [2004](2004-full-job-drops-firewalled-holders.md) | 1 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
+| [2005](2005-launch-kills-cut-off-keepers-of-blocks.md) | 1 | Under `holdfast launch`, a network cut of 40 s loses every coded block for good, though nothing crashed |
+| [2006](2006-programs-own-gf-mul-spoils-parity.md) | 1 | A program that has a function of its own named `gf_mul` stores blocks that one crash destroys |
+| [2007](2007-slow-bad-task-takes-the-store.md) | 1 | One ledger task that outlasts its lease and then crashes its owner kills every rank |
+| [2008](2008-same-address-replaces-last-copy.md) | 1 | A restart on another machine with its predecessor's address replaces a cut-off rank that has the last copy |
+| [2009](2009-status-exits-0-while-blocks-are-lost.md) | 1 | `holdfast status` prints LOST or UNAVAILABLE for coded blocks, and exits with 0 |
+| [2010](2010-reset-of-blocks-leaves-broken-steps-and-tasks.md) | 1 | After `recover --reset-lost` erases lost blocks, resume names a broken step for ever, and ledgers redo nothing |
+| [2011](2011-reset-drops-paused-copies.md) | 1 | After `recover --reset-lost`, one crash loses keys that were acknowledged on three nodes |
+| [2012](2012-reset-erases-rewritten-block.md) | 1 | `recover --reset-lost` erases a block that has survived, and that a get has just returned |
+| [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
+| [2015](2015-rolling-deaths-leave-blocks-lost.md) | 2 | If all ranks of a coded job die in turn, and are restarted, the job is LOST and never resumes |
+| [2016](2016-ensemble-with-lost-blocks-is-never-requeued.md) | 2 | An ensemble with `--requeue` that has lost nodes and blocks is never requeued, and idles on its nodes |
+| [2017](2017-doomed-snapshot-keeps-blocks-unsafe.md) | 2 | After the loss of a domain, a snapshot that can no longer succeed keeps blocks unsafe and keys unwritable |
+| [2018](2018-leavers-hide-failed-last-save.md) | 1 | If its ranks end by `leave`, or by an exit with the store open, a job whose last snapshot fails exits with 0 |
+| [2019](2019-stop-from-login-node-hides-failed-last-save.md) | 1 | From a login node, `holdfast serve --stop` exits with 0, in silence, though the last snapshot failed |
+| [2020](2020-second-stop-hides-failed-last-save.md) | 1 | `holdfast serve --stop` exits with 0, in silence, for a job that has closed without its last snapshot |
+| [2021](2021-run-succeeds-though-store-was-killed.md) | 1 | `holdfast run` exits with 0 though every rank of the store was killed, and its data is lost |
+| [2023](2023-break-from-generator-drops-background-put.md) | 1 | A `break` out of a generator that holds the store drops the last background put, and the exit code is 0 |
+| [2024](2024-handled-error-drops-background-put-at-exit.md) | 1 | A Python program that ends well drops its last background put, if an exception was handled earlier |
+| [2025](2025-drained-rank-exits-0-after-failed-put.md) | 1 | In a job that saves snapshots, a drained rank whose last background put has failed ends with 0, and prints nothing |
+| [2026](2026-child-that-leaves-exits-0-after-failed-put.md) | 1 | A child of `multiprocessing` whose background put has failed calls `leave`, and exits with 0 |
+| [2027](2027-exit-from-handler-drops-background-put.md) | 1 | exit(0) from a signal handler loses a background put in silence, if the thread was in a wait |
+| [2028](2028-quick-exit-drops-background-put.md) | 1 | A program that ends with quick_exit(0) loses its background put, prints nothing and exits with 0 |
+| [2029](2029-timed-out-close-hides-failed-background-put.md) | 1 | A background put fails, `close` times out on the other ranks, and nothing ever tells of the put |
+| [2030](2030-named-snapshot-is-ignored-by-restore.md) | 1 | A job starts empty from a directory whose snapshot was saved under a name of the operator's |
+| [2031](2031-paused-job-loses-its-series.md) | 1 | A job that is paused for over 5 s counts as ended, so a second store is let into its series of snapshots |
+| [2032](2032-requeued-launch-starts-empty.md) | 1 | After a requeue, `launch` says that it is resuming, yet its only store opens empty, and the job exits with 0 |
+| [2033](2033-second-store-ignores-its-own-snapshot.md) | 1 | A second store opens empty, with no error, although HOLDFAST_RESTORE names a snapshot that this store itself saved |
+| [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
+| [2036](2036-closed-guest-keeps-its-task.md) | 2 | A guest that claims a task and then closes keeps it for the whole lease |
+| [2037](2037-forked-process-1-hangs-at-exit.md) | 2 | A rank's forked child hangs when it exits, if both are process 1 of their PID namespaces |
+| [2038](2038-guest-of-killed-job-misses-end-if-port-is-reused.md) | 2 | A guest of a killed job never gets `Closed` while another program listens on one rank's old port |
+| [2039](2039-wait-is-ok-for-dropped-background-put.md) | 3 | `wait()` is OK for a background put that stored nothing, if its handle has resumed since |
+| [2040](2040-snapshot-reader-falls-back-in-silence.md) | 3 | `get`, `scan` and `du --snapshot SERIES` answer from an older snapshot, and do not say so |
+| [2041](2041-sigterm-during-stop-fails-saved-servers.md) | 3 | A SIGTERM while servers write their last snapshot makes all of them fail, though the snapshot is saved |
+| [2042](2042-status-watch-ends-at-a-pause.md) | 3 | `holdfast status --watch` and `holdfast top` exit with 1 when the job is silent for 2 s |
+| [2044](2044-lower-steps-are-dropped-with-ok.md) | 1 | Puts of steps below the kept ones are OK, and are erased before they return |
+| [2045](2045-later-save-is-taken-for-a-repeat.md) | 1 | A step is saved a second time, and all its puts are OK, but readers still get the first save |
+| [2046](2046-old-claim-finishes-task-of-new-ledger.md) | 1 | A claim on an erased ledger finishes the task of a new ledger of that name, with the old result |
+| [2047](2047-finish-is-true-in-two-stores.md) | 1 | A ledger's `finish` is true twice for one task |
+| [2048](2048-renew-through-second-handle-denies-claim.md) | 1 | `renew` of a claim that stands, through another handle of the same ledger and store, is OK with 0, which means "taken over or finished" |
+| [2049](2049-cpp-stream-repeats-record-after-break.md) | 1 | C++: after a `break`, the next loop over a log's or a ledger's `RecordStream` gives the last record again |
+| [2050](2050-range-from-end-of-array-gives-its-head.md) | 1 | `get_range` from the end of a small array gives bytes of the library's own head |
+| [2058](2058-put-stores-other-value-of-same-hash.md) | 1 | A put ends OK but stores an earlier put's bytes, if the two have the same size and XXH3-64 |
+| [2069](2069-drained-owners-fail-a-task.md) | 3 | A sound task is set aside as failed after two of its owners were drained, and restarted on spares |
+| [2070](2070-short-cut-of-guests-fails-a-task.md) | 3 | With max_crashes=1, a sound task is set aside as failed after its owner, a guest, was cut off for 1 to 4 s while it waited for the task's input |
+| [2071](2071-interrupted-write-has-happened.md) | 3 | In C, `put_array`, `erase_array` and a log's `append` end INTERRUPTED, though their write takes effect |
+| [2072](2072-interrupted-put-array-keeps-its-chunks.md) | 3 | A large `put_array` that a signal interrupts leaves its chunks in the store for a minute |
+| [2073](2073-erase-of-librarys-key-is-not-refused.md) | 3 | `erase` accepts the library's own keys, and so damages a log, checkpoint or ledger |
+| [2079](2079-dead-ranks-port-opens-job-to-other-user.md) | 2 | Another local user who listens on a dead rank's old port is admitted to the job as a guest |
+| [2080](2080-libraries-come-from-working-directory.md) | 2 | The built command, library and Python module load libraries from the working directory |
+| [2081](2081-board-is-handed-to-unmapped-user.md) | 2 | A rank that runs as `nobody` in a user namespace hands its board to any other local user |
+| [2082](2082-other-user-stalls-rank-at-board-socket.md) | 2 | Another local user stalls a rank by connecting to its board's socket again and again |
+| [2083](2083-other-user-hides-running-launch.md) | 3 | Another user's connections make a running `launch` pass for gone, so that a second runs beside it |
+| [2087](2087-cut-link-keeps-returned-holder-out.md) | 2 | One cut link keeps a range's only whole copy out of use, though all other nodes reach its holder |
+| [2120](2120-stranger-relays-rendezvous.md) | 2 | A stranger who had the rendezvous port before rank 0 was admitted to the start |
+| [2121](2121-restart-declares-neighbour-gone.md) | 1 | A restart with a cut-off machine's address declared that machine's other ranks gone |
+| [2122](2122-programs-yaml-cpp-reads-topology.md) | 3 | A program's own yaml-cpp would read topology files for the library |
+| [2130](2130-joiner-without-memory-stops-range.md) | 2 | A new member that has no memory for a block keeps its range down for good |
+| [2150](2150-second-tries-crash-needed-keepers.md) | 1 | The ledger's second tries crashed ranks whose fragments were needed |
+| [2170](2170-late-thread-of-child-drops-background-put.md) | 1 | A thread that outlasts a child's `run` drops its background put, and the child exits with 0 |
+| [2171](2171-last-threads-end-leaves-process-hanging.md) | 2 | A program whose main thread ends by `pthread_exit` never exits while a store is open |
+| [2172](2172-close-in-pythons-exit-handler-exits-0.md) | 1 | A `close` that fails in one of Python's exit handlers leaves the exit code at 0 |
+| [2190](2190-failed-put-stands-for-one-of-same-hash.md) | 1 | After a failed put, one of other bytes with the same hash stores the first one's |
+| [2191](2191-chunk-stands-for-one-of-same-hash.md) | 1 | A large `put_array` keeps a failed put's chunks that differ, and have the same hash |
+| [2192](2192-write-of-same-hash-is-taken-for-repeat.md) | 1 | After a failed append or checkpoint put, one of other bytes with the same hash is dropped |
+| [2193](2193-failed-append-hides-one-to-next-log.md) | 1 | A failed append hides the same record's append to the next log of that name |
+| [2194](2194-loser-overwrites-large-result.md) | 1 | Of two stores that finish one claim, the loser's large result may stay |
+| [2195](2195-old-handle-works-on-next-ledger.md) | 1 | The handle of an erased ledger claims, marks, reads and retires the next one of its name |
+| [2334](2334-snapshot-reader-follows-moved-link.md) | 3 | A snapshot's reader fails once the link that it was opened by is moved |
+| [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
+| [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
+| [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |

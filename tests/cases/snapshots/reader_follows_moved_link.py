@@ -2,6 +2,7 @@
 
 The snapshot that was opened is still there, and intact. With --control the link stays.
 """
+
 from job import CONTROL, run
 
 CODE = """

@@ -1,0 +1,23 @@
+"""One death loses a write that three nodes had acknowledged, once the other two have left.
+
+The job saves itself, but only when it ends. In the control its last rank closes.
+"""
+
+# Expected to fail: bug 260.
+
+from job import CONTROL, run
+
+
+def scenario(job):
+    saved = job.root + "/saved"
+    last, *leavers = job.ranks(3, snapshot_dir=saved)
+    assert leavers[0]("put", "key", b"acknowledged") > 0
+    for rank in leavers:
+        rank.must("store.leave()")
+    last.must("store.close()") if CONTROL else last.kill()
+    return (
+        job.tool("get", "key", "--snapshot", saved) != (0, "acknowledged") and "no snapshot has it"
+    )
+
+
+run(scenario)
