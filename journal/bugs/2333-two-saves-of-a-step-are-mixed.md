@@ -10,3 +10,7 @@ Rank: 1. Status: open. Tests: `cases.checkpoints.two_saves_of_a_step_are_mixed`.
 **Cause.** Rank 0's second part takes the place of its first in the unfinished save (`CheckpointWriter::store_again`), which the others' first parts make whole.
 Their second parts begin a new save, which never gets part 0, and which the resume discards. `cases.checkpoints.second_put_of_a_part_is_lost` demands the first half of this,
 so a fix may have to make a put wait or fail.
+
+**No fix that keeps the present rules.** Up to the last put, the two cases make the same calls in the same order: part 0 twice, and then each other part twice. Here the second save must then be whole.
+There it must not be, as part 0 of that save is still to come, and a crash would leave a mix. So the caller has to say which save a put belongs to, or a second put of a part must wait until its step is whole.
+Waiting would break the programs of that other case, which work in the last release. Neither was built.

@@ -265,11 +265,15 @@ std::vector<size_t> LedgerPages::lost_results(uint64_t number, const TaskPage& p
   std::vector<size_t> lost;
   for (size_t place = 0; place < page.slots.size(); ++place) {
     const TaskSlot& slot = page.slots[place];
-    if (slot.stage == TaskSlot::Stage::kFinishedApart &&
-        client_.get(result_key(number * page_tasks() + place, slot.result_name())).status !=
-            Status::kOk) {
-      lost.push_back(place);
+    if (slot.stage != TaskSlot::Stage::kFinishedApart) continue;
+    try {
+      const std::string key = result_key(number * page_tasks() + place, slot.result_name());
+      if (client_.get(key).status == Status::kOk) continue;
+    } catch (const CallFailed& failed) {
+      // A reset is counted before it erases the lost blocks.
+      if (!failed.outcome.is_lost) throw;
     }
+    lost.push_back(place);
   }
   return lost;
 }

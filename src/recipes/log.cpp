@@ -42,6 +42,23 @@ bool RecordLog::still_has(std::string_view record, int64_t counter) {
   }
 }
 
+bool RecordLog::may_have_had(std::string_view record) {
+  RecordLog reader(client_, name_);
+  try {
+    for (int64_t next = 0, end = reader.end(); next < end;) {
+      const RecordBatch batch = reader.read(next, kMostRead, client_.now());
+      if (batch.records.empty()) break;
+      for (const auto& each : batch.records) {
+        if (each.value.bytes() == record) return true;
+      }
+      next = batch.next;
+    }
+  } catch (const LogTrimmed&) {
+    return true;
+  }
+  return false;
+}
+
 int64_t RecordLog::append(std::string_view record) {
   if (record.size() > kMaxRecordBytes) {
     throw std::invalid_argument(
@@ -54,13 +71,20 @@ int64_t RecordLog::append(std::string_view record) {
   try {
     if (client_.has_happened(fate) && still_has(record, fate.number))
       return records_in(fate.number);
-    if (fate.status == Status::kInvalid) {
-      throw_missing(fmt::format("the outcome of an earlier append to the log {:?}", name_));
+    if (fate.status == Status::kInvalid && may_have_had(record)) {
+      throw CallFailed(
+          {.status = Status::kUnavailable, .is_lost = true},
+          fmt::format(
+              "the outcome of an earlier append of this record to the log {:?} can no longer be "
+              "known, so it is not repeated; read the log to see if it has the record",
+              name_));
     }
     Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
     return records_in(client_.run(std::move(call), &fate).number);
   } catch (const std::exception&) {
-    if (fate.may_have_happened()) client_.untold_appends().add(hash, fate);
+    if (fate.may_have_happened() || fate.status == Status::kInvalid) {
+      client_.untold_appends().add(hash, fate);
+    }
     throw;
   }
 }
@@ -93,9 +117,9 @@ void RecordLog::check_same_log(Length earlier, Length later, int64_t from) {
 }
 
 RecordLog::Length RecordLog::await_record(int64_t position, Time deadline) {
-  const Length earlier = [&] {
+  Length earlier = [&] {
     const std::scoped_lock lock(mutex_);
-    return last_read_;
+    return last_read_.records > 0 ? last_read_ : last_end_;
   }();
   bool may_wait = !client_.is_snapshot() && client_.now() < deadline;
   // A wait begins with a look at the key, so a reader that has caught up needs no get.
@@ -103,13 +127,22 @@ RecordLog::Length RecordLog::await_record(int64_t position, Time deadline) {
   while (true) {
     check_same_log(earlier, length, position);
     if (length.records > position || !may_wait) break;
+    if (length.records > 0) earlier = length;
     const Client::Watch watch{length_key_, length.version};
     const auto newer = client_.await({&watch, 1}, deadline, [] { return false; });
     may_wait = newer.has_value();
     length = newer ? length_in(newer->second) : read_length();
   }
   const std::scoped_lock lock(mutex_);
+  last_end_ = {};
   return last_read_ = length;
+}
+
+int64_t RecordLog::end() {
+  const Length length = read_length();
+  const std::scoped_lock lock(mutex_);
+  last_end_ = length;
+  return length.records;
 }
 
 RecordBatch RecordLog::read(int64_t from, int64_t most, Time deadline) {

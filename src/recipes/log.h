@@ -29,7 +29,7 @@ class RecordLog {
   // snapshot. Throws LogTrimmed.
   RecordBatch read(int64_t from, int64_t most, Time deadline);
   int64_t first() { return first_below(end()); }
-  int64_t end() { return read_length().records; }
+  int64_t end();
   void trim(int64_t before);
 
  private:
@@ -40,6 +40,7 @@ class RecordLog {
   };
 
   [[nodiscard]] SecretHash hash_with(std::string_view record) const;
+  bool may_have_had(std::string_view record);
   bool still_has(std::string_view record, int64_t counter);
   [[nodiscard]] Length length_in(const Outcome& got) const;
   Length read_length() { return length_in(client_.get(length_key_)); }
@@ -54,6 +55,7 @@ class RecordLog {
   const std::string length_key_;
   std::mutex mutex_;
   Length last_read_;
+  Length last_end_;  // A first read's position may have come from it.
 };
 
 }  // namespace holdfast::core

@@ -2,7 +2,6 @@
 
 Between the two, its gateway serves 1,100 short-lived guests that write. With --control they only read.
 """
-# Expected to fail: bug 2335.
 
 from job import CONTROL, run
 

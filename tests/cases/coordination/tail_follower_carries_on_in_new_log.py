@@ -2,7 +2,6 @@
 
 With --control it begins one record earlier.
 """
-# Expected to fail: bug 2336.
 
 from job import CONTROL, run
 
