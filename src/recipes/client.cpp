@@ -15,6 +15,27 @@ bool is_answer(Status status) {
   return status == Status::kOk || status == Status::kNotFound || status == Status::kConflict;
 }
 
+// Which of a series of calls may have changed the store.
+class PossibleWrites {
+ public:
+  void on_made(const Call& call) { may_write_.push_back(is_write(call.op)); }
+  void on_ended(const Client::Flight::Arrivals& arrived) {
+    for (const auto& [index, outcome] : arrived) {
+      may_write_[index] &= WriteFate{outcome.status}.may_have_happened();
+    }
+  }
+  // An interruption must not deny the writes among the calls that were started.
+  void restate(CallFailed& failed, size_t started) const {
+    if (failed.is_interruption &&
+        std::ranges::count(std::span(may_write_).first(started), true) > 0) {
+      failed.outcome = {Status::kUnknown};
+    }
+  }
+
+ private:
+  absl::InlinedVector<bool, 16> may_write_;
+};
+
 }  // namespace
 
 void throw_missing(const std::string& what) {
@@ -132,19 +153,16 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
                      absl::FunctionRef<void()> while_idle) {
   const std::unique_ptr<Flight> flight = begin_flight();
   std::optional<Outcome> failure;
-  std::vector<size_t> key_hashes;                  // Of the calls that have been made.
-  absl::InlinedVector<bool, 16> may_have_written;  // Likewise.
+  std::vector<size_t> key_hashes;  // Of the calls that have been made.
+  PossibleWrites writes;
   const auto make_noted = [&](size_t index) {
     Call call = make(index);
-    may_have_written.push_back(is_write(call.op));
+    writes.on_made(call);
     return call;
   };
   const auto note_unknown = [&](Flight::Arrivals arrived) {
     note_outcomes(arrived, key_hashes, fate);
-    for (const auto& [index, outcome] : arrived) {
-      may_have_written[index] &=
-          outcome.status == Status::kOk || outcome.status == Status::kUnknown;
-    }
+    writes.on_ended(arrived);
     return arrived;
   };
   size_t started = 0;
@@ -170,10 +188,7 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
     }
   } catch (CallFailed& failed) {
     note_unknown(flight->drain());
-    may_have_written.resize(started);
-    if (failed.is_interruption && std::ranges::count(may_have_written, true) > 0) {
-      failed.outcome = {Status::kUnknown};
-    }
+    writes.restate(failed, started);
     throw;
   } catch (...) {
     note_unknown(flight->drain());
