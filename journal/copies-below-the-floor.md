@@ -30,10 +30,12 @@ Where the dead were a job's only other domain, three nodes of one domain keep th
 | The sources of 1a94ae0c | 1,000 | 323: 246 gave up a copy, and 77 could not be read |
 | The first fix | 3,001 | 7, which showed bugs 2130 and 2131 |
 | With bug 2130 fixed | 20,000 fresh | 3. In two, a thin list lost its last log-only member and then dropped its reserves, which is fixed. One is bug 2133 |
+| With that fixed | 100,000 fresh | 2, with no copy given up and no wrong answer. One is bug 2133. In the other a thin list waited for a silent log-only member, which was fixed afterwards |
+| With that fixed too | 5,000 fresh | 0 |
 
 An earlier seed showed the same loss when that member left the job.
 
-The seeds excuse three states, each an open bug: 2131 and 2133, which they count and mend as a user would, and 2132.
+The seeds excuse three states, each an open bug: 2131 and 2133, which they count and mend as a user would (58 and 213 of the 100,000), and 2132.
 
 ## Not changed
 

@@ -8,4 +8,4 @@ Rank: 2. Status: open. Tests: `sim.LastCopies.AreReadThoughNoOtherRankHasMemoryF
 
 **Cause.** The tail may have been acknowledged, so members that keep the log must take it whole. Going on without them is [bug 2004](2004-full-job-drops-firewalled-holders.md).
 
-Seed 3000000001003945 is of the same kind, and fails. There a listed holder has no memory for the tail's value, so the tail never commits. It was not traced further.
+Seeds 3000000001003945 and 3000000002068394 are of the same kind, and fail. There a listed holder has no memory for the tail's value, so the tail never commits. It was not traced further.

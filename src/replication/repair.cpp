@@ -247,7 +247,7 @@ Repair::Step Repair::step_to_thin() {
     return !view.is_log_only(term_.range, each.first) && may_run(each.member);
   });
   Members list = those_that(up, has_rows);
-  if (leaves_copy_out || has_reserve) {
+  if (leaves_copy_out || has_reserve || !view.lacks_only_the_dead(term_.range)) {
     list = with_log_only_members(list);
     // One that is leaving stays until another can take its place.
     if (!view.meets_floor(list)) list = with_log_only_members(up);

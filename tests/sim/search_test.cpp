@@ -33,8 +33,8 @@ TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   }
 }
 
-TEST(Search, AThinListThatLosesItsLogOnlyMembersKeepsItsReserves) {
-  for (const uint64_t seed : {1004310, 1019510}) {
+TEST(Search, AThinListThatLosesItsLogOnlyMembersKeepsItsReservesAndServes) {
+  for (const uint64_t seed : {1004310, 1019510, 2093126}) {
     EXPECT_EQ(run_trial(kFirstScarceSeed + seed).violation, "") << seed;
   }
 }
