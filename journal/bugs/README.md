@@ -32,15 +32,13 @@ Numbers are not consecutive. All testers were models.
 | [2196](2196-old-handle-works-on-next-ledger-after-reset.md) | 1 | After a reset, the handle of an erased ledger still works on the next one of its name |
 | [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
-| [2335](2335-guests-repeated-append-is-doubled.md) | 1 | A guest's repeated append can put its record in the log twice |
-| [2336](2336-tail-follower-carries-on-in-new-log.md) | 1 | A follower that began at a log's end carries on in the next log of that name |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
-| [1291](1291-council-prepares-for-ever.md) | 2 | 1291: A council keeps preparing, and decides nothing |
+| [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [2013](2013-two-busy-nodes-stop-repair-of-blocks.md) | 2 | While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them |
 | [2059](2059-get-file-kills-rank-under-file-size-limit.md) | 2 | `get_file` of a field that is larger than `ulimit -f` kills the rank, and leaves a hidden file behind |
@@ -795,6 +793,8 @@ Numbers are not consecutive. All testers were models.
 | [2194](2194-loser-overwrites-large-result.md) | 1 | Of two stores that finish one claim, the loser's large result may stay |
 | [2195](2195-old-handle-works-on-next-ledger.md) | 1 | The handle of an erased ledger claims, marks, reads and retires the next one of its name |
 | [2334](2334-snapshot-reader-follows-moved-link.md) | 3 | A snapshot's reader fails once the link that it was opened by is moved |
+| [2335](2335-guests-repeated-append-is-doubled.md) | 1 | A guest's repeated append can put its record in the log twice |
+| [2336](2336-tail-follower-carries-on-in-new-log.md) | 1 | A follower that began at a log's end carries on in the next log of that name |
 | [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
 | [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
 | [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |
