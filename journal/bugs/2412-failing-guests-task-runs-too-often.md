@@ -1,0 +1,9 @@
+# A task that fails its guests runs once more than `max_crashes` allows
+
+Rank: 3. Status: open. Tests: `cases.coordination.failing_guests_task_runs_too_often`.
+
+**Found by** a model testing the fixes of endings and guards.
+
+**How it showed.** 6 of 24 tasks ran in three guests, in 3 of 4 runs. None of 24 did with `os._exit`, and none of 24 at 1a94ae0c.
+
+**Cause.** New with the fix of bug 2036. `Session::hand_over` gives claims back after an error too, before the gateway has counted the crash.
