@@ -4,6 +4,6 @@ Rank: 3. Status: open. Tests: `cases.checkpoints.quick_exit_loses_its_status`.
 
 **Found by** a model testing the fixes of endings and guards.
 
-**How it showed.** `quick_exit(3)` gave 1 in 2 of 2 runs. `exit(3)` gave 3 in 2 of 2, and so did `quick_exit(3)` at 1a94ae0c.
+**How it showed.** `quick_exit(3)` gave 1 in 2 of 2 runs. `exit(3)` gave 3 in 2 of 2, and so did `quick_exit(3)` at 1a94ae0c. With the job paused, one such `quick_exit(3)` also took 42 s, against 0.1 s there.
 
 **Cause.** New with the fix of bug 2028. `end_all_stores_quickly` does not know the status, and calls `quick_exit(1)` in any case.
