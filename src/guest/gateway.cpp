@@ -10,6 +10,10 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMostVanishedGuests = 1024;
+constexpr Duration kOldestWrite = kPromisedBound / 2;  // When the gateway reads it.
+constexpr Duration kMostClockDrift = kOldestWrite / 10;
+
+bool changes_data(const Call& call) { return call.author && call.op != Op::kSettle; }
 
 uint64_t large_bytes_of(const GuestCall& request) {
   if (request.value) return request.value->size;
@@ -110,8 +114,9 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     guest->link.let_read(reads->node == view_().layout().site_of(self_.rank).node);
   } else if (const auto* done = std::get_if<GuestDone>(&packet)) {
     on_done(*guest, done->number);
-  } else if (std::holds_alternative<Echo>(packet)) {
-    answer(guest, Echo{machine_.hears_nobody()});
+  } else if (const auto* echo = std::get_if<Echo>(&packet)) {
+    guest->alive_at = std::max(guest->alive_at, std::min(Time(echo->sent_at), reactor_.now()));
+    answer(guest, Echo{machine_.hears_nobody(), !view_().is_up(self_)});
   } else if (std::holds_alternative<GuestMove>(packet)) {
     guest->name = 0;
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
@@ -130,6 +135,7 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
     guest->name = request.call.argument;
     return answer(guest, GuestOutcome{request.number, {.value = encode_value(self_)}});
   }
+  if (changes_data(request.call) && !accept_write(guest, request)) return;
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
   const Duration longest =
       std::clamp<Duration>(request.call.retry_for, kPromisedBound, std::chrono::years(10));
@@ -157,6 +163,49 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   guest->asked[number] = {std::move(request), began, deadline, is_held};
   if (may_wait) answer(guest, GuestHeld{number});
   if (is_one_too_many && guest->asked.contains(number)) refuse(guest, number, Status::kUnavailable);
+}
+
+// The guest's idea of this clock may be off, so it gets the time anew with a refusal.
+bool Gateway::accept_write(const ClientPtr& guest, const GuestCall& request) {
+  const Time now = reactor_.now();
+  const Time sent_at(request.sent_at);
+  if (sent_at < now - kOldestWrite || sent_at > now + kMostClockDrift) {
+    if (request.value) guest->link.decline(*request.value);
+    answer(guest, GatewayClock{now.time_since_epoch()});
+    answer(guest,
+           GuestOutcome{
+               .number = request.number, .outcome = {Status::kUnavailable}, .is_stopped = true});
+    return false;
+  }
+  guest->alive_at = std::max(guest->alive_at, std::min(sent_at, now));
+  if (is_patient(request.call.retry_for)) {
+    writers_due_ = std::min(writers_due_, guest->alive_at + kPromisedBound);
+  }
+  return true;
+}
+
+// A guest sends echoes while it has calls under way. One whose host has lost power never closes.
+void Gateway::review_writers() {
+  writers_due_ = kNever;
+  for (const ClientPtr& guest : std::vector(guests_.begin(), guests_.end())) {
+    std::vector<uint64_t> unmade;
+    for (const auto& [number, asked] : guest->asked) {
+      if (changes_data(asked.request.call)) unmade.push_back(number);
+    }
+    if (unmade.empty() && guest->writes.empty()) continue;
+    if (const Time due = guest->alive_at + kPromisedBound; due > reactor_.now()) {
+      writers_due_ = std::min(writers_due_, due);
+      continue;
+    }
+    stop_writes(*guest);
+    for (const uint64_t number : unmade) {
+      if (guest->asked.contains(number)) refuse(guest, number, Status::kUnavailable);
+    }
+  }
+}
+
+void Gateway::stop_writes(Client& guest) {
+  for (const auto& [number, id] : std::exchange(guest.writes, {})) abandoned_.push_back(id);
 }
 
 // A range that serves with fillers alone is down for the keys that they lack. This rank bounds the
@@ -232,8 +281,9 @@ void Gateway::note_transfers(const ClientPtr& guest) {
 
 bool Gateway::advance() {
   if (!guests_.empty()) review_grants();
+  if (reactor_.now() >= writers_due_) review_writers();
   bool has_work = !held_.empty() && review_held();
-  due_ = held_.empty() ? kNever : held_.begin()->first;
+  due_ = std::min(writers_due_, held_.empty() ? kNever : held_.begin()->first);
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const ClientPtr guest = waiting_.front().guest.lock();
     const uint64_t number = waiting_.front().number;
@@ -325,6 +375,8 @@ void Gateway::on_done(Client& guest, uint64_t number) {
 void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   const uint64_t number = asked.request.number;
   const Op op = asked.request.call.op;
+  const bool is_repeated =
+      changes_data(asked.request.call) && is_patient(asked.request.call.retry_for);
   large_bytes_ += reserved;
   const auto parts = asked.request.wants_parts ? std::make_shared<OfferedParts>() : nullptr;
   const auto done = [=, this, weak = std::weak_ptr(guest)](size_t, Outcome&& outcome) {
@@ -335,7 +387,10 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
     if ((op == Op::kGet || op == Op::kWait) && outcome.value.size() > 0) {
       pass_value(asker, {number, std::move(outcome)}, reserved);
     } else {
-      answer(asker, GuestOutcome{number, std::move(outcome)});
+      const bool is_stopped =
+          is_repeated && asker->writes.erase(number) == 0 && outcome.status == Status::kUnknown;
+      answer(asker, GuestOutcome{
+                        .number = number, .outcome = std::move(outcome), .is_stopped = is_stopped});
     }
   };
   auto group = std::make_shared<PendingCalls::Group>(
@@ -352,6 +407,7 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   }
   const CallId id = machine_.calls.add(op, std::move(group));
   if (op == Op::kWait) guest->waits[number] = id;
+  if (is_repeated) guest->writes[number] = id;
   machine_.submit(id, std::move(asked.request.call), reactor_.now() - asked.began);
 }
 
@@ -426,7 +482,9 @@ void Gateway::release(Client& guest, uint64_t number) {
 void Gateway::renew_grant(const ClientPtr& guest) {
   take_grant_from(*guest);
   guest->grant = {write_ids_.issue(self_).first, view_().epoch()};
-  answer(guest, *guest->grant);
+  const WriteIdGrant grant = *guest->grant;  // A failed answer dismisses the guest.
+  answer(guest, GatewayClock{reactor_.now().time_since_epoch()});
+  answer(guest, grant);
 }
 
 // A range that has been reset takes no write under an earlier grant.
@@ -451,6 +509,7 @@ void Gateway::dismiss(ClientPtr guest) {
   if (!guest) return;
   take_grant_from(*guest);
   for (const auto& [number, id] : std::exchange(guest->waits, {})) abandoned_.push_back(id);
+  stop_writes(*guest);
   for (auto& [number, asked] : std::exchange(guest->asked, {})) stop_holding(*guest, asked);
   guest->moving.clear();
   large_bytes_ -= std::exchange(guest->moving_bytes, 0);

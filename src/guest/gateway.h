@@ -17,6 +17,9 @@ namespace holdfast::core {
 // A guest keeps its small calls within its allowance. A call with a large value or answer waits
 // here until there is room for that, which all guests share. A call for a range that does not serve
 // waits here too, and takes none of that room.
+//
+// A write is begun or repeated only while its guest is known to be alive. Otherwise it could land
+// long after the guest's death, over what the guest's restart has written.
 class Gateway {
  public:
   // `is_out` says that this rank has ended while the job may run on. Its outcomes would then pass
@@ -59,8 +62,10 @@ class Gateway {
     Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
     Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
-    // These three are by the guest's numbers.
+    Time alive_at;  // When it sent its newest write or echo.
+    // These four are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;
+    absl::flat_hash_map<uint64_t, CallId> writes;    // Those with retry_for.
     absl::flat_hash_map<uint64_t, Asked> asked;      // And not made yet.
     absl::flat_hash_map<uint64_t, uint64_t> moving;  // The sizes of values in either direction.
     uint64_t moving_bytes = 0;
@@ -76,6 +81,9 @@ class Gateway {
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
   void on_call(const ClientPtr& guest, GuestCall&& request);
+  bool accept_write(const ClientPtr& guest, const GuestCall& request);
+  void review_writers();
+  void stop_writes(Client& guest);
   void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
   [[nodiscard]] bool is_down(const Call& call) const;
   [[nodiscard]] bool may_lack_key(const Call& call) const;
@@ -117,7 +125,8 @@ class Gateway {
   Epoch held_in_;
   std::vector<std::weak_ptr<Client>> transferring_;
   Time due_ = kNever;
-  std::vector<CallId> abandoned_;  // Waits.
+  Time writers_due_ = kNever;
+  std::vector<CallId> abandoned_;  // Waits and writes.
   uint64_t large_bytes_ = 0;       // Moving, or reserved for a call that has been made.
 };
 

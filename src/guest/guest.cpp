@@ -199,6 +199,7 @@ void Guest::use(ConnectionPtr gateway) {
   news_.reset();
   exited_since_ = kNever;
   gateway_ = std::move(gateway);
+  gateway_since_ = reactor_.now();
   gateway_->on.ended = [this](Ending) { on_gateway_ended(); };
   gateway_->on.packet = [this](Packet&& packet) { on_packet(std::move(packet)); };
   link_ = std::make_unique<GuestLink>(reactor_, *gateway_, GuestLink::End::kGuest);
@@ -229,10 +230,9 @@ void Guest::on_packet(Packet&& packet) {
     const auto found = pending_.find(not_yet->number);
     if (found != pending_.end()) found->second.has_heard_not_yet = true;
   } else if (const auto* echo = std::get_if<Echo>(&packet)) {
-    echo->is_cut_off ? seek_better_gateway() : better_search_.reset();
-    if (echoes_.empty()) return;
-    window_->on_answer(echoes_.front(), reactor_.now());
-    echoes_.pop_front();
+    on_echo(*echo);
+  } else if (const auto* clock = std::get_if<GatewayClock>(&packet)) {
+    gateway_ahead_ = clock->now - reactor_.now().time_since_epoch();
   } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
     writes_.take(*grant);
     grant_asked_ = false;
@@ -241,6 +241,22 @@ void Guest::on_packet(Packet&& packet) {
   } else if (std::holds_alternative<EndNotice>(packet)) {
     has_end_notice_ = true;
   }
+}
+
+void Guest::on_echo(const Echo& echo) {
+  const bool is_useless = echo.is_cut_off || (echo.is_in_doubt && is_ill_served());
+  is_useless ? seek_better_gateway() : better_search_.reset();
+  if (echoes_.empty()) return;
+  window_->on_answer(echoes_.front(), reactor_.now());
+  echoes_.pop_front();
+}
+
+// A gateway in doubt may serve well, and all may be in doubt. A move leaves writes unknown, so it
+// takes a call that has failed or is overdue, and each gateway gets the time for one call.
+bool Guest::is_ill_served() const {
+  const Time overdue = reactor_.now() - kCallDeadline;
+  if (gateway_since_ > overdue) return false;
+  return failed_at_ > overdue || (!pending_.empty() && pending_.begin()->second.began <= overdue);
 }
 
 // Even an idle guest needs a rank, to hear of the job's end once the record may be gone. It looks

@@ -83,11 +83,16 @@ class Guest final : public Machine {
   void review_later();
   void review();
   void watch_gateway();
+  void on_echo(const Echo& echo);
+  [[nodiscard]] bool is_ill_served() const;
   void seek_better_gateway();
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
 
   // In guest_calls.cpp.
+  [[nodiscard]] Duration gateway_time() const {
+    return reactor_.now().time_since_epoch() + gateway_ahead_;
+  }
   GuestLine& line(bool is_large) { return is_large ? large_ : small_; }
   void serve(GuestLine& served);
   [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
@@ -105,6 +110,7 @@ class Guest final : public Machine {
   void pull_part(const GuestPart& part);
   void review_parts(CallId id, BlockReceiver::Arrival arrival);
   void on_pulled(CallId id, const Value& value, BlockReceiver::Arrival arrival);
+  void resume_write(CallId id, Status status);
   bool tries_again(CallId id, const Outcome& outcome);
   void send_again(CallId id);
   void recall_calls();
@@ -126,10 +132,13 @@ class Guest final : public Machine {
   std::optional<JobSearch> search_;
   Time idle_search_ends_;
   absl::btree_set<Rank> lately_lost_;       // Gateways, during that search.
-  std::optional<JobSearch> better_search_;  // While the gateway is cut off.
+  std::optional<JobSearch> better_search_;  // While the gateway is of no use.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
   std::array<Descriptor, 4> parted_;  // The sockets to the last gateways.
+  Duration gateway_ahead_{};          // See GatewayClock.
+  Time gateway_since_;
+  std::optional<Time> failed_at_;  // When a call last ended with no answer.
   size_t moves_ = 0;
   bool is_asked_to_move_ = false;
   bool holds_writes_ = false;    // Until it has moved.

@@ -244,6 +244,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
     request.call = std::move(*settlement);
   }
   request.call.retry_for = call.retry_for;
+  if (call.author) request.sent_at = gateway_time();
   request.wants_parts = call.op == Op::kGet && !pending.has_had_parts;
   pending.flight = {.is_out = true};
   if (request.call.value.is_block()) {
@@ -268,7 +269,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
 void Guest::send_echo(Window::Cost cost) {
   echoes_.push_back(cost.small + cost.bulk > 0 ? window_->take(cost, 0, reactor_.now())
                                                : Window::kNoTicket);
-  gateway_->send(Echo{});
+  gateway_->send(Echo{.sent_at = gateway_time()});
 }
 
 void Guest::on_held(CallId id) {
@@ -292,6 +293,7 @@ void Guest::on_answer(GuestOutcome&& answer) {
   Pending& pending = found->second;
   const Op op = pending.call.op;
   const Status status = answer.outcome.status;
+  if (answer.is_stopped) return resume_write(id, status);
   GuestFlight& flight = pending.flight;
   flight.digest_of_parts = answer.digest_of_parts;
   if (answer.digest_of_parts == 0) flight.parts.reset();
@@ -327,6 +329,15 @@ void Guest::on_answer(GuestOutcome&& answer) {
   } else {
     finish(id, std::move(answer.outcome));
   }
+}
+
+void Guest::resume_write(CallId id, Status status) {
+  Pending& pending = pending_[id];
+  pending.is_settling = status == Status::kUnknown;
+  if (!pending.is_settling) {
+    if (const auto author = std::exchange(pending.call.author, {})) writes_.release(author->id);
+  }
+  send_again(id);
 }
 
 // The gateway does the waiting that retry_for asks for. Only the guest can give a write that was
@@ -484,6 +495,7 @@ void Guest::finish(CallId id, Outcome&& outcome) {
     gateway_->send(GuestDone{id});
   }
   if (!answered && !outcome.is_lost && !flight.is_held) {
+    failed_at_ = reactor_.now();
     GuestLine& own = line(flight.large.charge > 0 || pending.call.value.large());
     if (own.size() > 0) own.triage.on_late(reactor_.now());
   }

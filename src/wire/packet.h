@@ -33,7 +33,8 @@ struct GuestCall {
   std::optional<BlockHandle> value;  // In place of a block.
   bool wants_not_yet = false;        // See GuestNotYet.
   bool wants_parts = false;          // See GuestPart.
-  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet, wants_parts)
+  Duration sent_at{};                // Of a write; see GatewayClock.
+  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet, wants_parts, sent_at)
 };
 
 struct GuestOutcome {
@@ -42,7 +43,17 @@ struct GuestOutcome {
   std::optional<BlockHandle> value;  // In place of a large one.
   uint64_t withheld_bytes = 0;       // The gateway had no room for a value of this size. Ask again.
   uint64_t digest_of_parts = 0;      // Unless it is 0, the call's GuestParts make up the value.
-  HOLDFAST_FIELDS(number, outcome, value, withheld_bytes, digest_of_parts)
+  // The gateway has stopped this write, as the guest might have died. The guest sends it again, or
+  // settles it if the outcome is kUnknown.
+  bool is_stopped = false;
+  HOLDFAST_FIELDS(number, outcome, value, withheld_bytes, digest_of_parts, is_stopped)
+};
+
+// The gateway's time. A guest dates its writes and echoes by it, so the gateway can tell when the
+// guest was last alive, however long they lay in a socket or were on their way.
+struct GatewayClock {
+  Duration now{};
+  HOLDFAST_FIELDS(now)
 };
 
 // Offers a part of what is likely to be a get's answer, before the gateway has all of it.
@@ -104,8 +115,10 @@ struct GuestMove {
 
 // A gateway sends it back. That shows that it runs, and has had all that came before.
 struct Echo {
-  bool is_cut_off = false;  // The gateway hears nobody outside its domain.
-  HOLDFAST_FIELDS(is_cut_off)
+  bool is_cut_off = false;   // The gateway hears nobody outside its domain.
+  bool is_in_doubt = false;  // It hears some, but the job may serve without it.
+  Duration sent_at{};        // From a guest; see GatewayClock.
+  HOLDFAST_FIELDS(is_cut_off, is_in_doubt, sent_at)
 };
 
 // A block of kWrites IDs for a guest's next writes. The guest asks for one by sending an empty one.
@@ -126,6 +139,6 @@ struct EndNotice {
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
                             Progress, EncodedRoster, Registrations, RegistrationAnswers,
                             WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove,
-                            GuestNotYet, GuestPart, GuestReads, PieceAt>;
+                            GuestNotYet, GuestPart, GuestReads, PieceAt, GatewayClock>;
 
 }  // namespace holdfast::core

@@ -5,7 +5,6 @@ die. It is restarted on another node, and saves newer steps with OK. Then the cu
 With --control the guest has no `retry_for`.
 """
 
-# Expected to fail: bug 2304.
 # Needs: root.
 
 import time

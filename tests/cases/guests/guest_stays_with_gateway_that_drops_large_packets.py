@@ -4,7 +4,6 @@ The guest, on a host of its own, reaches every rank, and the job serves on witho
 With --control the path drops all packets.
 """
 
-# Expected to fail: bug 2301.
 # Needs: root.
 
 import time
