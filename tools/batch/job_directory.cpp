@@ -1,5 +1,6 @@
 #include "tools/batch/job_directory.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -126,6 +127,18 @@ Invocation invocation_of(const Orders& orders, const std::string& series) {
       .command = fmt::format("{:?} {}", std::filesystem::current_path().native(), orders.command)};
 }
 
+// Only a store's last snapshot has all its writes. Any has those from before its origin was
+// written.
+void say_what_it_lacks(const std::filesystem::path& snapshot, std::vector<std::string>& news) {
+  const std::optional<core::SnapshotOrigin> origin = core::read_origin(snapshot);
+  if (!origin || origin->sealed_in != 0) return;
+  const auto began = std::chrono::file_clock::to_sys(last_write_time(snapshot / core::kOriginName));
+  news.push_back(fmt::format(
+      "the store was not saved as it ended, so writes acknowledged after {:%FT%TZ} may be missing",
+      fmt::gmtime(
+          std::chrono::system_clock::to_time_t(std::chrono::floor<std::chrono::seconds>(began)))));
+}
+
 void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& runs,
                           JobDirectory& made) {
   core::claim_series(made.series, launch.job);
@@ -137,6 +150,7 @@ void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& 
       made.environment[core::kResumedDirVariable] = runs.launch_directory_of(*newest);
     }
     made.news.push_back(fmt::format("resuming from {:?}", newest->native()));
+    say_what_it_lacks(*newest, made.news);
   } else {
     made.news.push_back(
         fmt::format("the job has been requeued, but this stage has saved no snapshot in {:?}; it "

@@ -14,6 +14,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "runtime/handshake.h"
 #include "tools/system/files.h"
 #include "tools/system/process_tree.h"
 
@@ -30,8 +31,9 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   return pointers;
 }
 
-std::vector<std::string> environment_of(const Launch& launch) {
-  const std::map<std::string, std::string>& changes = launch.environment;
+std::vector<std::string> environment_of(const Launch& launch, const std::string& family) {
+  std::map<std::string, std::string> changes = launch.environment;
+  if (!family.empty()) changes[kFamilyVariable] = family;
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string text = *entry;
@@ -66,9 +68,11 @@ void become(const Launch& launch, pid_t parent, char** arguments, char** environ
 
 }  // namespace
 
-Process::Process(const Launch& launch) : leads_group_(launch.group == 0) {
+Process::Process(const Launch& launch)
+    : leads_group_(launch.group == 0),
+      family_(leads_group_ ? "" : std::to_string(core::random_number())) {
   std::vector<std::string> command = launch.command;
-  std::vector<std::string> environment = environment_of(launch);
+  std::vector<std::string> environment = environment_of(launch, family_);
   std::vector<char*> arguments = pointers_to(command);
   std::vector<char*> variables = pointers_to(environment);
 
@@ -111,7 +115,7 @@ Process::Process(const std::function<void()>& body) {
 
 void Process::signal(int number) const {
   if (id_ == 0) return;
-  if (!leads_group_ && number == SIGKILL) return kill_tree(id_);
+  if (!leads_group_ && number == SIGKILL) return kill_tree(id_, family_);
   kill(leads_group_ ? -id_ : id_, number);
 }
 

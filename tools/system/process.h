@@ -44,6 +44,7 @@ class Process {
  private:
   pid_t id_ = 0;  // 0 once it has been waited for.
   bool leads_group_ = true;
+  std::string family_;  // If it does not; see kill_tree.
   std::optional<int> exit_code_;
 };
 

@@ -34,10 +34,11 @@ bool is_own_proc() {
 }
 
 // Stops the children of `tree`, and adds them to it. Returns whether any was new.
-bool stop_children_of(std::set<pid_t>& tree) {
+bool stop_children_of(std::set<pid_t>& tree, const auto& is_orphan) {
   const size_t known = tree.size();
   for (const Kin& kin : all_processes()) {
-    if (tree.contains(kin.parent) && tree.insert(kin.id).second) kill(kin.id, SIGSTOP);
+    if (!tree.contains(kin.parent) && !is_orphan(kin)) continue;
+    if (tree.insert(kin.id).second) kill(kin.id, SIGSTOP);
   }
   return tree.size() > known;
 }
@@ -45,10 +46,15 @@ bool stop_children_of(std::set<pid_t>& tree) {
 }  // namespace
 
 // All are stopped first: one that runs could fork, and one that has died has no children to find.
-void kill_tree(pid_t child) {
+void kill_tree(pid_t child, const std::string& family) {
+  const pid_t group = getpgid(child);
+  const auto is_orphan = [&](const Kin& kin) {
+    // A job that the child has submitted has its variables too, but not its process group.
+    return kin.group == group && variable_of(kin.id, kFamilyVariable) == family;
+  };
   std::set tree{child};
   kill(child, SIGSTOP);
-  while (stop_children_of(tree)) continue;
+  while (stop_children_of(tree, is_orphan)) continue;
   for (const pid_t id : tree) kill(id, SIGKILL);
 }
 

@@ -8,9 +8,12 @@
 
 namespace holdfast::tools {
 
+inline constexpr const char* kFamilyVariable = "HOLDFAST_LAUNCH_FAMILY";
+
 // Kills a child of ours that has not been waited for, and all its descendants. It is for one that
-// leads no process group.
-void kill_tree(pid_t child);
+// leads no process group. A descendant whose parent has ended is known by having `family` in
+// kFamilyVariable.
+void kill_tree(pid_t child, const std::string& family);
 
 struct Kin {
   pid_t id = 0;
