@@ -1,6 +1,6 @@
 # A lost node that returned shut its spare's rank out, and was then killed
 
-Rank: 1. Status: fixed. Tests: `cases.launching.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
+Rank: 1. Status: open. Tests: `cases.launching.rank_returns_before_its_task`, `cases.launching.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
 
 **Found by** a model testing the operator's tools.
 
@@ -14,3 +14,5 @@ In that case, or if the node has been without the file system too and its ranks 
 **What was tried or considered.** Moving the ranks back fails if some of a node's ranks have been replaced and others have returned.
 
 **Cost.** None is known.
+
+**Reopened** for both of those. The first test shows the second, with a paused task, at 1a94ae0c, in 1 of 1 runs; its control passes. No further fix was tried, for lack of time.

@@ -1,6 +1,6 @@
 # A guest stays for good with a suspended gateway whose path drops large packets
 
-Rank: 2. Status: open. Tests: `cases.guests.guest_stays_with_gateway_that_drops_large_packets`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_stays_with_gateway_that_drops_large_packets`.
 
 **Found by** a model testing the core under faults that last.
 
@@ -10,3 +10,10 @@ When the node lost all packets, the guest moved within 2 s (2 of 2). The manual 
 
 **Cause.** The gateway's echo reports only `hears_nobody`, and small probes still pass. A gateway that knows that it is suspended for a bad path neither sends its guests away nor refuses new ones,
 and a guest draws no conclusion from calls that keep failing. See also [bug 2300](2300-guest-stays-with-two-cut-off-nodes.md).
+
+**Fix.** The echo also says whether the gateway is in doubt, as it is when its own view has suspended it. The guest then moves once a call has failed or is overdue.
+Doubt alone is not enough, as a move leaves writes unknown.
+
+**Test.** The case passed in 1 of 1 runs with the fix.
+
+**Cost.** Writes without `retry_for` that are under way at the move end `Unknown`.

@@ -1,6 +1,6 @@
 # A dead guest's put takes effect long afterwards, over what its restart has saved
 
-Rank: 1. Status: open. Tests: `cases.guests.dead_guests_put_overwrites_its_successors`, `cases.guests.gateway_repeats_dead_guests_put`.
+Rank: 1. Status: fixed. Tests: `cases.guests.gateway_repeats_silent_guests_put`, `cases.guests.dead_guests_put_overwrites_its_successors`, `cases.guests.gateway_repeats_dead_guests_put`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -16,3 +16,12 @@ A restarted rank is safe from this, as ranges refuse the writes of a replaced pr
 
 **Cause.** Nothing ends a guest's writes when it goes. `Gateway::on_call` dates a call from when it reads it, so one that lay in the socket for 20 s is new, though the connection's end lies right behind it.
 `Gateway::dismiss` cancels only waits and calls that it has yet to submit, so the origin repeats a dead guest's write for all of its `retry_for`.
+
+**Fix.** A gateway begins or repeats a write only while it knows that the guest is alive. Guests date their writes and echoes by the gateway's clock.
+A write that is over 1 s old when it is read is sent back. Repeats stop when the connection ends, or when the guest's newest date is 2 s old. A guest that lives sends the write again, or settles it.
+See [the options](../given-up-writers.md).
+
+**Test.** All three cases fail at 1a94ae0c, and passed in 1 of 1 runs each with the fix.
+
+**Cost.** A guest's call carries a date, and a write with `retry_for` takes an entry in a map. That was not timed. A paused guest's write with `retry_for` waits until it wakes.
+A write that was under way may still take effect in the 3 s after its guest's death, as any call that has not returned may.

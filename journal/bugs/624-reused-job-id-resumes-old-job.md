@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: fixed. Tests: `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
+Rank: 1. Status: open. Tests: `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,3 +13,5 @@ Rank: 1. Status: fixed. Tests: `cases.series.reused_job_id_resumes_old_job`, als
 **What failed.** At first only a stage's own first run counted, so one that first ran after a requeue took the old snapshot. A model that tried to break the fix found that.
 
 **Limit.** A job that is requeued before its first `launch` has begun cannot tell, as a requeue renews that time.
+
+**Reopened** for that limit. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. The cluster's name would tell two clusters apart, but not IDs that began again. No fix was tried, for lack of time.

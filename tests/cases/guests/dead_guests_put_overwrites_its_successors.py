@@ -5,7 +5,6 @@ newer steps with OK. Then the gateway wakes, and makes the dead process's put.
 With --control the guest crashes just before that put.
 """
 
-
 import time
 
 from job import opened

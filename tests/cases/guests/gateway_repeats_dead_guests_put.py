@@ -7,33 +7,8 @@ With --control the guest has no `retry_for`.
 
 # Needs: root.
 
-import time
-
-from job import opened
-from lab import CONTROL, run, say
-
-
-def scenario(lab):
-    lab.launch(8, wired=True)
-    (guest,) = opened([lab.spawn(None, 3, retry_for=0 if CONTROL else 600)])
-    assert isinstance(guest("put", "state", b"step 1"), int)
-    lab.lose(3, 100)
-    heals_at = time.monotonic() + 20
-    guest.start("put", "state", b"step 2")
-    time.sleep(1.5)
-    guest.kill()
-
-    (restart,) = opened([lab.spawn(None, 4, retry_for=30)])
-    assert restart("get", "state")[0] == b"step 1"
-    for step in range(2, 10):
-        assert isinstance(restart("put", "state", b"step %d" % step), int)
-    time.sleep(max(0, heals_at - time.monotonic()))
-    lab.lose(3, 0)
-    lab.until_safe(8)
-    time.sleep(3)
-    say(value := restart("get", "state")[0])
-    return value != b"step 9" and f"step 9 was acknowledged last, but the key now has {value}"
-
+from lab import run
+from stranded_put import restart_beside_put
 
 if __name__ == "__main__":
-    run(scenario)
+    run(lambda lab: restart_beside_put(lab, is_silent=False))

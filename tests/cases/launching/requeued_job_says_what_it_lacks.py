@@ -34,4 +34,6 @@ before, after = (re.search(rf"{word} (\S+)", output)[1] for word in ("BEFORE", "
 said = re.search(r"writes acknowledged after (\S+) may be missing", output)
 if CONTROL:
     verdict(said and "the job warns of a snapshot that lacks nothing")
-verdict(not (said and before <= said[1] <= after) and "the job does not say since when it lacks writes")
+verdict(
+    not (said and before <= said[1] <= after) and "the job does not say since when it lacks writes"
+)

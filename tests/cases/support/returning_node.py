@@ -13,17 +13,22 @@ print("FINISHED", store.rank, "on", socket.gethostname(), flush=True)
 """
 
 
-def return_beside_spare(wrapper):
+def return_beside_spare(wrapper, before_cut=""):
     """`wrapper` is a shell script that runs rank.py."""
     output = play(
-        """sbatch --nodes=6 job.sbatch --spares 1 --lost-after 5 sh wrapper.sh; await test -e ready; sleep 3
+        f"""sbatch --nodes=6 job.sbatch --spares 1 --lost-after 5 sh wrapper.sh; await test -e ready; sleep 3
+        {before_cut}
         ip link set n2 down; await grep -q 'restarting rank 2' holdfast-1/launch.out
         ip link set n2 up; sleep 12; touch go""",
         {"rank.py": RANK, "wrapper.sh": wrapper},
         ["SlurmdTimeout=300"],
         timeout=100,
     )
-    print("\n".join(line[:200] for line in output.splitlines() if not line.startswith(("  ", "Trace"))))
+    print(
+        "\n".join(
+            line[:200] for line in output.splitlines() if not line.startswith(("  ", "Trace"))
+        )
+    )
     if "restarting rank 2 on n5" not in output or "ExitCode" not in output:
         give_up("the rank did not move, or the job did not end")
     verdict(
