@@ -6,14 +6,9 @@ killed. Another guest puts and gets 64 KiB under a key that the gateway's own ca
 
 Promise: docs/concepts.md (guests crash at no risk), the manual (a guest that has stopped gives up
 its memory).
-Cause (read): Gateway::submit in src/guest/gateway.cpp adds a call's bytes to large_bytes_ until the
-call ends. Gateway::dismiss cancels only waits, so a call with retry_for runs on with no caller.
-Gateway::make_room sees only moving_bytes, and so finds nobody to take the room from.
 With --control the same ranks are paused and the guest is killed, but its put has 8 bytes.
 Needs: nothing special.
 """
-
-# Expected to fail: bug 2100.
 
 import collections
 import time
