@@ -63,12 +63,28 @@ contains
     end select
     select type (time)
     type is (real(extended))
-      seconds = real(time, c_double)
+      seconds = narrowed(real(time, widest))
     end select
     select type (time)
     type is (real(widest))
-      seconds = real(time, c_double)
+      seconds = narrowed(real(time, widest))
     end select
+  end function
+
+  ! The nearest double, with no overflow or underflow for the program's traps to catch.
+  real(c_double) function narrowed(time)
+    use, intrinsic :: ieee_arithmetic, only: ieee_is_nan
+    real(widest), intent(in) :: time
+    real(widest), parameter :: most = huge(0.0_c_double), least = tiny(0.0_c_double)
+    if (ieee_is_nan(time)) then
+      narrowed = real(no_number, c_double)
+    else if (time > 0) then
+      narrowed = real(min(max(time, least), most), c_double)
+    else if (time < 0) then
+      narrowed = real(max(min(time, -least), -most), c_double)
+    else
+      narrowed = 0
+    end if
   end function
 
 end module

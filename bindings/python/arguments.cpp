@@ -42,8 +42,10 @@ bool names_pointers(std::string_view format) {
 bool ctype_has_pointers(py::handle type) {
   if (py::hasattr(type, "_fields_")) {
     bool has_any = false;
-    for (const py::handle field : type.attr("_fields_"))
-      has_any |= ctype_has_pointers(py::object(field[py::int_(1)]));
+    for (const py::handle base : type.attr("__mro__")) {
+      for (const py::handle field : py::getattr(base, "_fields_", py::tuple()))
+        has_any |= ctype_has_pointers(py::object(field[py::int_(1)]));
+    }
     return has_any;
   }
   if (py::hasattr(type, "contents") || py::hasattr(type, "_restype_")) return true;
@@ -52,22 +54,20 @@ bool ctype_has_pointers(py::handle type) {
                                           : ctype_has_pointers(element);
 }
 
-bool holds_pointers(py::handle data, const Py_buffer& view) {
-  const std::string_view format = view.format != nullptr ? view.format : "B";
-  // ctypes describes unions and packed structures as plain bytes.
-  return format == "B" && view.itemsize > 1 ? ctype_has_pointers(py::type::of(data))
-                                            : names_pointers(format);
-}
-
-// NumPy's masked array is a class written in Python, so other buffers are spared the look-up.
 bool hides_elements(py::handle data) {
-  if (PyType_HasFeature(Py_TYPE(data.ptr()), Py_TPFLAGS_HEAPTYPE) == 0) return false;
   PyObject* masked = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy.ma");
   PyObject* numpy = PyDict_GetItemString(PyImport_GetModuleDict(), "numpy");
   if (masked == nullptr || numpy == nullptr) return false;
   const py::object mask = owned(PyObject_CallMethod(masked, "getmask", "(O)", data.ptr()));
   const py::object count = owned(PyObject_CallMethod(numpy, "count_nonzero", "(O)", mask.ptr()));
   return PyObject_IsTrue(count.ptr()) != 0;
+}
+
+// The object whose memory a buffer shows. A PickleBuffer passes its content's buffer on.
+py::handle owner_of(const Py_buffer& view) {
+  PyObject* owner = view.obj;
+  while (owner != nullptr && PyMemoryView_Check(owner)) owner = PyMemoryView_GET_BASE(owner);
+  return owner != nullptr ? owner : Py_None;
 }
 
 py::bytes packed(Py_buffer& view) {
@@ -92,6 +92,23 @@ Key::Key(py::handle key) : owner_(py::reinterpret_borrow<py::object>(key)) {
     refuse("a key must be str or bytes", key);
   }
   bytes_ = {PyBytes_AS_STRING(owner_.ptr()), static_cast<size_t>(PyBytes_GET_SIZE(owner_.ptr()))};
+}
+
+void check_elements(const Py_buffer& view) {
+  const py::handle owner = owner_of(view);
+  // Masked arrays and ctypes' classes are made at run time, so other buffers skip the look-ups.
+  const bool is_built_in = PyType_HasFeature(Py_TYPE(owner.ptr()), Py_TPFLAGS_HEAPTYPE) == 0;
+  // ctypes describes unions and packed structures as plain bytes, and leaves inherited fields out.
+  const bool is_ctype = !is_built_in && view.itemsize > 1 && py::hasattr(owner, "_b_base_");
+  if (names_pointers(view.format != nullptr ? view.format : "B") ||
+      (is_ctype && ctype_has_pointers(py::type::of(owner)))) {
+    refuse(
+        "pointers and Python objects mean nothing to another process; use an array of numbers, or "
+        "pickle it");
+  }
+  if (!is_built_in && hides_elements(owner)) {
+    refuse("a value has no mask, so masked elements would pass for data; use .filled() or .data");
+  }
 }
 
 double seconds_of(py::handle timeout) {
@@ -145,18 +162,11 @@ void Argument::view(py::handle data, const char* what) {
     refuse(std::string(what) + " cannot be used as bytes (" + reason +
            "); pass an array of plain numbers");
   }
-  if (holds_pointers(data, view_)) {
-    refuse(
-        "pointers and Python objects mean nothing to another process; use an array of numbers, or "
-        "pickle it");
-  }
-  if (hides_elements(data)) {
-    refuse("a value has no mask, so masked elements would pass for data; use .filled() or .data");
-  }
+  check_elements(view_);
 }
 
 bool Argument::is_dense(py::handle data) {
-  const bool has_other_fields = omits_fields(data, view_);
+  const bool has_other_fields = omits_fields(owner_of(view_), view_);
   if (view_.len == 0 || (!has_other_fields && PyBuffer_IsContiguous(&view_, 'C') != 0)) return true;
   array_ = numpy_view_of(data);
   if (has_other_fields && !array_)

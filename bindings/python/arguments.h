@@ -23,6 +23,9 @@ class Key {
   std::string_view bytes_;
 };
 
+// Refuses pointers and masked elements, behind any number of wrappers.
+void check_elements(const Py_buffer& view);
+
 // None is for ever.
 double seconds_of(py::handle timeout);
 

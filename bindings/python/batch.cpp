@@ -1,15 +1,29 @@
 #include "batch.h"
 
+#include <algorithm>
+#include <span>
+
 #include "gil.h"
 #include "outcomes.h"
 
 namespace holdfast::python {
 namespace {
 
-// Only a plain container is sure not to change a value as it makes the next. The time that any
-// other takes may be the user's own, as when a generator reads files.
+// Whether a key, a pair or a call is read without running any of the user's code.
+bool is_inert(PyObject* element) {
+  const getiterfunc iterate = Py_TYPE(element)->tp_iter;
+  return iterate == PyTuple_Type.tp_iter || iterate == PyList_Type.tp_iter ||
+         PyUnicode_Check(element) || PyBytes_Check(element) || PyByteArray_CheckExact(element) ||
+         PyMemoryView_Check(element);
+}
+
+// Only a plain container is sure not to change a value as it makes the next, and a subclass is not
+// one. The time that any other takes may be the user's own, as when a generator reads files.
 bool is_plain(py::handle source) {
-  return PyList_Check(source.ptr()) || PyTuple_Check(source.ptr()) || PyDict_Check(source.ptr());
+  PyObject* all = source.ptr();
+  if (!PyList_CheckExact(all) && !PyTuple_CheckExact(all)) return PyDict_CheckExact(all);
+  const std::span elements(PySequence_Fast_ITEMS(all), py::len(source));
+  return elements.size() > HOLDFAST_MAX_BATCH || std::ranges::all_of(elements, is_inert);
 }
 
 // A settle that ended Unavailable would say that its write never happened.

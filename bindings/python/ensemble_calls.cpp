@@ -143,6 +143,7 @@ void define_ensemble(py::module_& module) {
       .def("stat", stat_key)
       .def("erase_array", erase_array)
       .def("get_as_one_value", get_as_one_value)
+      .def("check_elements", [](const py::buffer& data) { check_elements(*data.request().view()); })
       .def("source_of", source_of)
       .def("barrier", barrier);
   py::class_<holdfast_claim>(module, "Claim").def_readonly("index", &holdfast_claim::index);

@@ -57,11 +57,8 @@ void copy_by_tiles(py::handle to, py::handle from) {
 
 }  // namespace
 
-bool omits_fields(py::handle data, const Py_buffer& view) {
+bool omits_fields(py::handle array, const Py_buffer& view) {
   if (view.format == nullptr || std::strchr(view.format, 'T') == nullptr) return false;
-  const py::object array = PyMemoryView_Check(data.ptr())
-                               ? py::object(data.attr("obj"))
-                               : py::reinterpret_borrow<py::object>(data);
   return py::hasattr(array, "dtype") && !py::getattr(array, "base", py::none()).is_none() &&
          has_gaps(array.attr("dtype"));
 }

@@ -9,9 +9,9 @@ namespace holdfast::python {
 
 namespace py = pybind11;
 
-// Whether `data` is a NumPy view whose elements have bytes outside their fields. These may be other
-// fields of the array, as in cells[["depth", "speed"]].
-bool omits_fields(py::handle data, const Py_buffer& view);
+// Whether `array` is a NumPy view whose elements have bytes outside their fields. These may be
+// other fields of the array, as in cells[["depth", "speed"]].
+bool omits_fields(py::handle array, const Py_buffer& view);
 
 // A NumPy array of the same memory. It is null if NumPy is missing or cannot read the buffer.
 py::object numpy_view_of(py::handle data);

@@ -19,8 +19,8 @@ class Fields {
     holdfast_fields_add(raw(), name.data(), name.size(), &array);
     return *this;
   }
-  Fields& add_bytes(std::string_view name, std::string_view bytes) {
-    holdfast_fields_add_bytes(raw(), name.data(), name.size(), bytes.data(), bytes.size());
+  Fields& add_bytes(std::string_view name, Bytes bytes) {
+    holdfast_fields_add_bytes(raw(), name.data(), name.size(), bytes.data, bytes.size);
     return *this;
   }
   Fields& add_file(std::string_view name, const std::filesystem::path& path) {

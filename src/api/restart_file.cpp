@@ -3,8 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sodium.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -22,6 +25,31 @@ namespace {
 void check_is_regular(const struct stat& status, const std::string& path) {
   if (S_ISREG(status.st_mode)) return;
   throw std::invalid_argument(fmt::format("{:?} is not a regular file", path));
+}
+
+// Follows links, so that a link stays a link, also if its file does not exist yet.
+std::filesystem::path name_to_replace(const std::string& path) {
+  std::filesystem::path target = path;
+  while (is_symlink(target)) {
+    // Such a link leads to an open file, whatever has its name by now.
+    struct statfs system {};
+    if (statfs((target.parent_path() / ".").c_str(), &system) == 0 &&
+        system.f_type == PROC_SUPER_MAGIC) {
+      throw std::invalid_argument(fmt::format(
+          "{:?} stands for an open file, which cannot be replaced; give a file's own name", path));
+    }
+    target = target.parent_path() / read_symlink(target);
+  }
+  return target;
+}
+
+// A write past the limit raises SIGXFSZ, which ends the process.
+void check_file_size_limit(const std::string& path, size_t bytes) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || bytes <= limit.rlim_cur) return;
+  throw std::runtime_error(
+      fmt::format("cannot write the file {:?}: it has {} bytes, and `ulimit -f` allows {}", path,
+                  bytes, limit.rlim_cur));
 }
 
 }  // namespace
@@ -44,9 +72,17 @@ void pack_restart_file(FieldPacker& fields, std::string name, const std::string&
       if (count == 0) break;
       done += count;
     }
-    if (done == size && size_and_time() == before) return;
-    throw std::runtime_error(
-        fmt::format("the file {:?} changed while it was read; close it before the put", path));
+    char beyond = 0;
+    const ssize_t more = TEMP_FAILURE_RETRY(read(file.get(), &beyond, 1));
+    if (more < 0) fail_on_restart_file("read", path);
+    if (size_and_time() != before) {
+      throw std::runtime_error(
+          fmt::format("the file {:?} changed while it was read; close it before the put", path));
+    }
+    if (done == size && more == 0) return;
+    throw std::invalid_argument(fmt::format(
+        "the file {:?} does not have the {} bytes that its file system says; save a copy of it",
+        path, size));
   });
 }
 
@@ -56,8 +92,8 @@ void replace_restart_file(const std::string& path, std::string_view bytes) {
   const bool exists = stat(path.c_str(), &old) == 0;
   if (exists) check_is_regular(old, path);
   if (!exists && errno != ENOENT) fail_on_restart_file("write", path);  // As for a loop of links.
-  fs::path target = path;  // A link stays a link, also if its file does not exist yet.
-  while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
+  check_file_size_limit(path, bytes.size());
+  const fs::path target = name_to_replace(path);
   const fs::path draft =
       target.parent_path() /
       fmt::format(".holdfast-{:08x}{:08x}", randombytes_random(), randombytes_random());

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from .errors import InvalidArgument
+from .exact import exact_array
 
 Array = Any
 Description = tuple[int, str, int, list[int]]  # Address, type, order and shape.
@@ -18,10 +19,7 @@ Read = Callable[[Slices, Description], "tuple[Description, object] | None"]
 ANY_ORDER, C_ORDER, FORTRAN_ORDER = range(3)
 RANGE, INDEX, ELLIPSIS = range(3)
 LARGEST = 2**63 - 1
-MOST_AXES = 32
 LONGEST_TYPE = 15
-SEQUENCE_METHODS = "__len__", "__getitem__"
-MEMORY_ATTRIBUTES = "__array_interface__", "__array_struct__"
 
 
 class Stat(NamedTuple):
@@ -40,13 +38,7 @@ def stat_of(size: int, version: int, name: str, shape: list[int]) -> Stat:
 
 def dense(values: Array) -> Array:
     """The values in C or Fortran order and the machine's byte order, copied only if need be."""
-    import numpy
-
-    elements = _unmasked(values)
-    try:
-        array = numpy.asarray(elements)
-    except (TypeError, ValueError) as error:
-        raise InvalidArgument(f"the values make no array: {error}") from None
+    array = exact_array(values)
     if array.flags.forc and array.dtype.isnative:
         return array
     # NumPy's own choice, "K", would keep permuted axes as they lie, which is neither order.
@@ -69,9 +61,9 @@ def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arra
     into: Description = (0, wanted, ANY_ORDER, [])
     if out is not None:
         is_fit = isinstance(out, numpy.ndarray) and out.flags.writeable
-        if not is_fit or wanted not in ("", _type_of(out.dtype)):
+        if not is_fit or (dtype is not None and out.dtype != dtype):
             raise InvalidArgument("out must be a writable, contiguous NumPy array of that dtype")
-        into = described(_unmasked(out))
+        into = described(exact_array(out))
     found = read(_slices_of(index), into)
     if found is None or out is not None:
         return found and out
@@ -84,6 +76,8 @@ def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arra
         "shape": tuple(shape if is_c else reversed(shape)),
     }
     array = numpy.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
+    if dtype is not None:
+        array = array.astype(dtype, copy=False)  # Only the byte order can differ.
     return array if is_c else array.T
 
 
@@ -91,37 +85,6 @@ def whole_number(number: Any, name: str) -> int:
     if hasattr(number, "__index__") and abs(operator.index(number)) <= LARGEST:
         return operator.index(number)
     raise InvalidArgument(f"{name} is {number!r}; give an int of 64 bits")
-
-
-def _unmasked(values: Any, depth: int = 0) -> Any:
-    """Refuses masked elements at any depth of nested sequences, as NumPy would drop their masks."""
-    import numpy
-
-    scalars = (int, float, complex, str, bytes, numpy.generic)
-    if hasattr(values, "__array__"):
-        values = numpy.asanyarray(values)  # A netCDF variable, for one, gives a masked array.
-        if isinstance(values, numpy.ma.MaskedArray) and numpy.count_nonzero(values.mask):
-            raise InvalidArgument("the array has masked elements; use its filled() and mask apart")
-    elif not isinstance(values, scalars) and _is_read_by_item(values):
-        if depth == MOST_AXES:
-            raise InvalidArgument(f"an array has at most {MOST_AXES} axes")
-        values = list(values)
-        if not all(issubclass(kind, scalars) for kind in set(map(type, values))):
-            return [_unmasked(part, depth + 1) for part in values]
-    return values
-
-
-def _is_read_by_item(values: Any) -> bool:
-    """Whether NumPy takes it for a sequence, which needs no base class, and not for memory."""
-    if isinstance(values, (list, tuple)):
-        return True
-    if isinstance(values, Mapping) or not all(hasattr(values, name) for name in SEQUENCE_METHODS):
-        return False
-    try:
-        memoryview(values).release()
-    except TypeError:
-        return not any(hasattr(values, name) for name in MEMORY_ATTRIBUTES)
-    return False
 
 
 def _type_of(dtype: Any) -> str:
@@ -152,9 +115,11 @@ def _slices_of(index: object) -> Slices:
 
 
 def _slice_of(part: object) -> tuple[int, int, int, int]:
+    import numpy
+
     if part is ...:
         return ELLIPSIS, 0, 0, 0
-    if isinstance(part, bool) or getattr(part, "ndim", 0) != 0:
+    if isinstance(part, (bool, numpy.bool_)) or getattr(part, "ndim", 0) != 0:
         raise InvalidArgument("a slice is made of ints, ranges and ..., not of masks or lists")
     if not isinstance(part, slice):
         return INDEX, whole_number(part, "an index"), 0, 0
