@@ -22,7 +22,7 @@ A store could not be pickled. Opening 57 MB of native arrays lazily moved 213 MB
 |---|---|---|
 | What a pickle holds | The directory, and the ID of the launch or of the snapshot (`holdfast_source_of`) | The path alone. With a directory of snapshots, workers that start later would open a newer one, and after a relaunch they would read an empty job as fill values |
 | When a copy connects | At its first call, with one guest for the process | When it is unpickled. Dask's scheduler unpickles graphs too, and workers do so for each task |
-| A handle without `retry_for` | The store uses the process's guest, with 60 s | A loop of retries and settles in Python, which would repeat the library's |
+| A handle without `retry_for` | [The handle itself, with 60 s](zarr-store-is-its-handle.md) | A loop of retries and settles in Python, which would repeat the library's |
 | Waiting | A thread for each call | A queue with a thread that feeds the event loop. It might save some of the 0.1 to 0.4 ms below |
 | Chunks over 64 MiB | Refused | Arrays of bytes. `set_if_not_exists` needs a conditional put, which arrays lack |
 | The path | Required | Optional. Mode `w` would erase the job's checkpoints |

@@ -54,6 +54,15 @@ py::tuple source_of(const py::capsule& store) {
                         source.retry_for);
 }
 
+// The answer, and the mark of the present.
+std::pair<bool, uint64_t> was_reset_since(const py::capsule& store, uint64_t mark) {
+  auto* raw = store.get_pointer<holdfast_store>();
+  uint64_t now = 0;
+  const auto result =
+      checked(without_gil([&] { return holdfast_was_reset_since(raw, mark, &now); }));
+  return {result.number != 0, now};
+}
+
 std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle timeout) {
   std::vector<int> ranks(holdfast_size(store.get_pointer<holdfast_store>()));
   const holdfast_result result =
@@ -144,6 +153,9 @@ void define_ensemble(py::module_& module) {
       .def("erase_array", erase_array)
       .def("get_as_one_value", get_as_one_value)
       .def("check_elements", [](const py::buffer& data) { check_elements(*data.request().view()); })
+      .def("set_thread_retry_for",
+           [](double seconds) { checked(holdfast_set_thread_retry_for(seconds)); })
+      .def("was_reset_since", was_reset_since)
       .def("source_of", source_of)
       .def("barrier", barrier);
   py::class_<holdfast_claim>(module, "Claim").def_readonly("index", &holdfast_claim::index);

@@ -25,6 +25,17 @@ typedef struct holdfast_conversion {
 /* For a store with retry_for, a binding converts all calls however long that takes. */
 HOLDFAST_API int holdfast_retries(const holdfast_store* store);
 
+/* For an adapter whose callers repeat nothing. This thread's calls on a store that has no retry_for
+ * get this one, until it is set to 0. */
+HOLDFAST_API holdfast_result holdfast_set_thread_retry_for(double seconds);
+
+/* For an adapter to which an absent key means something. `number` is 1 if `recover --reset-lost`
+ * may have erased keys since `mark` was the `now` of such a call, or ever if `mark` is 0. It covers
+ * what this handle's holdfast_stat has found so far. Resets that came before a snapshot count as
+ * one, in its readers and in the jobs that restore it. */
+HOLDFAST_API holdfast_result holdfast_was_reset_since(holdfast_store* store, uint64_t mark,
+                                                      uint64_t* now);
+
 /* For a binding's mapping syntax, in which `a = b` must copy all. Like holdfast_get, but an array
  * of 8 to 64 MiB comes with its elements, and takes as long as holdfast_get_array. */
 HOLDFAST_API holdfast_result holdfast_get_as_one_value(holdfast_store* store, const char* key,

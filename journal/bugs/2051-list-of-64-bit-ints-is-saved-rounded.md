@@ -1,6 +1,6 @@
 # A list of 64-bit integers is saved with OK, and comes back as other numbers
 
-Rank: 1. Status: open. Tests: `cases.languages.list_of_64_bit_ints_is_saved_rounded`.
+Rank: 1. Status: fixed. Tests: `cases.languages.list_of_64_bit_ints_is_saved_rounded`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -9,3 +9,9 @@ Promise: ensemble.h and docs/ensembles.md (an array keeps its type; a wrong one 
 With --control all four words have the top bit.
 
 **Cause** (read, and borne out by the control): dense in bindings/python/holdfast/arrays.py leaves the type to numpy.asarray, which takes int64 for some elements and uint64 for others, and promotes the two to float64.
+
+**Fix.** `exact_array` compares the array with the list that it was made from, and refuses it if an element has changed. That also covers a large int beside a float, a number beside a string, rows of two types, and a string that ends in NUL. See [exact values](../exact-values.md).
+
+**Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
+
+**Cost.** A list of ints, or of mixed types, is read once more. Arrays pay nothing.

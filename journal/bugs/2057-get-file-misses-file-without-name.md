@@ -1,6 +1,6 @@
 # `get_file` says that it has replaced a file, and leaves it as it was, if the file has no name
 
-Rank: 1. Status: open. Tests: `cases.checkpoints.get_file_misses_file_without_name`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.get_file_misses_file_without_name`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -9,3 +9,9 @@ Promise: checkpoints.h, and checkpoints.h ("Replaces the file at `path`"). Refus
 With --control the file has a name.
 
 **Cause** (read, and borne out by the stray file): replace_restart_file in src/api/restart_file.cpp follows links by their text. By proc(5), the text of one in /proc/PID/fd is a description, and need not be a path. Nothing checks that the last path is the file that `stat` found.
+
+**Fix.** A path that leads through a link of /proc is refused, in every language. Writing in place was not chosen, as a death would then leave half a file. Comparing inodes would have missed [bug 2233](2233-get-file-misses-open-file-with-name.md).
+
+**Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
+
+**Cost.** None.

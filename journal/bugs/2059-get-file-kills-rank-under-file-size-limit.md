@@ -1,6 +1,6 @@
 # `get_file` of a field that is larger than `ulimit -f` kills the rank, and leaves a hidden file behind
 
-Rank: 2. Status: open. Tests: `cases.checkpoints.get_file_kills_rank_under_file_size_limit`.
+Rank: 2. Status: fixed. Tests: `cases.checkpoints.get_file_kills_rank_under_file_size_limit`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -9,3 +9,9 @@ Promise: holdfast.h ("The library never aborts"), checkpoints.h, and holdfast.h 
 With --control the limit is larger than the field.
 
 **Cause** (shown by the signal): replace_restart_file in src/api/restart_file.cpp writes on the caller's thread, where setrlimit(2) raises SIGXFSZ. SharedMemory::create reads the limit first for that reason.
+
+**Fix.** The limit is read before the draft is made. The call fails, and names both sizes.
+
+**Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # After Ctrl-C in a Zarr write during an outage, the process lives on for a minute or more
 
-Rank: 2. Status: open. Tests: `cases.zarr.ctrl_c_does_not_end_zarr_write`.
+Rank: 2. Status: fixed. Tests: `cases.zarr.ctrl_c_does_not_end_zarr_write`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -9,3 +9,9 @@ Promise: __init__.py and help(holdfast), "Ctrl-C ends every wait"; docs/api.md, 
 With --control the write is a plain put with the same `retry_for`.
 
 **Cause** (read, and borne out by the control): ZarrStore in bindings/python/holdfast/zarr.py makes each call by asyncio.to_thread. Only the main thread's calls can be interrupted, and concurrent.futures joins the others at exit, once they have also run the calls that were queued.
+
+**Fix.** The calls run on daemon threads, which Python does not join.
+
+**Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
+
+**Cost.** A process that uses Zarr keeps up to 32 threads for that.

@@ -1,6 +1,6 @@
 # `get_array(key, dtype=">f8")` gives little-endian elements with OK: neither that type, nor a refusal
 
-Rank: 3. Status: open. Tests: `cases.arrays.dtype_of_other_byte_order_is_ignored`.
+Rank: 3. Status: fixed. Tests: `cases.arrays.dtype_of_other_byte_order_is_ignored`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -9,3 +9,9 @@ Promise: docs/ensembles.md (a wrong type is refused), and get_array's "Raises In
 With --control the type has the machine's byte order.
 
 **Cause** (read, and borne out by the control): _type_of in bindings/python/holdfast/arrays.py leaves the byte order out, and read_array checks it only for `out`.
+
+**Fix.** The result is converted to the byte order that was asked for. With `out`, the two types must be equal.
+
+**Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Fortran takes the wrong elements for a section of a `character(:)` array
 
-Rank: 1. Status: closed, as the fault is the compiler's alone.
+Rank: 1. Status: open. Tests: `cases.languages.fortran_deferred_length_section_is_shifted`.
 
 **Found** by a model testing the clients. For `names(2:3)`, `put` stores `names(1:2)` with OK. So it is with the keys and values of `put_many` and `get_many`.
 
@@ -10,4 +10,4 @@ Rank: 1. Status: closed, as the fault is the compiler's alone.
 
 Even `print *, names(2:3)` is wrong, with no library. Five declarations of the argument fail alike, and both sections have identical descriptors.
 
-**Closed.** The manual's section on Fortran says to give the strings a fixed length.
+**Open.** The fault is the compiler's, but a put still says OK for other bytes. Its case was deleted in ff00a38f, and is back unchanged. Refusing every array of strings would end it, and with it all batches in Fortran. The manual says to give the strings a fixed length.

@@ -20,7 +20,7 @@ void collect(Queue& queue, std::span<holdfast_result> results) {
     return queue.uncollected() == 0;
   };
   // A write's outcome must be reported, so an interruption only ends the retrying.
-  const bool retries = is_patient(queue.session().call_options().retry_for);
+  const bool retries = is_patient(queue.session().retry_for());
   while (!queue.only_waits_run()) {
     if (finished(Session::kSlice) || !retries || !queue.is_interrupted()) continue;
     queue.stop_retrying();
@@ -49,7 +49,7 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const Scope& sc
   // A thread has only one such call under way, so a small one need not wait for room.
   const CallOptions& options = session->call_options();
   if (is_wait(call.op) || charge_of(call, scope) >= kLargeValueBytes ||
-      is_patient(options.retry_for)) {
+      is_patient(session->retry_for())) {
     holdfast_result result;
     run_batch(session, scope, {&call, 1}, {}, {&result, 1});
     return result;

@@ -69,9 +69,8 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
     }
     Session& session = *session_of(store);
     if (store->scope.is_read_only()) throw std::invalid_argument(Scope::kReadOnly);
-    auto job = [&session, text = checked_prefix(store->scope, prefix, prefix_size)] {
-      return erase_prefix(session, text);
-    };
+    auto job = [&session, text = checked_prefix(store->scope, prefix, prefix_size),
+                retry_for = session.retry_for()] { return erase_prefix(session, text, retry_for); };
     const ReserveAccess access(Need::kVital);
     return new holdfast_task{store->session, start_job(session, Need::kVital, job)};
   });
@@ -165,11 +164,11 @@ holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t 
   return create(cursor, [&] {
     Session& session = *session_of(store);
     const Session::Work work(session);
-    return new holdfast_cursor{store->session,
-                               Scanner(session.endpoint(), session.size(),
-                                       checked_prefix(store->scope, prefix, prefix_size),
-                                       session.call_options().retry_for),
-                               store->scope.prefix().size()};
+    return new holdfast_cursor{
+        store->session,
+        Scanner(session.endpoint(), session.size(),
+                checked_prefix(store->scope, prefix, prefix_size), session.retry_for()),
+        store->scope.prefix().size()};
   });
 }
 

@@ -233,11 +233,11 @@ int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& pre
   return Eraser(endpoint, options, patience).run(scanner, prefix, remains);
 }
 
-int64_t erase_prefix(Session& session, const std::string& prefix) {
+int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry_for) {
   ArrayRemains remains;
   const int64_t erased =
       erase_prefix(session.endpoint(), session.size(), prefix, session.call_options(),
-                   SessionClient::kPatienceOfTasks, remains);
+                   std::max(SessionClient::kPatienceOfTasks, retry_for), remains);
   SessionClient client(session, SessionClient::Caller::kTask);
   remains.free(client);
   return erased;

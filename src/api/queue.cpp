@@ -232,7 +232,7 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
   Times busy = group->busy > 0 ? Times{began} : Times{};
   Times uncollected = group->uncollected_plain > 0 ? Times{began} : Times{};
   if (group->busy == 0) group->work.reset();
-  const Duration retry_for = session_->call_options().retry_for;
+  const Duration retry_for = session_->retry_for();
   std::function<bool()> asks_user;
   if (is_patient(retry_for)) asks_user = [this, own = group.get()] { return gives_up(*own); };
   std::function<void(size_t, Outcome &&)> done = [group, mailbox = mailbox_](size_t turn,

@@ -50,6 +50,28 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
   place_.series = image.plan.series.directory;
 }
 
+ThreadSlot<Duration>& Session::retry_for_of_thread() {
+  static ThreadSlot<Duration> slot([](void* own) { delete static_cast<Duration*>(own); });
+  return slot;
+}
+
+void Session::set_retry_for_of_thread(Duration retry_for) {
+  ThreadSlot<Duration>& slot = retry_for_of_thread();
+  if (slot.get() == nullptr) {
+    auto own = std::make_unique<Duration>();
+    if (!slot.set(own.get())) throw std::bad_alloc();
+    std::ignore = own.release();
+  }
+  *slot.get() = retry_for;
+}
+
+Duration Session::retry_for() const {
+  const Duration own = call_options_.retry_for;
+  if (is_patient(own) || call_options_.is_snapshot) return own;
+  const Duration* threads = retry_for_of_thread().get();
+  return threads != nullptr ? std::max(own, *threads) : own;
+}
+
 ViewImage Session::fetch_image(Duration retry_for) const {
   // Touched only under the endpoint's lock. The call may outlast an interruption.
   const auto answer = std::make_shared<std::optional<Outcome>>();
@@ -71,7 +93,7 @@ std::vector<Rank> Session::down_ranks() {
     const Work work(*this);
     return local_->down_ranks();
   }
-  const ViewImage image = fetch_image(call_options_.retry_for);
+  const ViewImage image = fetch_image(retry_for());
   std::vector<Rank> down;
   for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
     if (image.ranks[rank].is_down()) down.push_back({rank});
@@ -82,7 +104,7 @@ std::vector<Rank> Session::down_ranks() {
 ViewPtr Session::fetch_view() {
   if (call_options_.is_snapshot)
     throw std::invalid_argument("a snapshot is no job, and has no ranks");
-  return View::from_image(fetch_image(call_options_.retry_for));
+  return View::from_image(fetch_image(retry_for()));
 }
 
 // In another PID namespace a child may have its parent's number. A bare clone counts no fork.

@@ -15,6 +15,7 @@
 #include "api/session_client.h"
 #include "api/way_out.h"
 #include "base/memory_reserve.h"
+#include "base/thread_slot.h"
 #include "config/options.h"
 #include "holdfast/holdfast.h"
 #include "policy/autosaver.h"
@@ -75,6 +76,9 @@ class Session {
   [[nodiscard]] int rank() const { return rank_; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
+  // That of the options, or if they have none, the calling thread's.
+  [[nodiscard]] Duration retry_for() const;
+  static void set_retry_for_of_thread(Duration retry_for);
   // Before any call.
   void set_call_options(const CallOptions& options) { call_options_ = options; }
   [[nodiscard]] const OpenStore& place() const { return place_; }
@@ -121,6 +125,7 @@ class Session {
     Thread thread;
   };
 
+  static ThreadSlot<Duration>& retry_for_of_thread();
   [[nodiscard]] ViewImage fetch_image(Duration retry_for) const;
   [[nodiscard]] bool finish_work(Duration timeout) const;
   void close_with_others(Duration timeout);

@@ -107,7 +107,7 @@ std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
-  Scanner scanner(session_.endpoint(), session_.size(), prefix, session_.call_options().retry_for);
+  Scanner scanner(session_.endpoint(), session_.size(), prefix, session_.retry_for());
   std::vector<std::string> keys;
   std::vector<Item> items;
   const auto step = [&] {
@@ -123,7 +123,7 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
 }
 
 Duration SessionClient::retry_for() const {
-  const Duration users = session_.call_options().retry_for;
+  const Duration users = session_.retry_for();
   if (caller_ == Caller::kTask) return std::max(users, kPatienceOfTasks);
   return caller_ == Caller::kLibrary ? Duration{} : users;
 }

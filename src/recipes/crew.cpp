@@ -35,6 +35,11 @@ Crew::Crew(const View& view)
   }
 }
 
+bool Crew::has_own_losses() const {
+  const uint64_t births_at_launch = uint64_t{job_.value} * size_;
+  return losses_ > (uint64_t{job_.value} << 40) + births_at_launch;
+}
+
 bool Crew::works(Rank rank) const {
   return !std::ranges::binary_search(down_, rank) && !std::ranges::binary_search(finished_, rank);
 }

@@ -39,6 +39,8 @@ class Crew {
   // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
   // change with a restore.
   [[nodiscard]] uint64_t losses() const { return losses_; }
+  // Whether some are from this job, and not only from one that it was restored from.
+  [[nodiscard]] bool has_own_losses() const;
 
   // Whether a rank of this job has died or left, other than by a drain or after calling close.
   [[nodiscard]] bool has_ended_unasked(const Owner& owner) const;

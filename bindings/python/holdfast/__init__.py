@@ -6,7 +6,8 @@ with holdfast.open() as store:
 Values. `put` stores any buffer in C order, without its shape or type, so a Fortran program's
 u(64, 32) is (32, 64) here. Pointers and masked elements are refused. A view of some fields stores
 zeros for the others. `item.value` is bytes, copied on first use; `item.view` is a memoryview that
-copies nothing. `store[key]` also gives all of an array of up to 64 MiB.
+copies nothing. `store[key]` also gives all of an array of up to 64 MiB. `put_array` and checkpoints
+refuse a list if making an array of it would change an element.
 
 Batches. A list, tuple or dict of calls is converted for at most 0.3 s. The rest end Unavailable,
 unless one is a settle or the store has `retry_for`.

@@ -5,13 +5,9 @@ file with `tofile` than it read. An `out` of that type is refused.
 
 Promise: docs/ensembles.md (a wrong type is refused), and get_array's "Raises InvalidArgument unless
 it has the `dtype`".
-Cause (read, and borne out by the control): _type_of in bindings/python/holdfast/arrays.py leaves the byte
-order out, and read_array checks it only for `out`.
 With --control the type has the machine's byte order.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2074.
 
 from job import CONTROL, run
 

@@ -6,13 +6,9 @@ reads or erases the wrong key. Prometheus's text format allows each set of label
 
 Promise: docs/command.md and holdfast.h (`scan` escapes unusual bytes, and lists each key once), and
 docs/command.md.
-Cause (read, and borne out by the control): shown in tools/system/shown.h uses fmt's `{:?}`, which
-writes both a stray byte and an unprintable character below U+0100 as \\xNN.
 With --control the single byte is 0xA1.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2078.
 
 from job import CONTROL, run
 

@@ -5,13 +5,9 @@ with an empty one. Both `put_file` and a path among the fields of `put_fields` d
 
 Promise: checkpoints.h, and checkpoints.h ("Each add copies its data"). Refusing the file would be
 right too.
-Cause (read): pack_restart_file in src/api/restart_file.cpp reads as many bytes as fstat gives, and
-never checks that the file ends there.
 With --control the same bytes are in an ordinary file.
 Needs: NumPy, /proc.
 """
-
-# Expected to fail: bug 2056.
 
 from pathlib import Path
 

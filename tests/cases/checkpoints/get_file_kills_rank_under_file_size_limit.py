@@ -5,13 +5,9 @@ once, so all die, and the store with them. A snapshot and a board under the same
 
 Promise: holdfast.h ("The library never aborts"), checkpoints.h, and holdfast.h (FAILED: "The system
 refused something: a file").
-Cause (shown by the signal): replace_restart_file in src/api/restart_file.cpp writes on the caller's
-thread, where setrlimit(2) raises SIGXFSZ. SharedMemory::create reads the limit first for that reason.
 With --control the limit is larger than the field.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2059.
 
 import glob
 import resource

@@ -6,14 +6,9 @@ so the model restarts from them. The saved bytes go to a stray file such as "#12
 
 Promise: checkpoints.h, and checkpoints.h ("Replaces the file at `path`"). Refusing the path would
 be right too.
-Cause (read, and borne out by the stray file): replace_restart_file in src/api/restart_file.cpp follows
-links by their text. By proc(5), the text of one in /proc/PID/fd is a description, and need not be a
-path. Nothing checks that the last path is the file that `stat` found.
 With --control the file has a name.
 Needs: NumPy, /proc.
 """
-
-# Expected to fail: bug 2057.
 
 from job import CONTROL, run
 

@@ -6,13 +6,9 @@ its end. So is a literal such as "ab\\0cd" cut.
 
 Promise: result.h (an array gives all its bytes, or does not compile); checkpoints.h; call.h, "A
 container gives all of its bytes".
-Cause (shown): include/holdfast/checkpoints_handle.h, Fields::add_bytes takes a std::string_view and
-not a holdfast::Bytes, so the array decays to a C string.
 The control passes std::string_view(seed, sizeof seed). A program that no longer compiles is no fault.
 Needs: g++.
 """
-
-# Expected to fail: bug 2055.
 
 import subprocess
 import sys

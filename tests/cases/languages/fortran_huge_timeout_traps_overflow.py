@@ -6,13 +6,9 @@ on. Without the trap, the call leaves the program's overflow flag set.
 Promise: holdfast.F90 (it works under -fdefault-real-8, times may be of any kind, and only
 holdfast_check stops the program); holdfast.h, "A thread's floating-point traps and modes do not
 apply".
-Cause (read): bindings/fortran/holdfast_numbers.f90, seconds, converts with
-real(time, c_double) and does not clamp first.
 The control waits for 1d9 s. The key exists, so neither waits at all.
 Needs: gfortran.
 """
-
-# Expected to fail: bug 2061.
 
 import sys
 import tempfile

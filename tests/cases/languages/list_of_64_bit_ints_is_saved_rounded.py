@@ -8,14 +8,9 @@ agree, so it depends on the values. It holds for `put_fields`, `put` and `put_ar
 Promise: ensemble.h and docs/ensembles.md (an array keeps its type; a wrong one is refused, never
 converted), and docs/guarantees.md: a get gives numbers that were never put. Refusing the list would
 be right too, as for one with 2**64.
-Cause (read, and borne out by the control): dense in bindings/python/holdfast/arrays.py leaves the
-type to numpy.asarray, which takes int64 for some elements and uint64 for others, and promotes the
-two to float64.
 With --control all four words have the top bit.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2051.
 
 from job import CONTROL, run
 

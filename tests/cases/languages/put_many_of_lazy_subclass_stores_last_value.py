@@ -3,14 +3,9 @@ last value under every key, and gives a version for each. So do `put_many_async`
 
 Promise: holdfast.h (values are copied) and docs/guarantees.md: a get gives bytes that were never
 put under that key.
-Cause (read, and borne out by the control): is_plain in bindings/python/batch.cpp uses PyDict_Check,
-PyList_Check and PyTuple_Check, which subclasses pass. Batch then skips keep_value, and holds
-only a pointer to each value until all have been made.
 With --control the same classes do not derive from dict or list.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2054.
 
 from job import CONTROL, run
 

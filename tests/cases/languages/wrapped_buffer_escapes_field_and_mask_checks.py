@@ -8,14 +8,9 @@ that the array itself gets. With OK:
 
 Promise: __init__.py ("refuses pointers and masked elements, and zeroes fields outside a view").
 Refusing the wrapper would be right too.
-Cause (read, and borne out by the control): omits_fields in bindings/python/strided.cpp looks only
-behind a memoryview. hides_elements and holds_pointers in arguments.cpp, and _unmasked in
-holdfast/arrays.py, look behind nothing.
 With --control the arrays are passed as they are.
 Needs: NumPy.
 """
-
-# Expected to fail: bug 2053.
 
 import struct
 

@@ -5,15 +5,11 @@ process does not end: its calls go on for 60 s each, or for all of `retry_for`, 
 
 Promise: __init__.py and help(holdfast), "Ctrl-C ends every wait"; docs/api.md, "Ctrl-C ends the
 retrying".
-Cause (read, and borne out by the control): ZarrStore in bindings/python/holdfast/zarr.py makes each call
-by asyncio.to_thread. Only the main thread's calls can be interrupted, and concurrent.futures joins the
-others at exit, once they have also run the calls that were queued.
 With --control the write is a plain put with the same `retry_for`.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2060.
 
 import importlib.util
 import signal

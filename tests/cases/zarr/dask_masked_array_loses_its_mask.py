@@ -4,14 +4,11 @@ The same array, once computed, is refused. It holds for `put_array`, and a check
 `put_fields`.
 
 Promise: __init__.py ("refuses pointers and masked elements").
-Cause (read, and borne out by the control): _unmasked in bindings/python/holdfast/arrays.py looks
-for a mask in what `__array__` gives, and Dask's has dropped it by then.
 With --control the array is computed first, which gives NumPy's masked array.
 Needs: NumPy, Dask.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2052.
 
 import importlib.util
 

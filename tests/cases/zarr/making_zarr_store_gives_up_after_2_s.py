@@ -4,14 +4,11 @@ fails if the job's ranks are paused for 10 s.
 
 Promise: docs/zarr.md, and docs/zarr.md ("Calls wait out failovers for the handle's retry_for, or
 else for 60 s").
-Cause (read, and borne out by the control): ZarrStore.__init__ in bindings/python/holdfast/zarr.py
-asks for the job's identity (holdfast_source_of, which fetches a view) through the user's handle.
 With --control the Zarr store is made before the pause. Either way the guest has used one before.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2066.
 
 import importlib.util
 import time

@@ -1,15 +1,11 @@
 """With Zarr 3.1.2, `store.zarr` raises TypeError, so no Zarr store can be made at all.
 
 Promise: docs/zarr.md, "It needs Zarr 3.1 or later".
-Cause (shown by the message): until 3.1.3, Zarr's Store had two more abstract members,
-`set_partial_values` and `supports_partial_writes`. ZarrStore in bindings/python/holdfast/zarr.py has
-neither, and the tests run only with the newest Zarr.
 With --control it is the newest Zarr for this Python.
 Needs: micromamba, which fetches Zarr from conda-forge.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2068.
 
 import shutil
 import subprocess

@@ -2,16 +2,11 @@
 and `info_complete` raise ValueError. On Zarr's store of files all three are right.
 
 Promise: docs/zarr.md (`store.zarr` serves Zarr 3.1 and xarray).
-Cause (read, and borne out by the control): Zarr 3.1 gives `list_prefix` and `getsize_prefix` an array's
-path with no slash after it. ZarrStore.list_prefix in bindings/python/holdfast/zarr.py scans for that
-text, as the abstract class words it, and there is no getsize_prefix of its own. Zarr's LocalStore takes
-it for a folder. Zarr's MemoryStore has the same fault.
 With --control the neighbour is named "v10".
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2067.
 
 import importlib.util
 

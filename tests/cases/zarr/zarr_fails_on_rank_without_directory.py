@@ -3,15 +3,11 @@ its first call. The message names the working directory, as if that were the job
 
 Promise: docs/zarr.md and docs/startup.md; docs/launchers.md (such a job "needs HOLDFAST_DIR only
 for guests and restarts").
-Cause (read, and borne out by the control): ZarrStore._handle in bindings/python/holdfast/zarr.py.
-If the rank's handle has no `retry_for`, which is the default, it attaches a guest of its own, and
-reach_of in sources.py has made the working directory of the job's empty one.
 With --control the job also has a directory.
 Needs: Open MPI, mpi4py, NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2063.
 
 import importlib.util
 import shutil

@@ -5,14 +5,11 @@ worker reads. Zarr repeats no call, so the whole computation fails.
 
 Promise: docs/zarr.md, and docs/zarr.md ("Calls wait out failovers for the handle's retry_for, or
 else for 60 s").
-Cause (read, and borne out by the control): _opened in bindings/python/holdfast/sources.py calls
-`attach` once, with its default timeout of 5 s, whatever `retry_for` is.
 With --control the worker has made one call before the pause.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2065.
 
 import importlib.util
 import time

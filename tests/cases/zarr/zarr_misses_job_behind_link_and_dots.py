@@ -4,14 +4,11 @@ With HOLDFAST_DIR=$SCRATCH/../job, where $SCRATCH is a symbolic link, the ranks 
 The first Zarr call says that no job has started.
 
 Promise: docs/zarr.md ("They attach as guests, or open the snapshot").
-Cause (read, and shown by the path in the message): reach_of in bindings/python/holdfast/sources.py calls
-os.path.abspath, which drops `link/..` as text, while the kernel follows the link first.
 With --control the path has no link.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2064.
 
 import importlib.util
 import os

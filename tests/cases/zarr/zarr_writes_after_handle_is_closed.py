@@ -2,15 +2,11 @@
 
 Promise: holdfast.h ("Calls after close ... end Closed") and holdfast.h; the handle's plain puts end
 Closed.
-Cause (read, and borne out by the control): ZarrStore._handle in bindings/python/holdfast/zarr.py.
-If the handle has no `retry_for`, which is the default, it calls through a guest of its own, which
-shared_store in sources.py keeps for the life of the process.
 With --control the handle has `retry_for`, so the Zarr store calls through it.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2062.
 
 import importlib.util
 

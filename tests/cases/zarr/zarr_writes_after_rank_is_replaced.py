@@ -4,15 +4,11 @@ Its plain puts end Closed, as they should.
 
 Promise: holdfast.h ("Calls ... in a replaced process end Closed"), and docs/recovery.md,
 "Restarts".
-Cause (read, and borne out by the control): ZarrStore._handle in bindings/python/holdfast/zarr.py.
-If the rank's handle has no `retry_for`, which is the default, it calls through a guest of its own
-(shared_store in sources.py), and nothing ties that guest to the rank.
 With --control the ranks have `retry_for`, so the Zarr store calls through the rank.
 Needs: NumPy, Zarr 3.1.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2043.
 
 import importlib.util
 
