@@ -18,12 +18,18 @@ constexpr size_t kWidestChunkWindow = 32;
 // A slice asks for so many excerpts, and then for the whole value, which needs no shape.
 constexpr int kMostShapeGuesses = 3;
 
+Selection selection_for(const ArrayRead& read, const ArrayShape& stored) {
+  Selection selection(stored, read.slices, read.as_column_major.value_or(stored.is_column_major));
+  if (read.runs != nullptr) selection.keep_only(*read.runs);
+  return selection;
+}
+
 // What the slices and the head take of a value, if it has this head and holds the elements.
 std::optional<Excerpt> excerpt_with_head(const std::optional<ArrayHead>& head,
-                                         std::span<const AxisSlice> slices) {
+                                         const ArrayRead& read) {
   if (!head || head->upload != 0) return std::nullopt;
   try {
-    Excerpt excerpt = Selection(head->shape, slices, head->shape.is_column_major).excerpt();
+    Excerpt excerpt = selection_for(read, head->shape).excerpt();
     excerpt.tail_bytes = head->with({}).size();
     return excerpt;
   } catch (const std::invalid_argument&) {
@@ -38,12 +44,11 @@ struct HeadAndElements {
   std::optional<ArrayHead> head;
 };
 
-HeadAndElements read_own_key(Client& client, const std::string& key,
-                             std::span<const AxisSlice> slices) {
+HeadAndElements read_own_key(Client& client, const std::string& key, const ArrayRead& read) {
   std::optional<ArrayHead> guess;
-  if (!slices.empty()) guess = client.recent_heads().guess(key);
-  for (int asked = 0; !slices.empty() && asked < kMostShapeGuesses; ++asked) {
-    const std::optional<Excerpt> with_elements = excerpt_with_head(guess, slices);
+  if (!read.slices.empty()) guess = client.recent_heads().guess(key);
+  for (int asked = 0; !read.slices.empty() && asked < kMostShapeGuesses; ++asked) {
+    const std::optional<Excerpt> with_elements = excerpt_with_head(guess, read);
     const Excerpt excerpt =
         with_elements.value_or(Excerpt{.tail_bytes = ArrayHead::kMostHeadBytes});
     Outcome got = client.run({Op::kGet, key, encode_value(excerpt)});
@@ -53,7 +58,7 @@ HeadAndElements read_own_key(Client& client, const std::string& key,
     const bool is_as_guessed = with_elements && head && head->shape == guess->shape;
     // Another shape's head may be longer than the tail that was asked for.
     const bool needs_more = is_excerpt(got) && !is_as_guessed &&
-                            (head ? excerpt_with_head(head, slices) : with_elements).has_value();
+                            (head ? excerpt_with_head(head, read) : with_elements).has_value();
     if (!needs_more) return {std::move(got), std::move(head)};
     guess = std::move(head);
   }
@@ -211,7 +216,7 @@ Outcome get_as_one_value(Client& client, const std::string& key) {
 Version get_array(Client& client, const std::string& key, const ArrayRead& read) {
   Version broken = 0;
   for (uint32_t tries = 0;; ++tries) {
-    const auto [got, head] = read_own_key(client, key, read.slices);
+    const auto [got, head] = read_own_key(client, key, read);
     if (got.status != Status::kOk) return 0;
     if (got.version == broken) throw_missing(fmt::format("a chunk of the array {:?}", key));
     if (tries == kMostReadTries) {
@@ -222,8 +227,7 @@ Version get_array(Client& client, const std::string& key, const ArrayRead& read)
     }
     if (!head) throw_no_array(key);
     if (counts_as_absent(client, key, *head)) return 0;
-    Selection selection(head->shape, read.slices,
-                        read.as_column_major.value_or(head->shape.is_column_major));
+    Selection selection = selection_for(read, head->shape);
     char* out = read.place(selection.shape());
     if (out == nullptr) return got.version;
     if (head->upload == 0) {

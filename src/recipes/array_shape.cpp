@@ -182,6 +182,24 @@ Selection Selection::of_excerpt() const {
   return dense;
 }
 
+void Selection::keep_only(const Excerpt& runs) {
+  const bool fits = element_bytes_ == 1 && std::cmp_equal(shape_.bytes(), span_of(runs));
+  int64_t bytes = runs.run_bytes;
+  axes_ = {{bytes, 1, 1}};
+  for (auto axis = runs.axes.rbegin(); axis != runs.axes.rend(); ++axis) {
+    axes_.push_back({axis->count, axis->stride, bytes});
+    bytes *= axis->count;
+  }
+  shape_.extents = {static_cast<uint64_t>(fits ? bytes : 0)};
+  simplify();
+}
+
+int64_t span_of(const Excerpt& runs) {
+  int64_t span = runs.run_bytes;
+  for (const auto& axis : runs.axes) span += (axis.count - 1) * axis.stride;
+  return span;
+}
+
 void Selection::copy(uint64_t offset, std::string_view piece, char* out) const {
   if (axes_.empty()) return;
   const Window window{static_cast<int64_t>(offset), static_cast<int64_t>(offset + piece.size())};

@@ -45,6 +45,9 @@ class Selection {
   [[nodiscard]] Excerpt excerpt() const;
   // The same selection, for copying from that excerpt in place of the stored array.
   [[nodiscard]] Selection of_excerpt() const;
+  // For a range of an array of bytes: only the runs within it. They must span the range, or else
+  // nothing is selected.
+  void keep_only(const Excerpt& runs);
   // `piece` is whole elements of the stored array, from `offset` on.
   void copy(uint64_t offset, std::string_view piece, char* out) const;
 
@@ -71,6 +74,7 @@ class Selection {
   int64_t first_to_ = 0;
 };
 
+int64_t span_of(const Excerpt& runs);          // From the first byte to the last.
 std::string to_text(const ArrayShape& shape);  // Such as "f8 (64, 32)".
 
 }  // namespace holdfast::core

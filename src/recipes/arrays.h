@@ -24,6 +24,7 @@ struct ArrayRead {
   // Returns room for what is selected, or null to read no elements. It is asked again if the array
   // is replaced meanwhile.
   absl::FunctionRef<char*(const ArrayShape& selected)> place;
+  const Excerpt* runs = nullptr;  // See Selection::keep_only.
 };
 
 struct KeyStat {

@@ -18,16 +18,17 @@ constexpr int64_t kUsualFieldTableBytes = 4096;
   throw std::invalid_argument("this part has the type of named fields, but no valid table of them");
 }
 
-// Reads `start:stop` of the part's bytes, into the room that `place` gives for so many.
+// Reads `start:stop` of the part's bytes, or only the `runs` in it, into the room that `place`
+// gives for so many.
 Version read_packed(Client& client, const std::string& key, int64_t start, int64_t stop,
-                    absl::FunctionRef<char*(uint64_t)> place) {
+                    absl::FunctionRef<char*(uint64_t)> place, const Excerpt* runs = nullptr) {
   const AxisSlice range{.start = start, .stop = stop};
   const auto place_bytes = [&](const ArrayShape& found) {
     if (found.type != kTypeOfFields) throw std::invalid_argument("another type");
     return place(found.bytes());
   };
   try {
-    return get_array(client, key, {{&range, 1}, {}, place_bytes});
+    return get_array(client, key, {{&range, 1}, {}, place_bytes, runs});
   } catch (const std::invalid_argument&) {  // Also for an array with no axis to slice.
     throw std::invalid_argument("this part is one array, and has no fields; get it without a name");
   }
@@ -44,24 +45,23 @@ Version read_packed(Client& client, const std::string& key, int64_t start, int64
                                           fields.size() > kMostShown ? ", ..." : ""));
 }
 
-// Reads the bytes from the first selected element to the last. They go straight to `out` if they
-// are wanted as they lie.
+// Reads the selected elements. They go straight to `out` if they are wanted as they lie.
 Version read_field_at(Client& client, const std::string& key, int64_t offset,
                       const Selection& selection, bool is_as_stored, char* out) {
-  const Excerpt wanted = selection.excerpt();
-  int64_t span = wanted.run_bytes;
-  for (const auto& axis : wanted.axes) span += (axis.count - 1) * axis.stride;
-  PartBuffer between;
+  Excerpt wanted = selection.excerpt();
+  wanted.start += offset;
+  PartBuffer selected;
+  char* room = is_as_stored ? out : selected.extend(selection.shape().bytes());
   bool is_short = false;
   const auto place = [&](uint64_t bytes) {
-    is_short = std::cmp_not_equal(bytes, span);
-    return is_as_stored ? out : between.extend(bytes);
+    is_short = bytes != selection.shape().bytes();
+    return room;
   };
-  const int64_t start = offset + wanted.start;
-  const Version version = read_packed(client, key, start, start + span, place);
+  const Version version =
+      read_packed(client, key, wanted.start, wanted.start + span_of(wanted), place, &wanted);
   if (version == 0) return 0;
   if (is_short) throw_damaged_fields();
-  if (!is_as_stored) selection.copy(wanted.start, between.bytes(), out);
+  if (!is_as_stored) selection.of_excerpt().copy(0, selected.bytes(), out);
   return version;
 }
 

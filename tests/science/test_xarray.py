@@ -40,7 +40,10 @@ def test_a_dataset_is_read_from_the_job_and_from_its_snapshot(rank, tmp_path, za
 
 def test_shards_are_read_by_ranges(rank):
     depth = dataset().depth.values
-    array = zarr.create_array(rank.zarr("a"), data=depth, shards=(4, 200, 100), chunks=(1, 50, 50))
+    array = zarr.create_array(
+        rank.zarr("a"), shape=depth.shape, dtype="f8", shards=(4, 200, 100), chunks=(1, 50, 50)
+    )
+    array[:] = depth  # With `data=`, Zarr 3.1.1 has several writers share a shard.
     assert numpy.array_equal(array[5, 40:60, 7], depth[5, 40:60, 7])
 
 

@@ -2,14 +2,11 @@
 
 Promise: ensemble.h; checkpoints.h has get_field as "the same" as holdfast_get_array, of which
 ensemble.h says "Only the selected elements travel".
-Cause (read, and borne out by the control): read_field_at in src/recipes/checkpoint_fields.cpp asks
-for one range, from the first selected element to the last, and cuts it in the reader.
 With --control the array is the part itself, and is read with `get`.
 Needs: root, for a network namespace whose traffic can be counted; ip; NumPy.
 """
 
 # Needs: root.
-# Expected to fail: bug 2075.
 
 from job import CONTROL, run
 from network import Host
