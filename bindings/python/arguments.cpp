@@ -63,10 +63,28 @@ bool hides_elements(py::handle data) {
   return PyObject_IsTrue(count.ptr()) != 0;
 }
 
+// From 3.12 on, Python hides the memoryview that a class's __buffer__ returns in such an object.
+bool wraps_users_view(PyObject* owner) {
+  return owner != nullptr && std::strcmp(Py_TYPE(owner)->tp_name, "_buffer_wrapper") == 0;
+}
+
+PyObject* without_wrapper(PyObject* owner) {
+  if (!wraps_users_view(owner)) return owner;
+  const visitproc take_view = [](PyObject* part, void* found) {
+    if (!PyMemoryView_Check(part)) return 0;
+    *static_cast<PyObject**>(found) = part;
+    return 1;
+  };
+  Py_TYPE(owner)->tp_traverse(owner, take_view, static_cast<void*>(&owner));
+  return owner;
+}
+
 // The object whose memory a buffer shows. A PickleBuffer passes its content's buffer on.
 py::handle owner_of(const Py_buffer& view) {
-  PyObject* owner = view.obj;
-  while (owner != nullptr && PyMemoryView_Check(owner)) owner = PyMemoryView_GET_BASE(owner);
+  PyObject* owner = without_wrapper(view.obj);
+  while (owner != nullptr && PyMemoryView_Check(owner)) {
+    owner = without_wrapper(PyMemoryView_GET_BASE(owner));
+  }
   return owner != nullptr ? owner : Py_None;
 }
 
@@ -179,7 +197,9 @@ void Argument::take_value(py::handle data) {
   call.value = view_.buf;
   call.value_size = view_.len;
   // An oversized value is refused before it is read.
-  if (view_.len > HOLDFAST_MAX_VALUE_SIZE || is_dense(data)) return;
+  if (view_.len > HOLDFAST_MAX_VALUE_SIZE) return;
+  // The next value's __buffer__ may fill the same memory.
+  if (is_dense(data) && !wraps_users_view(view_.obj)) return;
   packed_ = array_ ? pack(array_) : packed(view_);
   call.value = PyBytes_AS_STRING(packed_.ptr());
 }

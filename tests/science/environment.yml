@@ -3,6 +3,7 @@ channels:
   - conda-forge
   - nodefaults
 dependencies:
+  - crc32c # For Zarr 3.1.1.
   - distributed
   - pytest
   - pytest-asyncio
