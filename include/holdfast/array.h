@@ -55,12 +55,13 @@ inline constexpr bool kIsForeign =
     std::is_floating_point_v<T> && !std::is_same_v<T, long double> &&
     (sizeof(T) > sizeof(double) || (sizeof(T) == 2 && std::numeric_limits<T>::digits != 11));
 template <class T>
-inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T> || std::is_integral_v<T>;
+inline constexpr bool kIsForeign<std::complex<T>> = kIsForeign<T> || !std::is_floating_point_v<T>;
 
 // Tells such types apart. Fortran gives real(16) the same label.
 template <class T>
-inline constexpr const char* kLabel = std::is_integral_v<T>
-                                          ? (std::is_signed_v<T> ? "[int]" : "[unsigned]")
+inline constexpr const char* kLabel = std::numeric_limits<T>::is_integer
+                                          ? (std::numeric_limits<T>::is_signed ? "[int]"
+                                                                               : "[unsigned]")
                                           : (sizeof(T) == 2 ? "[bfloat]" : "[real16]");
 template <class T>
 inline constexpr const char* kLabel<std::complex<T>> = kLabel<T>;

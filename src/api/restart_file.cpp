@@ -48,8 +48,8 @@ void check_file_size_limit(const std::string& path, size_t bytes) {
   rlimit limit{};
   if (getrlimit(RLIMIT_FSIZE, &limit) != 0 || bytes <= limit.rlim_cur) return;
   throw std::runtime_error(
-      fmt::format("cannot write the file {:?}: it has {} bytes, and `ulimit -f` allows {}", path,
-                  bytes, limit.rlim_cur));
+      fmt::format("cannot write the file {:?}: {}; it has {} bytes, and `ulimit -f` allows {}",
+                  path, error_text(EFBIG), bytes, limit.rlim_cur));
 }
 
 }  // namespace
