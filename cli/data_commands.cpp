@@ -98,9 +98,10 @@ int put(const Arguments& arguments) {
   const std::string value = arguments.value ? *arguments.value : read_standard_input();
   const std::string key = arguments.key.bytes();
   Store store = arguments.attach();
+  const auto deadline = core::Clock::now() + std::chrono::seconds(30);
   Result result = arguments.if_version ? store.put_if(key, value, *arguments.if_version)
                                        : store.put(key, value);
-  for (int tries = 0; result.status() == Status::kUnknown && tries < 15; ++tries) {
+  while (result.status() == Status::kUnknown && core::Clock::now() < deadline) {
     Result settled = store.settle(result.ticket());
     // These are about the question, and say nothing of the put.
     const Status status = settled.status();

@@ -9,7 +9,7 @@ With --control it is the newest Zarr for this Python.
 
 **Cause** (shown by the message): until 3.1.3, Zarr's Store had two more abstract members, `set_partial_values` and `supports_partial_writes`. ZarrStore in bindings/python/holdfast/zarr.py has neither, and the tests run only with the newest Zarr.
 
-**Fix.** The store has both members. `.ci/conda` runs the tests with Zarr 3.1.0 as well as the newest.
+**Fix.** The store has both members. `.ci/conda` runs the tests with the newest Zarr, and with 3.1.1, the oldest 3.1 that could be had from conda-forge. 3.1.0 is untested.
 
 **Test.** The case shows the fault at 1a94ae0c, and now passes with and without `--control`.
 

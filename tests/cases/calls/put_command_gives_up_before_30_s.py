@@ -4,13 +4,9 @@ An outage that ends within the 30 s of P5 so leaves a script with a write that i
 the ticket goes with the process. `holdfast erase` waits the whole time.
 
 Promise: docs/command.md, "4 if a write's outcome is still unknown after 30 s".
-Cause (read): cli/data_commands.cpp, put, counts 15 settles and no time; each ends after about 1.6 s.
-With HOLDFAST_RETRY_FOR in its environment it waits 16 times that long instead.
 The case pauses all ranks but the key's primary for 28 s. The control pauses them for 10 s.
 Needs: nothing.
 """
-
-# Expected to fail: bug 2077.
 
 import contextlib
 import subprocess
