@@ -1,6 +1,6 @@
 # Two slow nodes kept all other writers of blocks out of a range
 
-Rank: 3. Status: partly fixed. Tests: `sim.SlowPair.LeavesAPlaceForAHealthyWriter`, and the scenario `coded_crowded_key`.
+Rank: 3. Status: fixed. Tests: `sim.SlowPair.LeavesAPlaceForAHealthyWriter`, `replication.Places.TwoBlocksThatStopLeaveTheNextPutTimeToSucceed`, and the scenario `coded_crowded_key`.
 
 **Found by** a model that checked [the limit of two writing nodes](../crowded-crews.md) from outside. Two of 12 nodes kept putting 8 MiB on one key, and then failed. The ten others each put 256 KiB there.
 These are the seconds until the last had done so, in three runs on shared cores. No promise was broken.
@@ -17,4 +17,5 @@ These are the seconds until the last had done so, in three runs on shared cores.
 
 **Fix.** Nodes whose last block was slow share one place, as they already share half of the memory. So where all nodes are slow, those that come back to a range within 30 s write there one at a time.
 
-**Still open.** A node counts as slow only once a block of its has ended. Two that fail together in the middle of their blocks can thus hold up the range's other blocks for one deadline.
+**The second fix.** A node counts as slow only once a block of its has ended. Two that failed together in the middle of their blocks could thus hold up the range's other blocks for one deadline.
+A block now loses its turn after 0.8 s ([places-by-age.md](../places-by-age.md)). The table predates that.

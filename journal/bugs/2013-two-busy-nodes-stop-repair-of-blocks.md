@@ -1,6 +1,6 @@
 # While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them
 
-Rank: 2. Status: open. Tests: `cases.coding.two_busy_nodes_stop_repair_of_blocks`.
+Rank: 2. Status: fixed. Tests: `cases.coding.two_busy_nodes_stop_repair_of_blocks`, `replication.Places.ARewriteNeedsNoTurn`.
 
 **Found by** a model testing copies and fragments, at 1a94ae0c.
 
@@ -9,4 +9,9 @@ A job has 200 nodes in five domains, and default settings. On each of two nodes,
 Breaks docs/guarantees.md (a job outlives a domain unaided: it never gets back to SAFE) and docs/api.md (repair comes first).
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 
-**Cause** (read; it is that of two_busy_nodes_starve_other_writers): Rewrites::write asks BlockRoom for a place as a write from the primary's node. With over 192 ranks, BlockRoom::fits (src/replication/block_room.cpp) lets two nodes write at once, and a node whose blocks overlap never lets go. A range rewrites one block at a time.
+**Cause.** A rewrite asked for a place as a write from the primary's node. With over 192 ranks two nodes write to a range at once, and a node whose blocks overlapped never let go ([bug 2110](2110-two-busy-nodes-starve-other-writers.md)).
+
+**Fix.** A rewrite needs no turn, and counts as the oldest block when it waits for memory ([places-by-age.md](../places-by-age.md)).
+The case is now safe 1 s after the first domain dies, and loses nothing with the second.
+
+**Cost.** While a range is repaired, it takes blocks from three nodes at once instead of two.

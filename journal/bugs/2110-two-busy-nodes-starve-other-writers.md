@@ -1,6 +1,6 @@
 # With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good
 
-Rank: 2. Status: open. Tests: `cases.overload.two_busy_nodes_starve_other_writers`.
+Rank: 2. Status: fixed. Tests: `cases.overload.two_busy_nodes_starve_other_writers`, `replication.Places.NodesWhoseBlocksOverlapLetAThirdIn`, `replication.Places.SmallBlocksPassALargeOneButLeaveItItsRoom`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -9,4 +9,9 @@ A job has 200 nodes and default settings. On each of two nodes, eight writers ov
 Breaks docs/api.md (the oldest calls go first) and docs/guarantees.md (every key is writable within 30 s, here with no node dead).
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 
-**Cause** (shown: with HOLDFAST_LINKS=400, which lifts the limit, nothing fails): with over 192 ranks BlockRoom::fits (src/replication/block_room.cpp) lets two nodes write to a range at once. A block from a node that has a place always fits, so BlockRoom::ask and review grant it past older ones. A node whose blocks overlap never lets go.
+**Cause.** With over 192 ranks two nodes write to a range at once. A block from a node that had a place always fitted, so it passed older ones, and a node whose blocks overlapped never let go. With `HOLDFAST_LINKS=400`, which lifts the limit, nothing failed.
+
+**Fix.** A block passes an older one only if that would fit beside all that have passed it ([places-by-age.md](../places-by-age.md)). The same rule covers memory,
+where a stream of small blocks could keep a large one out for good.
+
+**Cost.** While a third node waits, only one of the two that write may add to its blocks.

@@ -165,10 +165,10 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
   if (payload_of(offer.carrier) == nullptr || offer.handle.source != from) return;
   if (!context_.view->is_current(from)) return;  // Nothing is sent to a replaced process.
   const Time deadline = offer.time_left.from(context_.now);
-  const std::function<bool()> has_room = ask_for_room(offer);
+  const BlockRoom::Ticket room = ask_for_room(offer);
   const auto carrier = std::make_shared<const Carrier>(std::move(offer.carrier));
   const std::function<void()> pull = [=, this, handle = offer.handle] {
-    fetch_carried(from, epoch, handle, carrier, deadline, has_room);
+    fetch_carried(from, epoch, handle, carrier, deadline, room);
   };
   const auto* request = std::get_if<Request>(carrier.get());
   if (request == nullptr || !ranges_.leave_at_origin(*request, offer.handle, pull)) pull();
@@ -176,7 +176,7 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
 
 void BlockArrivals::fetch_carried(Member from, Epoch epoch, const BlockHandle& handle,
                                   const std::shared_ptr<const Carrier>& carrier, Time deadline,
-                                  std::function<bool()> has_room) {
+                                  const BlockRoom::Ticket& room) {
   const auto on_arrival = [=, this](const Value& value, Arrival how) {
     Carrier filled = *carrier;
     *payload_of(filled) = value;
@@ -184,10 +184,15 @@ void BlockArrivals::fetch_carried(Member from, Epoch epoch, const BlockHandle& h
       stage->time_left = TimeLeft::until(deadline, context_.now);
     on_carried(from, epoch, std::move(filled), how);
   };
+  const auto is_wanted = [=, this] {
+    return !(room && room->is_recalled) && ranges_.wants(*carrier);
+  };
+  std::function<bool()> has_room;
+  if (room) has_room = [room] { return room->is_granted; };
   receiver_.fetch(handle, {.priority = priority_of(*carrier, deadline),
                            .deadline = deadline,
                            .is_write = is_write_here(*carrier),
-                           .is_wanted = [=, this] { return ranges_.wants(*carrier); },
+                           .is_wanted = is_wanted,
                            .has_room = std::move(has_room),
                            .on_arrival = on_arrival,
                            .on_slow = [=, this] { report_arriving(*carrier); }});
@@ -203,13 +208,13 @@ void BlockArrivals::report_arriving(const Carrier& carrier) const {
 }
 
 // A staged value has its room from the primary, and a learner has made room for its whole copy.
-std::function<bool()> BlockArrivals::ask_for_room(Offer& offer) {
+BlockRoom::Ticket BlockArrivals::ask_for_room(Offer& offer) {
   auto* request = std::get_if<Request>(&offer.carrier);
-  if (request == nullptr) return [] { return true; };
-  const BlockRoom::Ticket ticket = ranges_.ask_for_room(*request, offer.handle.size);
-  if (!ticket) return nullptr;
+  if (request == nullptr)
+    return std::make_shared<BlockRoom::Place>(BlockRoom::Place{.is_granted = true});
+  BlockRoom::Ticket ticket = ranges_.ask_for_room(*request, offer.handle.size);
   request->room = ticket;
-  return [ticket] { return ticket->is_granted; };
+  return ticket;
 }
 
 void BlockArrivals::on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival) {

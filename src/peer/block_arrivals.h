@@ -39,8 +39,8 @@ class BlockArrivals {
   [[nodiscard]] Reply ending_of(Gathering&& gathering) const;
   void fetch_carried(Member from, Epoch epoch, const BlockHandle& handle,
                      const std::shared_ptr<const Carrier>& carrier, Time deadline,
-                     std::function<bool()> has_room);
-  std::function<bool()> ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
+                     const BlockRoom::Ticket& room);
+  BlockRoom::Ticket ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
   [[nodiscard]] uint64_t room_to_keep() const;
   [[nodiscard]] bool is_write_here(const Carrier& carrier) const;
   void report_arriving(const Carrier& carrier) const;

@@ -12,24 +12,67 @@ constexpr Duration kSlowBlock = kAmpleTime;
 // In a large job all writers end up waiting for the slowest crew. If it began all their blocks, it
 // would finish none. See journal/crowded-crews.md.
 constexpr size_t kMostWritingNodes = 2;
-
-// The bytes of some blocks, without the largest.
-class BesideLargest {
- public:
-  void add(uint64_t bytes) {
-    sum_ += bytes;
-    largest_ = std::max(largest_, bytes);
-  }
-  [[nodiscard]] uint64_t bytes() const { return sum_ - largest_; }
-
- private:
-  uint64_t sum_ = 0;
-  uint64_t largest_ = 0;
-};
+// A block counts towards those for so long, which leaves a put that waits for it time to succeed.
+// The turn is longer by a few round trips, as the crew is the slow one where those are.
+constexpr Duration kTurnOfBlock = kCallDeadline / 2;
+constexpr int kRoundTripsOfBlock = 8;
+constexpr Duration kPlaceReviewPeriod = milliseconds(100);
 
 constexpr auto kHasEnded = [](const auto& each) { return each.second.place.expired(); };
 
 }  // namespace
+
+// What one block would take together with some others.
+class BlockRoom::Load {
+ public:
+  Load(const BlockRoom& room, const Entry& own)
+      : room_(room), own_(own), is_slow_(room.is_slow(own.node)), nodes_{own.node.value} {
+    all_.add(own.bytes);
+    alike_.add(own.bytes);
+  }
+
+  void add(const Entry& other) {
+    const bool are_both_slow = is_slow_ && room_.is_slow(other.node);
+    all_.add(other.bytes);
+    if (other.node == own_.node || are_both_slow) alike_.add(other.bytes);
+    const Duration turn = kTurnOfBlock + slack_for(kRoundTripsOfBlock, room_.context_.slack());
+    if (other.is_rewrite) return;
+    if (!room_.has_held(other, turn)) nodes_.insert(other.node.value);
+    is_second_slow_node_ |=
+        are_both_slow && other.node != own_.node && !room_.has_held(other, kPromisedBound);
+  }
+
+  [[nodiscard]] bool exceeds_all(uint64_t limit) const { return all_.bytes() > limit; }
+  [[nodiscard]] bool exceeds_share(uint64_t limit) const { return alike_.bytes() > limit / 2; }
+  [[nodiscard]] bool fits(uint64_t limit) const {
+    const bool has_turn = own_.is_rewrite || room_.context_.can_link_all_ranks() ||
+                          (nodes_.size() <= kMostWritingNodes && !is_second_slow_node_);
+    return has_turn && !exceeds_all(limit) && !exceeds_share(limit);
+  }
+
+ private:
+  // The bytes of some blocks, without the largest.
+  class BesideLargest {
+   public:
+    void add(uint64_t bytes) {
+      sum_ += bytes;
+      largest_ = std::max(largest_, bytes);
+    }
+    [[nodiscard]] uint64_t bytes() const { return sum_ - largest_; }
+
+   private:
+    uint64_t sum_ = 0;
+    uint64_t largest_ = 0;
+  };
+
+  const BlockRoom& room_;
+  const Entry& own_;
+  bool is_slow_;
+  BesideLargest all_;
+  BesideLargest alike_;
+  absl::flat_hash_set<uint32_t> nodes_;
+  bool is_second_slow_node_ = false;  // Two of those would leave no turn for a healthy one.
+};
 
 BlockRoom::Ticket BlockRoom::ask(const Request& request, uint64_t bytes, uint64_t limit) {
   const WriteId id = request.write_id();
@@ -37,32 +80,50 @@ BlockRoom::Ticket BlockRoom::ask(const Request& request, uint64_t bytes, uint64_
     const auto found = entries->find(id);
     if (found != entries->end() && !kHasEnded(*found)) return found->second.place.lock();
   }
-  const NodeId node = context_.layout().node_of(request.path.origin.rank);
-  const auto place = std::make_shared<Place>(Place{node, bytes, request.began});
+  const auto place = std::make_shared<Place>();
+  const Entry& entry = waiting_[id] = {.place = place,
+                                       .node = context_.layout().node_of(request.path.origin.rank),
+                                       .bytes = bytes,
+                                       .began = is_rewrite(id) ? Time::min() : request.began,
+                                       .is_rewrite = is_rewrite(id)};
   // Room that has just come free is for those that waited, at the next review.
-  place->is_granted = std::ranges::none_of(granted_, kHasEnded) && fits(*place, limit);
-  (place->is_granted ? granted_ : waiting_)[id] = {place, node, context_.now};
+  if (std::ranges::none_of(granted_, kHasEnded) && may_begin(entry, limit)) grant(id);
   return place;
 }
 
-bool BlockRoom::fits(const Place& place, uint64_t limit) const {
-  BesideLargest all;
-  all.add(place.bytes);
-  BesideLargest alike = all;
-  const bool is_slow = slow_until_.contains(place.node);
-  absl::flat_hash_set<uint32_t> nodes = {place.node.value};
-  bool is_second_slow_node = false;  // Two of those would leave no place for a healthy one.
-  for (const auto& [id, entry] : granted_) {
-    const uint64_t bytes = entry.place.lock()->bytes;
-    all.add(bytes);
-    nodes.insert(entry.node.value);
-    const bool are_both_slow = is_slow && slow_until_.contains(entry.node);
-    if (entry.node == place.node || are_both_slow) alike.add(bytes);
-    is_second_slow_node |= are_both_slow && entry.node != place.node;
+bool BlockRoom::is_slow(NodeId node) const {
+  const auto found = slow_until_.find(node);
+  return found != slow_until_.end() && context_.now < found->second;
+}
+
+bool BlockRoom::has_held(const Entry& entry, Duration time) const {
+  return context_.now - time >= entry.granted_at;
+}
+
+BlockRoom::Load BlockRoom::load_beside(const Entry& entry, Time began_from) const {
+  Load load(*this, entry);
+  for (const auto& [id, other] : granted_) {
+    if (other.began >= began_from) load.add(other);
   }
-  const bool is_crowded = nodes.size() > kMostWritingNodes || is_second_slow_node;
-  if (is_crowded && !context_.can_link_all_ranks()) return false;
-  return all.bytes() <= limit && alike.bytes() <= limit / 2;
+  return load;
+}
+
+// Each block that waits must fit beside all that pass it. So it waits only for older ones, and for
+// those that were under way when it came.
+bool BlockRoom::may_begin(const Entry& entry, uint64_t limit) const {
+  return load_beside(entry).fits(limit) && std::ranges::all_of(waiting_, [&](const auto& each) {
+           const Entry& passed = each.second;
+           if (passed.began >= entry.began || kHasEnded(each)) return true;
+           Load load = load_beside(passed, passed.began);
+           load.add(entry);
+           return load.fits(limit);
+         });
+}
+
+void BlockRoom::grant(WriteId id) {
+  Entry& entry = granted_.insert(waiting_.extract(id)).position->second;
+  entry.granted_at = context_.now;
+  entry.place.lock()->is_granted = true;
 }
 
 // Returns whether any room has come free.
@@ -70,8 +131,7 @@ bool BlockRoom::forget_ended() {
   const Time now = context_.now;
   const auto has_ended = [&](const auto& each) {
     if (!kHasEnded(each)) return false;
-    const Entry& entry = each.second;
-    slow_until_[entry.node] = now >= entry.granted_at + kSlowBlock ? now + kExpectedBack : now;
+    slow_until_[each.second.node] = has_held(each.second, kSlowBlock) ? now + kExpectedBack : now;
     return true;
   };
   if (std::erase_if(granted_, has_ended) == 0) return false;
@@ -79,23 +139,45 @@ bool BlockRoom::forget_ended() {
   return true;
 }
 
-bool BlockRoom::review(uint64_t limit) {
-  const bool has_grown = std::exchange(reviewed_limit_, limit) < limit;
-  if (!forget_ended() && !has_grown) return false;
-  std::erase_if(waiting_, kHasEnded);
+bool BlockRoom::grant_by_age(uint64_t limit) {
   std::vector<std::pair<Time, WriteId>> line;
   line.reserve(waiting_.size());
-  for (const auto& [id, entry] : waiting_) line.emplace_back(entry.place.lock()->began, id);
+  for (const auto& [id, entry] : waiting_) line.emplace_back(entry.began, id);
   std::ranges::sort(line);
-  const size_t before = granted_.size();
   for (const auto& [began, id] : line) {
-    Entry& entry = waiting_.at(id);
-    const std::shared_ptr<Place> place = entry.place.lock();
-    place->is_granted = fits(*place, limit);
-    entry.granted_at = context_.now;
-    if (place->is_granted) granted_.insert(waiting_.extract(id));
+    if (may_begin(waiting_.at(id), limit)) grant(id);
   }
-  return granted_.size() > before;
+  return waiting_.size() < line.size();
+}
+
+// Only a put with retry_for holds a place for longer than a call lasts. Cancelled, it starts again
+// with its age, as that of a slow node. The oldest is spared, so that each ends in its turn.
+bool BlockRoom::recall_if_needed(uint64_t limit) {
+  std::vector<const Entry*> overdue;
+  for (const auto& [id, entry] : granted_) {
+    if (entry.place.lock()->is_recalled) return false;
+    if (!entry.is_rewrite && has_held(entry, kPromisedBound)) overdue.push_back(&entry);
+  }
+  const auto lacks_only_their_bytes = [&](const auto& each) {
+    const Load load = load_beside(each.second);
+    return !is_slow(each.second.node) && load.exceeds_all(limit) && !load.exceeds_share(limit);
+  };
+  if (overdue.size() < 2 || std::ranges::none_of(waiting_, lacks_only_their_bytes)) return false;
+  context_.count("block_place_recalled");
+  std::ranges::max(overdue, {}, &Entry::began)->place.lock()->is_recalled = true;
+  return true;
+}
+
+Time BlockRoom::review(uint64_t limit) {
+  const Time now = context_.now;
+  const bool has_grown = std::exchange(reviewed_limit_, limit) < limit;
+  if (forget_ended() || has_grown || now >= review_at_) {
+    review_at_ = now + kPlaceReviewPeriod;
+    std::erase_if(waiting_, kHasEnded);
+    const bool has_granted = grant_by_age(limit);
+    if (recall_if_needed(limit) || has_granted) return now;
+  }
+  return waiting_.empty() ? kNever : review_at_;
 }
 
 }  // namespace holdfast::core

@@ -15,15 +15,16 @@ namespace holdfast::core {
 //
 // The largest block is not counted, so any size fits, and a huge one that arrives slowly leaves the
 // whole limit to the others. One node's blocks may take half of the limit, and so may those of all
-// the nodes whose last block was slow. In a large job, only a few nodes write at once. Of the
-// blocks that fit, the oldest goes first. See journal/room-for-blocks.md.
+// the nodes whose last block was slow. In a large job, only a few nodes have a turn at once.
+//
+// A block passes an older one only if it takes nothing that the older one waits for. A rewrite
+// counts as the oldest, and needs no turn. A slow block soon loses its turn, and also its bytes if
+// a prompt node needs them. See journal/room-for-blocks.md and journal/places-by-age.md.
 class BlockRoom {
  public:
   struct Place {
-    NodeId node;  // The origin's.
-    uint64_t bytes = 0;
-    Time began;
     bool is_granted = false;
+    bool is_recalled = false;  // Whoever has the write must cancel it, unless it is ordered.
   };
   // The place, or the wait for it, ends with the last copy of its ticket.
   using Ticket = std::shared_ptr<const Place>;
@@ -32,25 +33,37 @@ class BlockRoom {
 
   // All attempts at one write get the same ticket. Its origin must be a rank of the job.
   Ticket ask(const Request& request, uint64_t bytes, uint64_t limit);
-  // Gives the room that has come free to those that wait. Returns whether any got some.
-  bool review(uint64_t limit);
+  // Gives the room that has come free to those that wait. Returns when to call it again, which is
+  // now if a place has changed.
+  Time review(uint64_t limit);
   [[nodiscard]] bool is_idle() const { return granted_.empty() && waiting_.empty(); }
 
  private:
   struct Entry {
     std::weak_ptr<Place> place;
-    NodeId node;
-    Time granted_at;
+    NodeId node;  // The origin's.
+    uint64_t bytes = 0;
+    Time began;
+    bool is_rewrite = false;
+    Time granted_at = kNever;
   };
   using Entries = std::map<WriteId, Entry>;
+  class Load;
 
-  [[nodiscard]] bool fits(const Place& place, uint64_t limit) const;
+  [[nodiscard]] bool is_slow(NodeId node) const;
+  [[nodiscard]] bool has_held(const Entry& entry, Duration time) const;
+  [[nodiscard]] Load load_beside(const Entry& entry, Time began_from = Time::min()) const;
+  [[nodiscard]] bool may_begin(const Entry& entry, uint64_t limit) const;
+  void grant(WriteId id);
   bool forget_ended();
+  bool grant_by_age(uint64_t limit);
+  bool recall_if_needed(uint64_t limit);
 
   const Context& context_;
   Entries granted_;
   Entries waiting_;
   uint64_t reviewed_limit_ = 0;
+  Time review_at_;
   std::map<NodeId, Time> slow_until_;
 };
 

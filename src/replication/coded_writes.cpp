@@ -192,6 +192,12 @@ void CodedWrites::turn_to_copies(Pending& pending, std::vector<Request>& ready) 
   ready.emplace_back(std::move(pending.request)).room = pending.room;
 }
 
+// An origin that is suspended but runs offers its block again, to be pulled.
+bool CodedWrites::has_lost_its_origin(const Pending& pending) const {
+  return pending.offer && pending.result != ScatterResult::kSafe &&
+         !services_.context.view->is_up(pending.offer->source);
+}
+
 // These two return whether the write has come to an end here.
 bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& ready) {
   const Context& context = services_.context;
@@ -221,10 +227,15 @@ bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& 
 bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& ready) {
   const Time now = services_.context.now;
   Request& request = pending.request;
-  if (now >= request.expires || replica_.records.find(id) != nullptr ||
+  if (now >= request.expires || pending.room->is_recalled || replica_.records.find(id) != nullptr ||
       replica_.records.is_stale(id)) {
     keep_for_repeat(pending);
     request.cancel();
+  } else if (has_lost_its_origin(pending)) {
+    services_.context.count("write_of_suspended_origin_refused");
+    keep_for_repeat(pending);
+    services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
+    return true;
   } else {
     if (pending.began == kNever && !pending.result && pending.room->is_granted) begin(id, pending);
     if (pending.scatter && pending.scatter->result()) {

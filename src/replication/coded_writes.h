@@ -82,6 +82,7 @@ class CodedWrites {
   void trim_failed_tries();
   [[nodiscard]] bool is_better_whole(const Pending& pending) const;
   void turn_to_copies(Pending& pending, std::vector<Request>& ready);
+  [[nodiscard]] bool has_lost_its_origin(const Pending& pending) const;
   bool advance(WriteId id, Pending& pending, std::vector<Request>& ready);
   bool on_failed(WriteId id, Pending& pending, std::vector<Request>& ready);
 

@@ -98,7 +98,7 @@ bool Primary::leave_at_origin(const Request& request, const BlockHandle& offer,
                               const std::function<void()>& pull) {
   const CodeChoice* choice = coded_writes_.code();
   if (choice == nullptr || offer.size > kMaxValueBytes ||
-      !codes(request, offer.size, offer.checksum) ||
+      !services_.context.view->is_up(offer.source) || !codes(request, offer.size, offer.checksum) ||
       !services_.coding.suits(offer.source, fragment_size(offer.size, choice->code.data)) ||
       !writes_.is_new(request) || writes_.would_conflict(request)) {
     return false;
@@ -284,10 +284,10 @@ Time Primary::flush(Time leases_end) {
   }
   if (rewrites_.is_between_blocks()) repair_at = services_.context.now;
   // The receiver begins a block that has got its room in the next turn.
-  const bool made_room = !block_room_.is_idle() && block_room_.review(block_limit());
+  const Time room_at = block_room_.is_idle() ? kNever : block_room_.review(block_limit());
   return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
                    coded_writes_.due(), held_answers_.tick(), stripes_.tick(), census_.tick(),
-                   made_room ? services_.context.now : kNever});
+                   room_at});
 }
 
 }  // namespace holdfast::core

@@ -91,7 +91,8 @@ std::vector<Request> Staging::take_ready() {
           return contains(pending.kept_by, link.member);
         });
     const bool is_late =
-        (!is_everywhere || pending.has_failed) && services_.context.now >= pending.request.expires;
+        (!is_everywhere || pending.has_failed) &&
+        (services_.context.now >= pending.request.expires || pending.room->is_recalled);
     if (!is_everywhere && !is_late && !pending.has_failed) {
       ++entry;
       continue;

@@ -10,14 +10,9 @@ domain. The blocks are Lost. `status` does say DEGRADED throughout, so this loss
 Breaks docs/guarantees.md (a job outlives a domain unaided: it never gets back to SAFE) and
 docs/api.md (repair comes first).
 
-Cause (read; it is that of two_busy_nodes_starve_other_writers): Rewrites::write asks BlockRoom for a place as a
-write from the primary's node. With over 192 ranks, BlockRoom::fits (src/replication/block_room.cpp) lets two
-nodes write at once, and a node whose blocks overlap never lets go. A range rewrites one block at a time.
-
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-# Expected to fail: bug 2013.
 
 import functools
 import os

@@ -9,16 +9,9 @@ has gone back to SAFE. Each pair of dead writers costs 9.6 s.
 Breaks docs/guarantees.md (every key is writable within 30 s) and CHANGELOG.md. The known issue 1857
 admits 2 s, for two nodes.
 
-Cause (read; the time matches, and blocks of 1 MiB, which the primary pulls, show nothing): with over 192 ranks
-BlockRoom::fits lets two nodes write to a range at once, oldest first. CodedWrites (src/replication/
-coded_writes.cpp) keeps a write whose origin was to code it even when the view has that origin down, and with
-retry_for it does not expire. So each dead writer gets its place in turn, is awaited for kOriginSilence (6.4 s),
-and is then pulled from for 3.2 s more.
-
 With --control the chassis has finished its puts when it loses power. Needs root, ip, nsenter and 4 GB.
 """
 
-# Expected to fail in some runs: bug 2109.
 
 import functools
 import os

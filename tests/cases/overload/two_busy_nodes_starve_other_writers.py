@@ -9,14 +9,9 @@ two go on, although the range's holders and keepers are nearly idle.
 Breaks docs/api.md (the oldest calls go first) and docs/guarantees.md (every key is writable within
 30 s, here with no node dead).
 
-Cause (shown: with HOLDFAST_LINKS=400, which lifts the limit, nothing fails): with over 192 ranks BlockRoom::fits
-(src/replication/block_room.cpp) lets two nodes write to a range at once. A block from a node that has a place
-always fits, so BlockRoom::ask and review grant it past older ones. A node whose blocks overlap never lets go.
-
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-# Expected to fail in some runs: bug 2110.
 
 import functools
 import os

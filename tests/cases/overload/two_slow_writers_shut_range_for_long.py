@@ -10,14 +10,9 @@ Breaks the manual (a slow link delays only its own calls) and docs/recovery.md (
 holds up calls is suspended in about 5 s). It is the remainder of bug 1857, for which the known
 issues admit 2 s: that is true only without retry_for.
 
-Cause (shown: with HOLDFAST_LINKS=400, which lifts the limit, nothing fails): BlockRoom::fits
-(src/replication/block_room.cpp) lets two nodes write to a range at once, a place is kept until the write's
-deadline, and a node counts as slow only once a block of its has ended.
-
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-# Expected to fail in some runs: bug 2118.
 
 import functools
 import os
