@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <new>
+#include <thread>
 
 #include "api/failure.h"
 #include "recipes/array_head.h"
@@ -151,6 +152,7 @@ size_t charge_of(const holdfast_call& call, const Scope& scope) {
 Call translate(const holdfast_call& call, const Scope& scope) {
   if (call.op == HOLDFAST_SETTLE) return {.op = Op::kSettle, .argument = call.ticket};
   Call own{.op = kOps[call.op], .key = scope.full_name({call.key, call.key_size})};
+  own.thread = static_cast<uint32_t>(std::hash<std::thread::id>{}(std::this_thread::get_id()));
   if (const auto excerpt = excerpt_of(Shape(call))) own.value = encode_value(*excerpt);
   if (stores_value(call.op)) {
     const std::string_view bytes(static_cast<const char*>(call.value), call.value_size);

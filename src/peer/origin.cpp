@@ -98,8 +98,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
     pending.key_kind = AnswerSizes::kind_of(pending.call);
     pending.is_light_read = gate_.expects_light_answer(pending.key_kind);
   }
-  pending.waited_before =
-      refusals_.take(pending.call.key, began - context_.lateness.at(context_.now));
+  pending.waited_before = refusals_.take(pending.call, began - context_.lateness.at(context_.now));
   pending.goes_ahead = pending.call.is_alone || pending.waited_before > Duration{};
   if (!may_await_range(pending)) return report(pending, {Status::kUnavailable});
   if (op == Op::kWait) checks_.on_begun(pending.call.key.size());
@@ -487,7 +486,7 @@ void Origin::add_to(Stats& stats) const {
 
 void Origin::report(const Pending& pending, Outcome&& outcome) {
   if (outcome.status == Status::kUnavailable || outcome.status == Status::kUnknown) {
-    refusals_.note(pending.call.key, pending.waited_before + (context_.now - pending.began),
+    refusals_.note(pending.call, pending.waited_before + (context_.now - pending.began),
                    context_.now);
   }
   if (is_user_call(pending.call.op)) {

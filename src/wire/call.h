@@ -116,7 +116,8 @@ struct Call {
   // For so long the call waits, is repeated and is settled, if that is longer than its deadline.
   Duration retry_for{};
   bool is_alone = false;  // Its caller has no other under way, so it need not queue behind a flood.
-  HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author, retry_for, is_alone)
+  uint32_t thread = 0;    // A hash of the one that made it, by which a repeat finds its age.
+  HOLDFAST_FIELDS(op, key, value, argument, target, timeout, author, retry_for, is_alone, thread)
 };
 
 struct Outcome {

@@ -196,6 +196,21 @@ TEST_F(Unanswered, AWaitForAProcessorDoesNotHideThatACallIsRepeated) {
   EXPECT_EQ(take_sent().at(0).age, 2 * kCallDeadline);  // Its first try, and for going ahead.
 }
 
+TEST_F(Unanswered, ARepeatedCallKeepsItsAgeBesideOtherThreadsCallsOnItsKey) {
+  const Call own{.op = Op::kGet, .key = remote_key(), .is_alone = true, .thread = 1};
+  submit(own);
+  pass(kCallDeadline);
+  ASSERT_EQ(ended(Status::kUnavailable), 1);
+  submit({.op = Op::kGet, .key = remote_key(), .thread = 2});
+  start(Op::kGet, 50'000, kCallDeadline);
+  jump({});
+  take_sent();
+  submit(own);
+  jump({});
+  const std::vector<Request> sent = take_sent();
+  EXPECT_EQ(std::ranges::count(sent, 2 * kCallDeadline, &Request::age), 1);
+}
+
 TEST_F(Unanswered, ARankThatHearsManyPacketsDoesNotHoldBackAFewTinyCalls) {
   hear_packets(2000);
   start(Op::kPut, 100);

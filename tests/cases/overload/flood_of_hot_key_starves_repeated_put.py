@@ -7,16 +7,12 @@ over 100 newer puts a second all the while.
 
 Breaks docs/guarantees.md (every key is writable within 30 s) and docs/api.md (the oldest calls go
 first).
-Cause, read: Refusals (peer/refusals.h) keeps a refused call's age by key, for the next call on that
-key. So the rank's queued puts overwrite and inherit it, and every try has the same odds, about one
-in six. The waits are indeed geometric. With --apart the longest was 5 s.
 --control offers a fifth of what the links carry, and cuts no power. --no-deaths only floods.
 --apart leaves the flood to half of the ranks, and the repeated puts to the others.
 Needs root, g++ and NumPy.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2115.
 
 import sys
 import time
