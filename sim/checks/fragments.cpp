@@ -184,6 +184,9 @@ void FragmentRules::on_send(const Process& from, Member /*to*/, const Envelope& 
     dropped_.insert(drop->names.begin(), drop->names.end());
     if (dropped_.size() > before && envelope.epoch <= cluster_.view().epoch())
       check_range(drop->range);
+  } else if (const auto* answer = std::get_if<NeedAnswer>(std::get_if<CodingMessage>(&message))) {
+    if (answer->need == KeeperNeed::kNone)
+      let_go_.emplace(answer->query.term.range, answer->query.keeper);
   } else if (const auto* offer = std::get_if<Offer>(std::get_if<TransferMessage>(&message))) {
     if (const auto* put = std::get_if<Request>(&offer->carrier);
         put != nullptr && is_put(put->op)) {
@@ -278,7 +281,8 @@ void FragmentRules::check_answer(const Process& primary, const std::string& key,
   const RowSet counted = head.rows_where([&](uint32_t each) {
     const Member keeper = head.rows[each].keeper;
     const Process* process = cluster_.find(keeper, view);
-    return view.is_up(keeper) && !view.is_leaving(keeper.rank) &&
+    const bool may_go = view.is_leaving(keeper.rank) && let_go_.contains({range, keeper});
+    return view.is_up(keeper) && !may_go &&
            (process == nullptr || dropped_.contains(head.name) ||
             (is_replaced && head.sure.has(each)) || has_fragment(*process, head, each));
   });

@@ -55,6 +55,7 @@ class FragmentRules final : public Observer {
   ViewPtr last_;
   std::set<StripeName> dropped_;
   std::map<std::pair<Member, uint64_t>, std::string> puts_;  // Their keys, by origin and number.
+  std::set<std::pair<RangeId, Member>> let_go_;  // The range has said that it can do without them.
   std::set<Member> handed_over_;
   std::set<Member> removed_;  // Those, and the ones that were released or replaced while they ran.
 };

@@ -7,6 +7,19 @@ constexpr Duration kHeldReviewPeriod = milliseconds(5);
 
 }  // namespace
 
+// Keepers that leave stay for as long as a head needs them. One that was let go before another
+// failed may still be up, though. So they count only if none has failed.
+bool HeldAnswers::is_safe_with_leavers(const Head& head) const {
+  const View& view = *services_.context.view;
+  const RowSet failed = head.rows_where([&](uint32_t row) {
+    const Member keeper = head.rows[row].keeper;
+    return !view.is_up(keeper) &&
+           !(view.is_current(keeper) && view.is_leaving(keeper.rank) && view.is_dead(keeper));
+  });
+  return failed.size() == 0 &&
+         survives_faults(view.layout(), head, stripes_.rows_within_reach(head));
+}
+
 bool HeldAnswers::must_wait(const Outcome& outcome, bool is_settle) {
   if (outcome.status != Status::kOk || replica_.table.heads().empty()) return false;
   bool waits = false;
@@ -15,7 +28,7 @@ bool HeldAnswers::must_wait(const Outcome& outcome, bool is_settle) {
     // block.
     const std::optional<Row> row = replica_.table.find(replica_.table.heads().keys().at(name));
     const std::optional<Head> head = row ? row->head() : std::nullopt;
-    if (!head || stripes_.is_safe(*head)) continue;
+    if (!head || stripes_.is_safe(*head) || is_safe_with_leavers(*head)) continue;
     if (is_settle &&
         (!stripes_.find(name) || stripes_.is_lost(*head) || rewrites_.has_failed(name)))
       continue;

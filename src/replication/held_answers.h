@@ -27,6 +27,7 @@ class HeldAnswers {
     Time until;  // Its origin has asked again by then.
   };
 
+  [[nodiscard]] bool is_safe_with_leavers(const Head& head) const;
   [[nodiscard]] bool must_wait(const Outcome& outcome, bool is_settle);
 
   const Services& services_;

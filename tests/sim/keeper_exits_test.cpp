@@ -72,6 +72,21 @@ TEST_F(KeeperExits, AllRanksButOneCanLeaveAtOnce) {
   EXPECT_TRUE(reads(client(), block(1)));
 }
 
+TEST_F(KeeperExits, ACommittedPutIsAnsweredThoughItsKeepersLeaveAndNoRewriteFits) {
+  const StripeName before = head().name;
+  const auto put = start(
+      client(), {.op = Op::kPut, .key = kKey, .value = Value::copy_of(block(2)), .retry_for = 20s});
+  until([&] { return !cluster.process(primary()).peer().replica(range())->tail().empty(); });
+  faults.obstruct({holder(1), holder(2), holder(3)}, {primary()}, 150ms, 150ms);
+  leave_no_room_for_rewrites();
+  departures.leave(plain_keepers(5), kForGood);
+  until([&] { return head().name != before; });
+  ASSERT_FALSE(is_safe(view(), head(), head().sure));
+  pass(1s);
+  EXPECT_TRUE(put->has_value());
+  EXPECT_EQ(finish(put).status, Status::kOk);
+}
+
 TEST_F(KeeperExits, AllRanksButOneCanLeaveInTurn) {
   for (const Rank rank : faults.all_but({client()})) {
     departures.leave({rank}, kForGood);

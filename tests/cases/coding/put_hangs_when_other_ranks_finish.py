@@ -9,15 +9,9 @@ A job of 224 ranks, each of which put one last block and left, did the same on b
 Breaks docs/api.md (with retry_for the library settles a write, and Full comes at once) and
 docs/guarantees.md (every key is writable within 30 s, here with no node dead).
 
-Cause (read; `locate` showed the committed head): HeldAnswers::must_wait (src/replication/held_answers.cpp) holds
-the answer until the head is safe. Keepers that are leaving do not count, although they stay for as long as the
-block needs them, and the rewrite finds no room. Only a settle is excused after a failed rewrite, and a patient
-write is sent again as a write until its time is up.
-
 It is a race, so the script makes up to eight jobs. With --control the others call `close`. Needs 3 GB.
 """
 
-# Expected to fail in some runs: bug 2111.
 
 import os
 import time
