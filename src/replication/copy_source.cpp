@@ -23,10 +23,10 @@ class CopySource::PageBuilder {
     page.items.push_back({std::string(row.key()), row.version(), row.value()});
     inline_bytes_ += row.key().size() + inline_size(page.items.back().value);
   }
-  void add_erased(const std::string& key) {
+  void add_erased(std::string_view key) {
     bytes_ += key.size();
     inline_bytes_ += key.size();
-    page.drop.push_back({key, Fingerprint::kAnyVersion});
+    page.drop.push_back({std::string(key), Fingerprint::kAnyVersion});
   }
   void add(const OriginImage& record) {
     const size_t bytes = encoded_size(page.records.emplace_back(record));
@@ -55,9 +55,7 @@ void CopySource::follow_log(Version base, bool needs_records) {
   followed_from_ = base + replica_.committed();
   changes_.assign(written_.begin(), written_.end());
   written_.clear();
-  if (first_ != kWholeLog && first_ <= replica_.committed() && replica_.recent) {
-    changes_ = replica_.recent->from(first_);
-  }
+  sends_recent_keys_ = first_ != kWholeLog && first_ <= replica_.committed();
   if (needs_records) records_ = replica_.records.image();
 }
 
@@ -109,19 +107,39 @@ void CopySource::add_rows(PageBuilder& builder, const CopyAsk& ask) {
   if (Cursor::at(page.to) > Cursor::at(walked_to_)) walked_to_ = page.to;
 }
 
+void CopySource::add_change(PageBuilder& builder, std::string_view key) const {
+  const std::optional<Row> row = replica_.table.find(key);
+  if (!row) return builder.add_erased(key);
+  if (!comes_by_log(*row)) builder.add(*row);
+}
+
+// A key that becomes recent behind this walk comes by the log.
+void CopySource::add_recent_keys(PageBuilder& builder, const RecentKeys& recent) const {
+  recent.walk(Cursor::at(builder.page.from), [&](std::string_view key, Sequence place) {
+    if (!builder.has_room()) {
+      builder.page.to = key;
+      return false;
+    }
+    if (place >= first_) add_change(builder, key);
+    return true;
+  });
+}
+
 void CopySource::add_changes(PageBuilder& builder, const CopyAsk& ask) const {
   const size_t count = changes_.size() + records_.size();
   size_t place = builder.page.first = ask.first;
   for (; place < count && builder.has_room(); ++place) {
     if (place >= changes_.size()) {
       builder.add(records_[place - changes_.size()]);
-    } else if (const std::optional<Row> row = replica_.table.find(changes_[place]); !row) {
-      builder.add_erased(changes_[place]);
-    } else if (!comes_by_log(*row)) {
-      builder.add(*row);
+    } else {
+      add_change(builder, changes_[place]);
     }
   }
-  builder.page.next = place < count ? place : 0;
+  builder.page.from = ask.from;
+  if (place >= count && sends_recent_keys_ && replica_.recent) {
+    add_recent_keys(builder, *replica_.recent);
+  }
+  builder.page.next = place < count || !builder.page.to.empty() ? place : 0;
 }
 
 }  // namespace holdfast::core

@@ -15,7 +15,8 @@ namespace holdfast::core {
 //      is noted. Those changes are sent after the walk, and then the exactly-once records.
 //   3. The log brings every later write, so the pages leave those out.
 //
-// A copy of only the keys that were written from some place on has no walk. They are its changes.
+// A copy of only the keys that were written from some place on has no walk through the table.
+// They are sent as changes, after the records, by a walk through the recent keys.
 class CopySource {
  public:
   // `first` is as in CopyStart.
@@ -40,6 +41,8 @@ class CopySource {
 
   void note(const std::string& key);
   void add_rows(PageBuilder& builder, const CopyAsk& ask);
+  void add_change(PageBuilder& builder, std::string_view key) const;
+  void add_recent_keys(PageBuilder& builder, const RecentKeys& recent) const;
   void add_changes(PageBuilder& builder, const CopyAsk& ask) const;
   [[nodiscard]] bool comes_by_log(const Row& row) const;
 
@@ -50,6 +53,7 @@ class CopySource {
   bool walk_ended_ = false;
   absl::btree_set<std::string> written_;
   std::optional<Version> followed_from_;
+  bool sends_recent_keys_ = false;
   // Both as they were then, so that a page that is sent again has the same places.
   std::vector<std::string> changes_;
   std::vector<OriginImage> records_;

@@ -147,10 +147,11 @@ void Learner::on(CopyPage&& page) {
   if (page.step == CopyStep::kRows && !page.to.empty()) {
     prepare_ask(std::move(page.to));
   } else {
-    const bool is_last = page.step == CopyStep::kChanges && page.next == 0;
+    const bool is_last = page.step == CopyStep::kChanges && page.next == 0 && page.to.empty();
     ask_ = {.term = ask_.term,
             .copy = ask_.copy,
             .step = is_last ? CopyStep::kDone : CopyStep::kChanges,
+            .from = std::move(page.to),
             .first = page.next};
   }
   give_up_if_over();

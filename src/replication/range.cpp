@@ -73,11 +73,20 @@ void Range::prepare_replica(const RangeState& state) {
     const bool keeps_some = state.kept_from && state.counts_on(self);
     services_.repair.discarded.push_back(
         replica_.keep_only_from(keeps_some ? *state.kept_from : kNoLog));
-    if (!keeps_some) replica_ = {};
+    if (!keeps_some) {
+      discard_recent_keys();
+      replica_ = {};
+    }
   }
   const Sequence committed = std::min(committed_by_view(state, self), replica_.last());
   while (replica_.committed() < committed) replica_.commit_next();
-  if (contains(state.holders, self)) replica_.recent.reset();
+  if (contains(state.holders, self)) discard_recent_keys();
+}
+
+void Range::discard_recent_keys() {
+  if (std::optional<RecentKeys> recent = std::exchange(replica_.recent, std::nullopt)) {
+    services_.repair.discarded.push_back(std::move(*recent).take_memory());
+  }
 }
 
 void Range::consider_discarding() {
@@ -123,7 +132,7 @@ void Range::on(Member from, CopyStart&& start) {
     if (follower_) follower_->begin_fill(start);
     return;
   }
-  if (!context.view->range(id_).has_reserve(context.self)) replica_.recent.reset();
+  if (!context.view->range(id_).has_reserve(context.self)) discard_recent_keys();
   follower_ = std::make_unique<Follower>(services_, replica_, from, start);
   consider_discarding();
 }

@@ -44,6 +44,7 @@ class Range {
  private:
   void begin_generation(const RangeState& state);
   void prepare_replica(const RangeState& state);
+  void discard_recent_keys();
   void consider_discarding();
   [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
   [[nodiscard]] bool is_unused() const {

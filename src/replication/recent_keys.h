@@ -1,7 +1,6 @@
 #pragma once
 
-#include <string>
-#include <vector>
+#include <string_view>
 
 #include "storage/table.h"
 
@@ -19,14 +18,11 @@ class RecentKeys {
     const std::optional<Row> row = places_.find(key);
     return row && row->version() >= first;
   }
-  [[nodiscard]] std::vector<std::string> from(Sequence first) const {
-    std::vector<std::string> keys;
-    places_.walk(0, [&](uint64_t /*position*/, const Row& row) {
-      if (row.version() >= first) keys.emplace_back(row.key());
-      return true;
-    });
-    return keys;
+  // As Table::walk, with each key and its place.
+  void walk(Cursor from, absl::FunctionRef<bool(std::string_view, Sequence)> visit) const {
+    places_.walk(from, [&](uint64_t, const Row& row) { return visit(row.key(), row.version()); });
   }
+  [[nodiscard]] Table take_memory() && { return std::move(places_); }  // To be freed in steps.
   [[nodiscard]] size_t memory_bytes() const { return places_.memory_bytes(); }
 
  private:

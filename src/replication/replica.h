@@ -126,10 +126,12 @@ class Replica {
   // Leaves only the keys that were written from `first` on. Returns the table as it was.
   Table keep_only_from(Sequence first) {
     Table old = std::exchange(table, {});
-    if (!recent) return old;
-    for (const std::string& key : recent->from(first)) {
-      if (const auto row = old.find(key)) table.store(key, row->version(), row->value());
-    }
+    if (!recent || first == kNoLog) return old;
+    recent->walk({}, [&](std::string_view key, Sequence place) {
+      const std::optional<Row> row = place >= first ? old.find(key) : std::nullopt;
+      if (row) table.store(key, row->version(), row->value());
+      return true;
+    });
     return old;
   }
 

@@ -164,7 +164,7 @@ struct CopyAsk {
 };
 
 // What differs from the manifest from the key `from` until before `to`, or the changes from the
-// place `first` until before `next`.
+// place `first` until before `next`. Recent keys follow those, and also go by `from` and `to`.
 struct CopyPage {
   Term term;
   uint32_t copy = 0;

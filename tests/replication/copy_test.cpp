@@ -74,6 +74,28 @@ TEST_F(Copying, KeysOfOnePositionAndVersionAreToldApartAndPaged) {
   EXPECT_TRUE(versions_in(learned) == versions_in(replica));
 }
 
+// To list them all at once would silence the primary.
+TEST_F(Copying, RecentKeysAreLookedAtAPageAtATime) {
+  RecentKeys& recent = replica.recent.emplace();
+  for (uint64_t number = 0; number < 50'000; ++number) {
+    recent.note(std::to_string(number), number % 100 == 0 ? 9 : 3);
+  }
+  replica.restart_after(9);
+  CopySource source(replica, 9);
+  source.follow_log(0, /*needs_records=*/true);
+  CopyAsk ask{.step = CopyStep::kChanges};
+  size_t pages = 0;
+  size_t keys = 0;
+  do {
+    const CopyPage page = source.page_for(ask, SIZE_MAX);
+    ++pages;
+    keys += page.drop.size();
+    ask.from = page.to;
+  } while (!ask.from.empty());
+  EXPECT_EQ(keys, 500);
+  EXPECT_GE(pages, 10);
+}
+
 TEST_F(Copying, KeysThatChangeBehindAndAheadOfTheWalkArriveWithoutTheLog) {
   constexpr uint64_t kKeys = 2000;
   const Value value = Value::copy_of(std::string(1000, 'v'));

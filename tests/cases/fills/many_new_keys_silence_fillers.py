@@ -6,15 +6,11 @@ answering and is suspended, then the next one, and calls to all of their ranges 
 
 Promise: docs/guarantees.md (re-replication does not take down survivors), docs/recovery.md (a node
 that is only busy stays).
-Cause (read): CopySource::follow_log in replication/copy_source.cpp calls RecentKeys::from, which
-copies every key of the fill in one turn of the rank's loop, once for each learner and generation.
-Replica::keep_only_from does the same in a reset.
 --control writes the same keys before the first crash, and not during the fill.
 Needs root, ip, tc, nsenter, libxxhash and 3 GB.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2116.
 
 import ctypes
 import itertools
