@@ -106,11 +106,15 @@ bool CallGate::has_its_share_of_slow_start(const Demand& demand) {
          2 * window_.flights_to(destination_of(demand)) >= bound;
 }
 
-// A light call that goes ahead, and has waited as long as a whole call in all its tries, no longer
-// waits for its node. This rank's own window still bounds them.
-bool CallGate::is_starving(const Demand& demand) const {
-  return demand.goes_ahead && !demand.must_try && limit_of(demand) == kSmallTrack &&
+// Whether the call goes ahead, and has waited as long as a whole call in all its tries.
+bool CallGate::has_waited_long(const Demand& demand) const {
+  return demand.goes_ahead && !demand.must_try &&
          context_.now > demand.seniority + 2 * kCallDeadline;
+}
+
+// A light one then no longer waits for its node. This rank's own window still bounds them.
+bool CallGate::is_starving(const Demand& demand) const {
+  return has_waited_long(demand) && limit_of(demand) == kSmallTrack;
 }
 
 // Whether the call waits for something of its own range's, which need not hold back others.
@@ -335,7 +339,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     const Demand* next = oldest(is_turn_ahead_, pass);
     if (next == nullptr) next = oldest(!is_turn_ahead_, pass);
     if (next == nullptr) break;
-    serve(*next, pass, caller);
+    serve(first_of_range(*next), pass, caller);
   }
   was_full_ = pass.is_full;
   if (deadlines_.size() > held_calls_) {
@@ -371,6 +375,16 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
     }
   }
   return found;
+}
+
+// A range that seldom has room could have it always in the turn of the calls that do not go ahead.
+// So they give that turn to an older call like them that has waited long.
+const CallGate::Demand& CallGate::first_of_range(const Demand& next) {
+  const auto ahead = next.goes_ahead ? lines_.end() : lines_.find(line_of(next) + kKinds);
+  if (ahead == lines_.end() || !has_time(next)) return next;
+  const Demand& first = ahead->second.begin()->second;
+  if (!has_waited_long(first) || limit_of(first) != limit_of(next) || is_held(first)) return next;
+  return *older_of(first, &next);
 }
 
 const CallGate::Demand* CallGate::next_of_run(const Pass& pass) {

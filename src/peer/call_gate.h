@@ -134,6 +134,7 @@ class CallGate {
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
   [[nodiscard]] bool moves_block(const Demand& demand) const;
+  [[nodiscard]] bool has_waited_long(const Demand& demand) const;
   [[nodiscard]] bool is_starving(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
   [[nodiscard]] Duration ample_time() const { return (kCallDeadline - margin_) / 2; }
@@ -152,6 +153,7 @@ class CallGate {
   [[nodiscard]] uint32_t credit_for_answer(const Demand& demand, Window::Cost cost) const;
 
   const Demand* oldest(bool goes_ahead, Pass& pass);
+  const Demand& first_of_range(const Demand& next);
   const Demand* next_of_run(const Pass& pass);
   void serve(Demand demand, Pass& pass, Caller& caller);
 

@@ -211,6 +211,25 @@ TEST_F(Unanswered, ARepeatedCallKeepsItsAgeBesideOtherThreadsCallsOnItsKey) {
   EXPECT_EQ(std::ranges::count(sent, 2 * kCallDeadline, &Request::age), 1);
 }
 
+TEST_F(Unanswered, ARangesRoomGoesToItsOldestRepeatWhateverOtherRangesHaveTaken) {
+  const Call flood{Op::kPut, remote_key(), Value::hollow("", 16 << 10)};
+  submit(flood);
+  Reply rest{take_sent().at(0).path};
+  rest.path.ask_for_rest(2s);
+  reply(rest);
+  Call own = flood;
+  own.is_alone = true;
+  own.retry_for = 10s;
+  submit(own);
+  pass(1900ms);
+  submit(flood);
+  submit({.op = Op::kGet, .key = remote_key("other"), .is_alone = true});
+  pass(1ms);
+  take_sent();
+  pass(200ms);
+  EXPECT_GT(take_sent().at(0).age, 2s);
+}
+
 TEST_F(Unanswered, ARankThatHearsManyPacketsDoesNotHoldBackAFewTinyCalls) {
   hear_packets(2000);
   start(Op::kPut, 100);
