@@ -5,6 +5,8 @@ namespace {
 
 // A safe stripe does without the keepers that have been silent for so long.
 constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
+// It waits so long for those that are slow, or two slow links would make every put of a crew late.
+constexpr Duration kAwaitSlowKeepers = kHoldUp;
 // It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
 // A coder counts as the only one while it sends so many times what its node gets from all others.
@@ -152,13 +154,13 @@ Time Scatter::judge() {
     }
     return next;
   }
-  bool waits = kept_or_heard_within(kAwaitSilentKeeper) != head.sure;
-  if (waits && head.sure.size() + 1 == head.rows.size()) {
-    const Time until = last_kept_ + kAwaitLastKeeper + 2 * context.lateness.when_busy(context.now);
-    waits = context.now < until;
-    next = std::min(next, until);
+  safe_since_ = std::min(safe_since_, context.now);
+  const bool lacks_one = head.sure.size() + 1 == head.rows.size();
+  const Time until = (lacks_one ? last_kept_ + kAwaitLastKeeper : safe_since_ + kAwaitSlowKeepers) +
+                     2 * context.lateness.when_busy(context.now);
+  if (kept_or_heard_within(kAwaitSilentKeeper) != head.sure && context.now < until) {
+    return std::min(next, until);
   }
-  if (waits) return next;
   if (head.sure.size() < head.rows.size()) context.count("keeper_left_out");
   end(ScatterResult::kSafe);
   return kNever;

@@ -75,6 +75,7 @@ class Scatter {
   std::optional<ScatterResult> result_;
   ScatterPace pace_;
   Time last_kept_;
+  Time safe_since_ = kNever;
   Time ended_;
   Duration slowest_word_{};  // From a fragment's sending to its keeper's first answer.
   Time due_;

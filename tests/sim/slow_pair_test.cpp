@@ -8,7 +8,16 @@ namespace {
 
 class WritersOfOneKey : public CodedScript {
  public:
-  explicit WritersOfOneKey(std::optional<uint64_t> budget = {}) : CodedScript(job_with(budget)) {
+  static Job job_in(uint32_t domains) {
+    Job launched = CodedScript::job();
+    launched.sites = uniform_sites(12, 1, domains);
+    launched.settings.link_budget = 23;
+    launched.model.through_codec = false;
+    launched.model.node_bytes_per_second = 50e6;
+    return launched;
+  }
+
+  explicit WritersOfOneKey(const Job& launched = job_in(3)) : CodedScript(launched) {
     for (const Member holder : view().range(range()).holders) std::erase(writers, holder.rank);
   }
 
@@ -21,16 +30,6 @@ class WritersOfOneKey : public CodedScript {
   Ranks writers = first_ranks(12);
 
  private:
-  static Job job_with(std::optional<uint64_t> budget) {
-    Job launched = CodedScript::job();
-    launched.sites = uniform_sites(12, 1, 3);
-    launched.settings.link_budget = 23;
-    launched.settings.memory_budget = budget.value_or(launched.settings.memory_budget);
-    launched.model.through_codec = false;
-    launched.model.node_bytes_per_second = 50e6;
-    return launched;
-  }
-
   uint32_t puts_ = 0;
 };
 
@@ -61,7 +60,9 @@ TEST(SlowPair, LeavesAPlaceForAHealthyWriter) {
 }
 
 TEST(SlowPair, GivesUpMemoryToAHealthyWriterAndStillEnds) {
-  WritersOfOneKey job(24 << 20);
+  Job launched = WritersOfOneKey::job_in(12);
+  launched.settings.memory_budget = 24 << 20;
+  WritersOfOneKey job(launched);
   std::vector<Script::Pending> slow_puts;
   for (const Rank slow : {job.writers[0], job.writers[1]}) {
     Obstacle uplink{
@@ -74,6 +75,14 @@ TEST(SlowPair, GivesUpMemoryToAHealthyWriterAndStillEnds) {
   EXPECT_EQ(job.finish(job.start(job.writers[2], job.put_of(8 << 20))).status, Status::kOk);
   EXPECT_GT(job.count("block_place_recalled"), 0);
   for (const auto& put : slow_puts) EXPECT_EQ(job.finish(put).status, Status::kOk);
+}
+
+TEST(SlowPair, OfKeepersIsLeftOutOfAStripeThatIsSafeWithoutIt) {
+  WritersOfOneKey job(WritersOfOneKey::job_in(12));
+  const Ranks slow = {job.writers[0], job.writers[1]};
+  job.faults.narrow_path(slow, {job.writers[2]}, 0.5e6, kForGood);
+  EXPECT_EQ(job.finish(job.start(job.writers[2], job.put_of(8 << 20))).status, Status::kOk);
+  EXPECT_EQ(job.head().sure.size(), 10);
 }
 
 TEST(DeadWriters, HoldNoPlaceOnceTheyAreSuspended) {
