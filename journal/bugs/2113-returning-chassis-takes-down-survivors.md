@@ -1,6 +1,6 @@
 # When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s
 
-Rank: 2. Status: open. Tests: `cases.overload.returning_chassis_takes_down_survivors`.
+Rank: 2. Status: fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -8,4 +8,9 @@ Rank: 2. Status: open. Tests: `cases.overload.returning_chassis_takes_down_survi
 Breaks docs/guarantees.md (no storm takes down survivors), docs/api.md (calls keep a third of a link), and at times docs/recovery.md.
 --control cuts nothing. --cut=SECONDS, --packets=N and --queue=MS change the figures above.
 
-**Cause**, counted but not traced: the return brings 6,000 to 9,000 dials and 40,000 resent segments, which fill the uplinks, while the cores need not be full. DialBudget (flow/dial_budget.h) spaces only dials that go unanswered. A cut of 22 s, after which nothing has been replaced, does much the same. Uplinks that are under half full, with a queue of 0.1 s, get through it.
+**Cause.** Two storms, one after the other. The first began before the return: 30 s into the cut, all 120 primaries began to rewrite blocks within one second. They rested only by the delay of small calls that were answered, and almost none was.
+Then the chassis dialed at full speed, and returned after 2 s with most links still to be opened.
+
+**Fix.** Rewrites and returns are paced by the queues that they meet. [paced-returns.md](../paced-returns.md) has the rules, and what each gained. All of the others' small calls are now served, and nobody healthy is suspended.
+
+**Cost.** A rewrite that is not critical begins up to 50 ms later for each rank of the job, and 8 s at most. Through a full uplink, a rank that the job can do without returns up to 25 s later. Its own calls work meanwhile.

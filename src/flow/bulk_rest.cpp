@@ -6,8 +6,6 @@ namespace {
 // Bulk work runs half of the time once small calls wait this much longer than kMostQueueDelay, and
 // a fifth of it at twice as much.
 constexpr std::chrono::duration<double> kDelayOfEqualRest = milliseconds(40);
-// The delay may have other causes, so bulk work always keeps a part of the time.
-constexpr double kMostRestFactor = 12;
 
 }  // namespace
 

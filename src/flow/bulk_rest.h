@@ -8,6 +8,9 @@ namespace holdfast::core {
 // ranks all over the job, so every rank measures about the same.
 class SmallCallDelay {
  public:
+  // The delay may have other causes, so bulk work always keeps a part of the time.
+  static constexpr double kMostRestFactor = 12;
+
   void note(Duration delay, Time now);
   [[nodiscard]] Duration at(Time now) const;
   // Bulk work should rest for this multiple of the time that it runs. It is 0 while calls are

@@ -360,10 +360,11 @@ class Membership::Roles {
   // In this order, each role's output reaches the next within the same tick.
   Time tick_roles() {
     sightings_.tick();
-    const Time next = std::min({tick_detector(), path_tests_.tick(), slow_nodes_.tick(),
-                                lasting_links_.delays_return() ? kNever : readmission_.tick(),
-                                joins_.tick(), drains_.tick(), exit_reports_.tick(),
-                                council_client_.tick(), upkeep_.tick(), recoveries_.tick()});
+    const Time next = std::min(
+        {tick_detector(), path_tests_.tick(), slow_nodes_.tick(),
+         lasting_links_.delays_return(readmission_.is_needed()) ? kNever : readmission_.tick(),
+         joins_.tick(), drains_.tick(), exit_reports_.tick(), council_client_.tick(),
+         upkeep_.tick(), recoveries_.tick()});
     return std::min({next, recoveries_.has_proposer() ? kNever : council_.tick(), proposer_.tick(),
                      canvasser_.tick()});
   }

@@ -5,6 +5,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kLongestRewritePause = seconds(8);
+constexpr Duration kStartSpreadPerRank = milliseconds(50);
 constexpr Duration kScanStepPause = std::chrono::microseconds(200);
 
 }  // namespace
@@ -14,15 +15,28 @@ Time Rewrites::ready_at(Urgency urgency) const {
   if (urgency <= Urgency::kCritical) return paused_until_;
   const Context& context = services_.context;
   const int weight = urgency == Urgency::kUnsafe ? 2 : urgency == Urgency::kNarrow ? 256 : 8;
-  return std::max(
-      {paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(),
-       services_.repair.rate.free_at() + kSetbackPause,
-       rest_.ready_at(weight * context.small_call_delay.rest_factor(context.now), context.now)});
+  const double rest_factor = context.now < yields_until_
+                                 ? SmallCallDelay::kMostRestFactor
+                                 : context.small_call_delay.rest_factor(context.now);
+  return std::max({paused_until_, paced_from_, services_.repair.rewrite_rate.free_at(),
+                   services_.repair.rate.free_at() + kSetbackPause,
+                   rest_.ready_at(weight * rest_factor, context.now)});
+}
+
+// All primaries get work at once, and all see a queue end at once. If they began together, one
+// block from each would fill the links between domains for seconds.
+Time Rewrites::own_start() const {
+  const Context& context = services_.context;
+  const Duration spread =
+      std::clamp(kStartSpreadPerRank * context.layout().size(), kHoldUp, kLongestRewritePause);
+  return context.now + Duration(start_lot_ % spread.count());
 }
 
 // Returns when to try again, if none has begun.
 Time Rewrites::begin_next() {
   const Context& context = services_.context;
+  // Small calls show no delay where none is answered, so any long round trip counts too.
+  if (!line_.empty() && context.congestion.is_heavy(context.now)) yields_until_ = own_start();
   while (!line_.empty()) {
     if (const Time ready = ready_at(line_.begin()->urgency); context.now < ready) return ready;
     const Need first = std::move(line_.extract(line_.begin()).value());
@@ -123,7 +137,10 @@ Time Rewrites::tick() {
   const bool was_idle = line_.empty() && !job_;
   scan_heads();
   scan_whole_blocks();
-  if (was_idle && !line_.empty()) rest_.begin(kCallDeadline, context.now, context.random());
+  if (was_idle && !line_.empty()) {
+    rest_.begin(kCallDeadline, context.now, context.random());
+    paced_from_ = own_start();
+  }
   if (job_ && advance(*job_)) end(*std::exchange(job_, std::nullopt));
   const Time begin_at = job_ ? kNever : begin_next();
   if (scan_from_ || walk_from_) return context.now + kScanStepPause;

@@ -66,6 +66,7 @@ class Rewrites {
   void scan_heads();
   void scan_whole_blocks();
   [[nodiscard]] Time ready_at(Urgency urgency) const;
+  [[nodiscard]] Time own_start() const;
   Time begin_next();
   void write(Job& job, const Value& block);
   [[nodiscard]] bool advance(Job& job);
@@ -95,8 +96,10 @@ class Rewrites {
   std::optional<Job> job_;
   uint64_t last_number_ = 0;
   uint32_t failures_ = 0;  // In a row.
+  uint32_t start_lot_ = 0;
   Time paused_until_ = Time::min();
   Time paced_from_ = Time::min();
+  Time yields_until_ = Time::min();  // It rests for as long as it may.
   BulkRest rest_{2 * kExpectedBack};
 };
 

@@ -107,7 +107,6 @@ void Rewrites::on_commit(const Entry& entry) {
   committed_.push_back(head->name);
 }
 
-// Paced rewrites begin at a random moment, so that a crew's primaries do not all begin at once.
 void Rewrites::on_view() {
   const Context& context = services_.context;
   scan_at_ = context.now;
@@ -116,7 +115,7 @@ void Rewrites::on_view() {
   }
   failures_ = 0;
   paused_until_ = Time::min();
-  if (line_.empty()) paced_from_ = context.now + Duration(context.random() % kHoldUp.count());
+  if (line_.empty()) start_lot_ = context.random();
 }
 
 void Rewrites::scan_heads() {

@@ -16,6 +16,9 @@ constexpr Duration kPromptDial = milliseconds(30);
 constexpr int kRestPerDelay = 4;
 // Some may lead to ranks that have failed, or that this one cannot reach.
 constexpr Duration kLongestDelayOfReturn = seconds(2);
+// Where dials meet a queue. Below kExpectedBack, so that a rank which was not away keeps its
+// places.
+constexpr Duration kLongestPacedReturn = seconds(25);
 // Far enough to cover the next ranks that this one would watch or ask, if its neighbours failed.
 constexpr uint32_t kRingReach = 3;
 
@@ -28,13 +31,15 @@ void LastingLinks::on_view() {
     review_at_ = context_.now;
     return_by_ =
         own.standing == Standing::kSilent ? context_.now + kLongestDelayOfReturn : Time::min();
+    paced_until_ = Time::min();
   } else if (review_at_ == kNever) {
     // A failover goes first, and a rank that returns opens its own links, or all would call on it.
     const Duration spread(context_.random() % kLongestWaitForLink.count());
     if (view.is_up(context_.self)) review_at_ = context_.now + kLongestWaitForLink + spread;
   }
   // A range keeps a suspended holder on its list only if it cannot serve without it.
-  if (delays_return() && !view.ranges_of(context_.self).empty()) return_by_ = Time::min();
+  if (delays_return() && !view.ranges_of(context_.self).empty())
+    return_by_ = paced_until_ = Time::min();
 }
 
 bool LastingLinks::on_probe_answer(Member from) {
@@ -42,7 +47,12 @@ bool LastingLinks::on_probe_answer(Member from) {
   if (dial == dials_.end()) return false;
   // A slow dial has met a queue, in which calls wait too. They go first.
   const Duration queued = context_.now - dial->began - kPromptDial;
-  if (queued > Duration::zero() && !delays_return()) {
+  if (is_hurried() && !dial->was_open && queued > 2 * kMostQueueDelay) {
+    context_.count("return_paced");
+    const Duration half = kLongestPacedReturn / 2;
+    paced_until_ = context_.now + half + Duration(context_.random() % half.count());
+  }
+  if (queued > Duration::zero() && !is_hurried()) {
     rest_until_ = context_.now + kRestPerDelay * queued;
   }
   dials_.erase(dial);
@@ -115,7 +125,9 @@ Time LastingLinks::tick() {
   }
   const auto is_lost = [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; };
   if (std::erase_if(dials_, is_lost) > 0) rest_until_ = now + kRestPerDelay * kConnectTimeout;
-  if (now < rest_until_ && !delays_return()) return std::min(rest_until_, review_at_);
+  const Time next = std::min({review_at_, now < return_by_ ? return_by_ : kNever,
+                              now < paced_until_ ? paced_until_ : kNever});
+  if (now < rest_until_ && !is_hurried()) return std::min(rest_until_, next);
   for (; !left_.empty() && dials_.size() < kDialsAtOnce; left_.pop_back()) {
     const Member peer = view.member(left_.back());
     const bool is_open = context_.is_linked(peer.rank);
@@ -123,10 +135,8 @@ Time LastingLinks::tick() {
     context_.send(peer, Probe{stamp_of(now)});
     dials_.push_back({peer, now, is_open});
   }
-  if (dials_.empty()) return_by_ = Time::min();
-  const Time next =
-      dials_.empty() ? review_at_ : std::min(review_at_, dials_.front().began + kConnectTimeout);
-  return delays_return() ? std::min(next, return_by_) : next;
+  if (dials_.empty()) return_by_ = paced_until_ = Time::min();
+  return dials_.empty() ? review_at_ : std::min(next, dials_.front().began + kConnectTimeout);
 }
 
 }  // namespace holdfast::core

@@ -12,7 +12,8 @@ namespace holdfast::core {
 // take what room the network has and build no queue.
 //
 // A rank that finds itself suspended tries them all, as a cut may have broken any, and returns only
-// afterwards. Its node has thousands to replace, and is slow to all who depend on it meanwhile.
+// afterwards. Its node has thousands to replace, and is slow to all who depend on it meanwhile. If
+// they meet a queue it takes its time, as a whole domain may be coming back through one uplink.
 class LastingLinks {
  public:
   LastingLinks(const Context& context, const Router& router)
@@ -24,7 +25,10 @@ class LastingLinks {
   void on_link_lost(Member peer, LinkLoss loss);
   Time tick();
 
-  [[nodiscard]] bool delays_return() const { return context_.now < return_by_; }
+  // A rank that the job cannot do without does not wait for paced dials.
+  [[nodiscard]] bool delays_return(bool is_needed = false) const {
+    return context_.now < return_by_ || (!is_needed && context_.now < paced_until_);
+  }
 
  private:
   struct Dial {
@@ -34,6 +38,9 @@ class LastingLinks {
   };
 
   [[nodiscard]] std::vector<Rank> wanted() const;
+  [[nodiscard]] bool is_hurried() const {
+    return context_.now < return_by_ && context_.now >= paced_until_;
+  }
 
   const Context& context_;
   const Router& router_;
@@ -43,6 +50,7 @@ class LastingLinks {
   Time review_at_;
   Time rest_until_ = Time::min();
   Time return_by_ = Time::min();
+  Time paced_until_ = Time::min();
 };
 
 }  // namespace holdfast::core

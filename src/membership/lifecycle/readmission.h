@@ -28,6 +28,7 @@ class Readmission {
   void on_wake(Duration late);
   Time tick();
 
+  [[nodiscard]] bool is_needed() const { return need_ != Need::kNone; }
   // The proof that is being gathered, if any.
   [[nodiscard]] Proof* proof() { return proof_ ? &*proof_ : nullptr; }
 

@@ -7,17 +7,12 @@ chassis are then suspended for silence, and ranges become unavailable.
 
 Breaks docs/guarantees.md (no storm takes down survivors), docs/api.md (calls keep a third of a
 link), and at times docs/recovery.md.
-Cause, counted but not traced: the return brings 6,000 to 9,000 dials and 40,000 resent segments,
-which fill the uplinks, while the cores need not be full. DialBudget (flow/dial_budget.h) spaces only
-dials that go unanswered. A cut of 22 s, after which nothing has been replaced, does much the same.
-Uplinks that are under half full, with a queue of 0.1 s, get through it.
 --control cuts nothing. --cut=SECONDS, --packets=N and --queue=MS change the figures above.
 Needs root, g++ and NumPy.
 """
 
 # Needs: root.
 # Needs: cores.
-# Expected to fail in some runs: bug 2113.
 
 import time
 
