@@ -12,7 +12,6 @@ docs/guarantees.md (every key is writable within 30 s, here with no node dead).
 It is a race, so the script makes up to eight jobs. With --control the others call `close`. Needs 3 GB.
 """
 
-
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -13,7 +13,6 @@ docs/api.md (repair comes first).
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-
 import functools
 import os
 import subprocess

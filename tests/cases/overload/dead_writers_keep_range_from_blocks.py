@@ -12,7 +12,6 @@ admits 2 s, for two nodes.
 With --control the chassis has finished its puts when it loses power. Needs root, ip, nsenter and 4 GB.
 """
 
-
 import functools
 import os
 import subprocess

@@ -12,7 +12,6 @@ Breaks docs/api.md (the oldest calls go first) and docs/guarantees.md (every key
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-
 import functools
 import os
 import subprocess

@@ -13,7 +13,6 @@ issues admit 2 s: that is true only without retry_for.
 With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 """
 
-
 import functools
 import os
 import subprocess
