@@ -23,7 +23,7 @@ A stranger who was dialed could pass the three messages on to a live rank, and k
 | Sign the dialed address | A stranger can hold the port first, and relay once the rank has it ([bug 2120](bugs/2120-stranger-relays-rendezvous.md)). And 127.0.0.1 is every machine's |
 | Sign both ends, always | Shuts out guests behind source translation, as in a container |
 | Sign every frame | Also stops those on the path, but hashes every byte again |
-| **Sign both ends, and the network stack of a local dial. Excuse the source if the hello names the listener** | A member has had its port for as long as its name was known |
+| **Sign both ends, and the network stack of a local dial. Excuse the source if the hello names the listener, and else have it dial again by name** | A member has had its port for as long as its name was known |
 
 Containers that share a network but fake different boot IDs can no longer dial each other locally.
 

@@ -10,4 +10,4 @@ Rank: 2. Status: fixed. Tests: `cases.guards.rendezvous_port_opens_start_to_stra
 
 **Fix.** Such a hello is good only from the source address and port that it names ([strangers](../strangers.md)).
 
-**Cost.** The rendezvous cannot be reached through address translation.
+**Cost.** The rendezvous cannot be reached through a forwarded port.

@@ -1,9 +1,13 @@
 # Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down
 
-Rank: 1. Status: open. Tests: `cases.snapshots.ranks_as_nobody_beat_save_when_batch_node_is_set_down`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.ranks_as_nobody_beat_save_when_batch_node_is_set_down`.
 
 **Found by** a model testing the fixes of endings and guards.
 
 **How it showed.** With a save of 2 s, the next run lacked all acknowledged writes in 2 of 2 runs. It had them in 2 of 2 with the ID 1000, and in 2 of 2 at 1a94ae0c.
 
 **Cause.** New with the fix of bug 2081. `is_own_user` is false of everybody there, so `PresenceWatch::exists` takes the task's hold on SIGTERM for absent. By the code, so it does every other name.
+
+**Fix.** Ranks ask `may_exist`, for which an equal ID is enough: a forged name can only make them wait, or look at the directory sooner. The tasks' signs, which can kill, still need proof.
+
+**Cost.** In such a container another user can delay a rank's death by SIGTERM, as at 1a94ae0c.

@@ -52,7 +52,7 @@ std::optional<OpenStore> attached_store(OpenStore place) {
       job_answers(place.dir)) {
     return place;
   }
-  const bool may_resume = PresenceWatch(LauncherMarks(place.dir).respawner_name()).exists();
+  const bool may_resume = PresenceWatch(LauncherMarks(place.dir).respawner_name()).may_exist();
   if (!may_resume && has_job_died_here(place.dir)) return std::nullopt;
   place.is_jobs = false;
   return place;

@@ -22,9 +22,9 @@ class LookSchedule {
   void tell_host() {
     if (!told_) told_.emplace(name_);
   }
-  void note_look() { was_told_ = watch_.exists(); }
+  void note_look() { was_told_ = watch_.may_exist(); }
   // Whether a rank of this host has registered since the last look.
-  [[nodiscard]] bool has_news() const { return !was_told_ && watch_.exists(); }
+  [[nodiscard]] bool has_news() const { return !was_told_ && watch_.may_exist(); }
 
  private:
   std::string name_;

@@ -7,6 +7,7 @@
 #include "bootstrap/start_context.h"
 #include "guest/home_rank.h"
 #include "runtime/loop_endpoint.h"
+#include "runtime/socket.h"
 #include "runtime/socket_table.h"
 #include "wire/codec.h"
 
@@ -14,7 +15,10 @@ namespace holdfast::core {
 namespace {
 
 bool have_all_exited(const JobRecord& job) {
-  return std::ranges::all_of(job.contacts, [](const Contact& contact) {
+  return std::ranges::all_of(job.contacts, [&](const Contact& contact) {
+    // No copy is given up on a guest's word, so where /proc hides the boot the host's name will do.
+    if (contact.listener.stack == 0)
+      return job.host == host_name() && is_vacant_here(contact.address);
     return has_closed(contact.listener, contact.address);
   });
 }

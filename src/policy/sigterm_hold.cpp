@@ -33,10 +33,10 @@ pid_t task_of_launch() {  // 0 if there is none.
 void await_hold_of(pid_t task, pid_t sender) {
   const PresenceWatch hold(sigterm_hold_name(task));
   const auto begins_by = std::chrono::steady_clock::now() + kTimeToBeginHold;
-  while (sender != task && !hold.exists() && std::chrono::steady_clock::now() < begins_by) {
+  while (sender != task && !hold.may_exist() && std::chrono::steady_clock::now() < begins_by) {
     std::this_thread::sleep_for(kLookAtHold);
   }
-  while (hold.exists()) std::this_thread::sleep_for(kLookAtHold);
+  while (hold.may_exist()) std::this_thread::sleep_for(kLookAtHold);
 }
 
 void die_of_sigterm() {

@@ -84,10 +84,7 @@ std::vector<pid_t> NodeBoards::processes_on_machine(const View& view) {
     if (!is_here) continue;
     const Member member = view.member(rank);
     pid_t process = std::max(known[member], process_of(member));
-    if (process == 0) {
-      const Descriptor socket = connect_locally(name_of(member));
-      if (is_of_own_user(socket)) process = process_at(socket);
-    }
+    if (process == 0) process = process_at(connect_locally(name_of(member)));
     on_machine_[member] = process;
     if (process != 0) processes.push_back(process);
     is_whole = is_whole && (process != 0 || !view.is_up(rank));

@@ -116,6 +116,7 @@ class Connection final : public Watcher, public Stream {
   void keep_dial_alive();
   void hear_hello();
   void hear_answer();
+  void dial_by_name(Member to);
   void hear_proof();
   void open(Member peer);
 

@@ -128,9 +128,8 @@ void Connection::hear_hello() {
   if (listener_->meeting && may_be_meeting && !handshake.take_hello(hello)) {
     handshake = Handshake(*listener_->meeting);
   }
-  if (!handshake.take_hello(hello) ||
-      !handshake.came_directly({remote_address(socket_), local_address(socket_), network_stack()},
-                               listener_->self)) {
+  const Ends ends{remote_address(socket_), local_address(socket_), network_stack()};
+  if (!handshake.take_hello(hello) || !handshake.was_dialed(ends)) {
     // An unsigned answer tells a rank of another job that the process it wants is not here.
     if (hello.speaks_protocol()) tell(Greeting{});
     return end(Ending::kRefused);
@@ -139,9 +138,9 @@ void Connection::hear_hello() {
   if (for_us && !listener_->serving && hello.purpose <= Purpose::kGuest) {
     return end(Ending::kBroken);
   }
-  handshake.make_answer(listener_->self);
+  handshake.make_answer(listener_->self, ends.dialer);
   if (!tell(handshake.answer())) return;
-  if (!for_us) return end(Ending::kRefused);
+  if (!for_us || handshake.asks_for_name()) return end(Ending::kRefused);
   stage_ = Stage::kAwaitingProof;
   readable_ = hung_up_;
   deadline_.set_after(kHandshakeTimeout);
@@ -153,10 +152,24 @@ void Connection::hear_answer() {
   if (!hear(answer)) return;
   Handshake& handshake = introduction_->handshake;
   if (!handshake.take_answer(answer)) return end(Ending::kRefused);
+  if (handshake.asks_for_name()) return dial_by_name(answer.from);
   readable_ = hung_up_;
   // A lane is dialed only for a message, which can then share the proof's packet.
   const bool more = handshake.hello().purpose <= Purpose::kBulkLane || !writer_.empty();
   if (tell(handshake.proof(), more ? MSG_MORE : 0)) open(answer.from);
+}
+
+void Connection::dial_by_name(Member to) {
+  Handshake& handshake = introduction_->handshake;
+  const Greeting first = handshake.hello();
+  reactor_.forget(socket_);
+  socket_ = first.to != to ? dial_socket(first.listener, first.dialer) : Descriptor();
+  if (!socket_ || !reactor_.watch(socket_, *this)) return end(Ending::kBroken);
+  handshake.make_hello(first.purpose, first.from, to,
+                       ends_of_dial(local_address(socket_), first.listener));
+  stage_ = Stage::kConnecting;
+  readable_ = hung_up_ = false;
+  deadline_.set_after(kConnectTimeout);
 }
 
 void Connection::hear_proof() {

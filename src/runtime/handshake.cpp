@@ -69,23 +69,22 @@ bool Handshake::take_hello(const Greeting& hello) {
   return same_signature(hello.signature, sign(Step::kHello)) && hello.purpose <= Purpose::kLast;
 }
 
-// A member has had its address for as long as anybody has known its name, so a dial for that name
-// at that address has reached nobody else, and its source may be translated. A dial for whoever
-// listens may have reached an earlier owner of the port.
-bool Handshake::came_directly(const Ends& ends, Member self) const {
+bool Handshake::was_dialed(const Ends& ends) const {
   const bool left_its_stack = hello_.stack != 0 && ends.stack != 0 && hello_.stack != ends.stack;
-  return hello_.listener == ends.listener && !left_its_stack &&
-         (hello_.dialer == ends.dialer || (hello_.to == self && self != kAnyone));
+  return hello_.listener == ends.listener && !left_its_stack;
 }
 
-void Handshake::make_answer(Member self) {
+// A source may have been translated, or a stranger who had the port earlier may pass the hello on.
+// Only the first can be if the hello names this member, as it had the port before it was known.
+void Handshake::make_answer(Member self, const Address& source) {
   answer_ = {.purpose = hello_.purpose, .from = self, .to = hello_.from};
+  if (hello_.dialer != source && (hello_.to != self || self == kAnyone)) answer_.dialer = source;
   answer_.nonce = random_bytes<decltype(answer_.nonce)>();
   answer_.signature = sign(Step::kAnswer);
 }
 
 bool Handshake::take_proof(const Signature& proof) const {
-  return same_signature(proof, sign(Step::kProof));
+  return !asks_for_name() && same_signature(proof, sign(Step::kProof));
 }
 
 }  // namespace holdfast::core

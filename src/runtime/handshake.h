@@ -72,11 +72,13 @@ class Handshake {
 
   // The listener's steps.
   [[nodiscard]] bool take_hello(const Greeting& hello);
-  // Whether the hello was made for the connection by which it came.
-  [[nodiscard]] bool came_directly(const Ends& ends, Member self) const;
-  void make_answer(Member self);
+  // Whether the hello was made for this end of the connection.
+  [[nodiscard]] bool was_dialed(const Ends& ends) const;
+  void make_answer(Member self, const Address& source);
   [[nodiscard]] bool take_proof(const Signature& proof) const;
 
+  // The answer ends this connection, and asks for a new one that names its sender.
+  [[nodiscard]] bool asks_for_name() const { return answer_.dialer != Address{}; }
   [[nodiscard]] const Greeting& hello() const { return hello_; }
   [[nodiscard]] const Greeting& answer() const { return answer_; }
 

@@ -58,12 +58,19 @@ std::optional<ucred> credentials_at(const Descriptor& socket) {
 
 Descriptor listen_locally(const std::string& name, const std::string& suffix) {
   Descriptor listener = socket_at(padded_path(name) + suffix, bind);
+  // Closing a socket that a stranger has passed can block. Linux has this from 6.16.
+  constexpr int kPassRights = 83;
+  constexpr int kOff = 0;
+  setsockopt(listener.get(), SOL_SOCKET, kPassRights, &kOff, sizeof kOff);
   if (listener) listen(listener.get(), SOMAXCONN);
   return listener;
 }
 
 Descriptor connect_locally(const std::string& name) {
-  return socket_at(padded_path(name), connect);
+  Descriptor link = socket_at(padded_path(name), connect);
+  const std::optional<ucred> other = credentials_at(link);
+  if (!other || other->uid != geteuid()) link.reset();
+  return link;
 }
 
 std::vector<uid_t> users_with_name(const std::string& name) {
@@ -81,21 +88,15 @@ Descriptor accept_locally(const Descriptor& listener) {
 }
 
 // A user namespace shows all users that it does not map under one ID, which is then no proof.
-bool is_own_user(uid_t user) {
-  if (user != geteuid()) return false;
+bool tells_users_apart() {
   uid_t unmapped = 65534;
   proc_file("/proc/sys/kernel/overflowuid") >> unmapped;
-  if (user != unmapped) return true;
+  if (geteuid() != unmapped) return true;
   uint64_t inside = 0;
   uint64_t outside = 0;
   uint64_t mapped = 0;
   proc_file("/proc/self/uid_map") >> inside >> outside >> mapped;
   return mapped == std::numeric_limits<uid_t>::max();
-}
-
-bool is_of_own_user(const Descriptor& socket) {
-  const std::optional<ucred> other = credentials_at(socket);
-  return other && is_own_user(other->uid);
 }
 
 pid_t process_at(const Descriptor& socket) { return credentials_at(socket).value_or(ucred{}).pid; }

@@ -14,11 +14,11 @@ namespace holdfast::core {
 
 // With a suffix, of which 7 bytes count, only users_with_name finds the socket.
 Descriptor listen_locally(const std::string& name, const std::string& suffix = "");
-Descriptor connect_locally(const std::string& name);          // Any user may be listening there.
+// Any user can take a name, so this fails unless the listener has this user's ID.
+Descriptor connect_locally(const std::string& name);
 std::vector<uid_t> users_with_name(const std::string& name);  // One for each socket.
 Descriptor accept_locally(const Descriptor& listener);
-bool is_own_user(uid_t user);
-bool is_of_own_user(const Descriptor& socket);
+bool tells_users_apart();                    // Whether only this user has its ID.
 pid_t process_at(const Descriptor& socket);  // The other end's, or 0 if this one cannot see it.
 
 struct LocalMessage {

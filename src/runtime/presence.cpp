@@ -22,13 +22,14 @@ Presence::Presence(const std::string& name) {
   if (own_holders() > 1) socket_.reset();
 }
 
+bool PresenceWatch::exists() const { return tells_users_apart() && may_exist(); }
+
 // The kernel's list also shows a holder whose name another user took first, or whose backlog
 // another user has filled.
-bool PresenceWatch::exists() const {
+bool PresenceWatch::may_exist() const {
   if (pollfd end{.fd = link_.get()}; end.fd >= 0 && poll(&end, 1, 0) <= 0) return true;
   link_ = connect_locally(name_);
-  if (link_ && !is_of_own_user(link_)) link_.reset();
-  return link_ || std::ranges::any_of(users_with_name(name_), is_own_user);
+  return link_ || std::ranges::count(users_with_name(name_), geteuid()) > 0;
 }
 
 }  // namespace holdfast::core

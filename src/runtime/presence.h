@@ -22,6 +22,8 @@ class PresenceWatch {
  public:
   explicit PresenceWatch(std::string name) : name_(std::move(name)) {}
   [[nodiscard]] bool exists() const;
+  // Where a user namespace shows all users under this one's ID, any of them counts.
+  [[nodiscard]] bool may_exist() const;
 
  private:
   std::string name_;

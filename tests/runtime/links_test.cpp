@@ -189,7 +189,7 @@ TEST_F(LinkPair, StrangersAreDroppedAndKeepNobodyOut) {
 TEST_F(LinkPair, AReplayedHandshakeDeliversNothing) {
   Handshake recorded(secret);
   recorded.make_hello(Purpose::kSmallLane, a.self(), b.self(), {.listener = b.address});
-  recorded.make_answer(b.self());
+  recorded.make_answer(b.self(), {});
   std::string bytes(reinterpret_cast<const char*>(&recorded.hello()), sizeof(Greeting));
   for (const uint8_t byte : recorded.proof()) bytes += static_cast<char>(byte);
   FrameWriter frames;

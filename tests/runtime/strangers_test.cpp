@@ -19,7 +19,9 @@ TEST(Hello, IsGoodOnlyForTheConnectionThatItWasMadeFor) {
     Handshake dialer(secret);
     dialer.make_hello(Purpose::kGuest, kAnyone, to, dialed);
     Handshake listener(secret);
-    return listener.take_hello(dialer.hello()) && listener.came_directly(arrived, rank);
+    if (!listener.take_hello(dialer.hello()) || !listener.was_dialed(arrived)) return false;
+    listener.make_answer(rank, arrived.dialer);
+    return dialer.take_answer(listener.answer()) && listener.take_proof(dialer.proof());
   };
   const Address elsewhere{{2}, 9001};
   for (const Member to : {rank, kAnyone, Member{{4}, {}}}) {

@@ -4,15 +4,13 @@ The message carries a TCP socket with unsent bytes and SO_LINGER, whose last `cl
 
 Promise: docs/guarantees.md (every call ends within 2 s) and docs/startup.md (only the job's user takes
 part).
-Cause (read; the control shows that the option decides): NodeBoards::hand_out receives descriptors
-before anything is proved, and closes them on the rank's thread. Closing the connection unread waits too.
 With --control the socket does not linger.
 Needs: root. All runs in a network namespace of the script's own, so the only sockets that it can see or
 reach are its own and those of its job.
 """
 
 # Needs: root.
-# Expected to fail: bug 2405.
+# Expected to fail before Linux 6.16: bug 2405.
 
 import subprocess
 import sys

@@ -2,14 +2,11 @@
 ranks on its machine were killed. In release 0.6.0 it does.
 
 Promise: the manual (a guest's calls end `Closed` if all ranks of a job on its machine were killed).
-Cause (read; the control shows that /proc decides): network_stack in src/runtime/socket_table.cpp is 0
-without /proc/sys/kernel/random/boot_id, and has_closed is then never true.
 With --control all of /proc is mounted.
 Needs: root, for mount namespaces.
 """
 
 # Needs: root.
-# Expected to fail: bug 2413.
 
 import time
 

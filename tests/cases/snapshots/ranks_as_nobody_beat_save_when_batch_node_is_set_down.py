@@ -8,7 +8,6 @@ The save takes 2 s. With --control the ranks have the ID 1000 in their namespace
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2404.
 
 import slow_disk
 from place import CONTROL, Place

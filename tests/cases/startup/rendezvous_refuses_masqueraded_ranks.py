@@ -3,14 +3,11 @@ containers often are. Every address is dialed directly, and no port is forwarded
 
 Promise: docs/startup.md, which asks only that "the rendezvous must be dialed at an address of its own
 machine". Release 0.6.0 starts there.
-Cause (read; the control shows that the rendezvous decides): Handshake::came_directly lets the source be
-translated only in a hello for a named member, and BootstrapMember greets a rendezvous as kAnyone.
 With --control the same hosts meet through a shared directory.
 Needs: root.
 """
 
 # Needs: root.
-# Expected to fail: bug 2402.
 
 from job import CONTROL, run
 from machines import Machines
