@@ -1,0 +1,9 @@
+# A second job takes the series of a healthy one whose directory it cannot see
+
+Rank: 2. Status: open. Tests: `cases.series.unseen_healthy_job_loses_its_series`.
+
+**Found by** a model testing the fixes of series and recipes.
+
+**How it showed.** The second job opens at once. The first's `status` says SAFE, and it can never save there again, in 4 of 4 runs and 0 of 3 controls. At 1a94ae0c the two shared the series unawares. The promise: a second store fails in `open`, unless the first is silent for 5 s.
+
+**Cause.** `still_saves_in` takes any failure of `attach` for the store's end, as with a `HOLDFAST_DIR` on its nodes' own disks. The store looks for a successor only when it saves, which may be at its `close`, when the advice to save elsewhere comes too late.
