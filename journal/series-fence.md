@@ -18,5 +18,7 @@ The look at the last store and `refuse_if_being_closed` stay. They make the newc
 
 ## Snapshots under other names
 
-Only `snapshot-NUMBER` has an order. Loading another name by its time could give a job a different store's data, as such a snapshot has no origin. So it is refused if it may be the newest.
-A renamed or copied snapshot of the same line of runs is ordered by the number in its origin. Any other is ordered by its manifest's time, which a copy that does not keep times can change.
+Only `snapshot-NUMBER` has an order. Loading another name by its time could give a job a different store's data, as any store may save one there. So it is refused if it may be the newest.
+A snapshot of the same line of runs is ordered by the number in its origin. Any other is ordered by its manifest's time, which a copy that does not keep times can change.
+
+A model that tested the first version found that numbers are drawn again after a roll-back by hand, and that copies reorder times (bugs 2440 and 2443). Both had been seen while designing it, and wrongly judged too narrow.

@@ -130,10 +130,10 @@ bool is_elsewhere(const OpenStore& other, const std::string& dir) {
 }
 
 // As against a series. One that is named by its number may have been pruned.
-bool names_snapshot(const std::filesystem::path& path) {
+bool names_snapshot(const std::filesystem::path& path, std::string_view file) {
   std::error_code ignored;
   return series_number((path / "").lexically_normal().parent_path().filename().native()) ||
-         exists(path / kOriginName, ignored);
+         exists(path / file, ignored);
 }
 
 // Also through links whose target has been pruned, at which weakly_canonical stops.
@@ -169,9 +169,12 @@ void leave_series_to_job(RankOptions& read, const holdfast_options& options, con
   }
   if (names_restore(options) || is_same_place(read.restore, read.series.directory)) return;
   if (jobs.restore_variable && jobs.restore_variable != read.restore) return;
+  const bool is_inherited =
+      jobs.restore_variable || read.restore == sources.variable(kUsersRestoreVariable).text;
   const auto is_in_jobs = [&](const std::filesystem::path& snapshot) {
     // Another series may be a folder in the job's.
-    return is_jobs((snapshot / "..").lexically_normal()) && names_snapshot(snapshot);
+    return is_jobs((snapshot / "..").lexically_normal()) &&
+           names_snapshot(snapshot, is_inherited ? kManifestName : kOriginName);
   };
   if (is_jobs(read.restore) || is_in_jobs(read.restore) ||
       is_in_jobs(final_target_of(read.restore))) {

@@ -91,6 +91,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     claim_series(series.directory, options_.system_job);
   }
   const uint64_t published = series.saves_itself() ? newest_published(series.directory) : 0;
+  if (series.saves_itself()) outset.plan.earlier_launches = launches_in(series.directory);
   if (RestoreSource source = choose_source(dead); !source.path.empty()) {
     const bool is_named =
         named_ && source.reason == Reason::kNamed && source.path == options_.restore;

@@ -83,7 +83,9 @@ std::vector<Tenant> tenants_of(const fs::path& series) {
 
 void refuse_anothers_series(const fs::path& series, const SavePlan& plan) {
   for (const Tenant& other : tenants_of(series)) {
-    if (!is_same_place(fs::path(plan.source.path).parent_path(), series)) {
+    const std::optional<SeriesEntry> newest = newest_entry(series, {});
+    if (!newest || !(is_saved_by(*newest, plan.lineage.launch) ||
+                     id_of(read_manifest(newest->path)) == plan.source.id)) {
       throw SnapshotError(
           fmt::format("HOLDFAST_SNAPSHOT_DIR is {}, from which the job in {} would resume; name a "
                       "new directory "

@@ -131,10 +131,12 @@ void publish(const fs::path& staging, const fs::path& target, const SnapshotMani
 }
 
 // A program may name the next snapshot of the job's series itself.
-uint64_t number_in_series(const fs::path& target, const SeriesOptions& series) {
+// One of another name gets the next number too, by which it can be ordered among the others.
+uint64_t number_to_record(const fs::path& target, const SavePlan& plan) {
   std::error_code ignored;
-  if (!equivalent(target.parent_path(), series.directory, ignored)) return 0;
-  return series_number(target.filename().native()).value_or(0);
+  if (!equivalent(target.parent_path(), plan.series.directory, ignored)) return 0;
+  return series_number(target.filename().native())
+      .value_or(next_number(plan.series.directory, plan.lineage));
 }
 
 // Adds a sign of life to each step, by which other savers tell this one from a dead one.
@@ -193,7 +195,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     if (cuts % kMaxCutsLost == 0 && hooks.log) {
       hooks.log(fmt::format("the save has begun {} times, as primaries keep changing", cuts));
     }
-    if (number == 0) number = number_in_series(target, view.plan.series);
+    if (number == 0) number = number_to_record(target, view.plan);
     if (number > 0 && cuts == 1) write_labels(staging, view, number, hooks.is_jobs_saver);
     const SaveHooks steps = touching(staging, hooks);
     const bool is_whole =
@@ -202,7 +204,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     const SnapshotManifest manifest = manifest_of(progress);
     sweep(staging, manifest);
     if (!is_whole) continue;
-    if (number_in_series(target, view.plan.series) > 0) {
+    if (number_to_record(target, view.plan) > 0) {
       check_right_to_publish(view.plan.series.directory, view.plan);
     }
     publish(staging, target, manifest);

@@ -95,11 +95,6 @@ void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_j
   }
 }
 
-uint64_t newest_number(const fs::path& directory) {
-  const std::vector<SeriesEntry> entries = list_series(directory);
-  return entries.empty() ? 0 : entries.front().number;
-}
-
 // A snapshot now names the tenant. A claim that stands in for its directory is needed to the end.
 void drop_tenants_claim(const fs::path& directory, const ViewImage& view) {
   const std::optional<Tenant>& tenant = view.plan.tenant;
@@ -121,7 +116,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
   refuse_if_taken_over(series.directory, view.plan);
   prune_series(series, lineage, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
-    const uint64_t number = std::max(newest_number(series.directory), lineage.newest_at_launch) + 1;
+    const uint64_t number = next_number(series.directory, lineage);
     const fs::path target = fs::path(series.directory) / series_name(number);
     SnapshotSummary summary;
     try {

@@ -43,8 +43,11 @@ bool may_be_newer(const fs::path& named, const SeriesEntry& entry) {
     if (const std::optional<SnapshotOrigin> origin = read_origin(named); origin && entry.origin) {
       const uint64_t launch = origin->lineage.launch;
       if (is_saved_by(entry, launch)) return origin->number > entry.origin->number;
-      if (std::ranges::count(entry.origin->lineage.ancestors, launch, &Ancestor::launch) > 0)
-        return false;
+      const auto descends = [](const Lineage& heir, const Lineage& from) {
+        return std::ranges::count(heir.ancestors, from.launch, &Ancestor::launch) > 0;
+      };
+      if (descends(entry.origin->lineage, origin->lineage)) return false;
+      if (descends(origin->lineage, entry.origin->lineage)) return true;
     }
   } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): its time decides.
   }
@@ -89,6 +92,11 @@ std::vector<SeriesEntry> list_series(const fs::path& directory) {
   }
   std::ranges::sort(entries, std::greater{}, &SeriesEntry::number);
   return entries;
+}
+
+uint64_t next_number(const fs::path& directory, const Lineage& lineage) {
+  const std::vector<SeriesEntry> entries = list_series(directory);
+  return std::max(entries.empty() ? 0 : entries.front().number, lineage.newest_at_launch) + 1;
 }
 
 std::string activity_in(const fs::path& directory) {

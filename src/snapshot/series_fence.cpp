@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "snapshot/save.h"
 #include "snapshot/series_entries.h"
 
@@ -15,6 +17,14 @@ std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series
     if (file->path().filename().native().starts_with(kClaimPrefix)) claims.push_back(file->path());
   }
   return claims;
+}
+
+std::vector<uint64_t> launches_in(const std::filesystem::path& series) {
+  std::set<uint64_t> launches;
+  for (const SeriesEntry& entry : list_series(series)) {
+    if (!entry.is_partial && entry.origin) launches.insert(entry.origin->lineage.launch);
+  }
+  return {launches.begin(), launches.end()};
 }
 
 void end_others_saves(const std::filesystem::path& series, const Tenant& own) {
@@ -43,11 +53,17 @@ void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& p
         quoted_path(other->directory), quoted_path(series)));
   };
   std::ranges::for_each(claims_in(series), refuse_if_anothers);
+  bool is_newest = true;
   for (const SeriesEntry& entry : list_series(series)) {
     // One that has been given another number was put there on purpose.
-    const bool is_as_saved =
-        !entry.is_partial && entry.origin && entry.origin->number == entry.number;
-    if (is_as_saved && entry.number > plan.lineage.newest_at_launch) refuse_if_anothers(entry.path);
+    if (entry.is_partial || !entry.origin || entry.origin->number != entry.number) continue;
+    // Once snapshots have been removed by hand, a successor draws their numbers again.
+    const bool is_stranger =
+        std::ranges::count(plan.earlier_launches, entry.origin->lineage.launch) == 0;
+    if (entry.number > plan.lineage.newest_at_launch || (is_newest && is_stranger)) {
+      refuse_if_anothers(entry.path);
+    }
+    is_newest = false;
   }
 }
 

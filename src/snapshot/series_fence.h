@@ -18,6 +18,7 @@ inline constexpr std::string_view kClaimPrefix = ".tenant.partial-";
 std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series);
 
 // These throw SnapshotError.
+std::vector<uint64_t> launches_in(const std::filesystem::path& series);
 void end_others_saves(const std::filesystem::path& series, const Tenant& own);
 void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& plan);
 // For a saver whose partial directory has its last name.

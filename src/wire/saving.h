@@ -75,7 +75,8 @@ struct SavePlan {
   std::optional<StoreOwner> owner;
   // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
   std::vector<MemoryShare> memory_shares;
-  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares)
+  std::vector<uint64_t> earlier_launches;  // Those that had saved in its series when it began.
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, earlier_launches)
 };
 
 // How far a job that saves itself has come with its last snapshot.

@@ -35,10 +35,14 @@ std::string plain_title(std::string_view title) {
 std::optional<size_t> find_column(const Cells& titles, std::span<const std::string_view> names) {
   constexpr auto kEndings = std::to_array<std::string_view>(
       {"", "s", "name", "names", "list", "id", "number", "no", "no.", "nr", "nr.", "num"});
+  std::vector<std::string> plain;
+  std::ranges::transform(titles, std::back_inserter(plain), plain_title);
   for (const std::string_view name : names) {
-    for (size_t column = 0; column < titles.size(); ++column) {
-      const std::string title = plain_title(titles[column]);
-      if (title.starts_with(name) && is_among(title.substr(name.size()), kEndings)) return column;
+    for (const std::string_view ending : kEndings) {
+      const auto found = std::ranges::find_if(plain, [&](std::string_view title) {
+        return title.starts_with(name) && title.substr(name.size()) == ending;
+      });
+      if (found != plain.end()) return found - plain.begin();
     }
   }
   return std::nullopt;

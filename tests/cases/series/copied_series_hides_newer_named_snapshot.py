@@ -4,8 +4,6 @@ The operator saves `rescue` in the job's snapshot directory, and the job dies. T
 copied with `cp -r saved/* copy`. The control copies with -a. A refusal is no fault.
 """
 
-# Expected to fail: bug 2443.
-
 import os
 import subprocess
 import time

@@ -4,8 +4,6 @@ A job resumes from snapshot 2, and hangs. The operator moves that snapshot aside
 Both jobs close well, and the next run has the hung one's data. The control moves nothing.
 """
 
-# Expected to fail: bug 2440.
-
 import os
 import signal
 

@@ -4,8 +4,6 @@ The snapshot is in the job's snapshot directory, and HOLDFAST_RESTORE names it, 
 In the control it is called snapshot-1200, not step-1200.
 """
 
-# Expected to fail: bug 2442.
-
 from saving import CONTROL, main
 
 FIRST = """

@@ -5,8 +5,6 @@ and closes well. The operator saves the analysis from a shell that has the forec
 HOLDFAST_SNAPSHOT_DIR. The control's shell names a new directory. A refusal is no fault.
 """
 
-# Expected to fail: bug 2441.
-
 from saving import CONTROL, HOLDFAST, main
 
 

@@ -3,8 +3,6 @@
 `plan` accepts it, and no rank finds itself in it. The control titles the first column "No.".
 """
 
-# Expected to fail: bug 2446.
-
 from pathlib import Path
 
 from job import CONTROL, run
