@@ -143,7 +143,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   std::string life;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);
-    tenancy.keep(*started);
+    tenancy.record(*started);
     bool is_restoring = false;
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();
@@ -156,6 +156,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
           .run(*started, *started->layout(),
                {config.rank, config.open_timeout, config.interrupted});
     }
+    tenancy.keep();
     note_loaded(options, plan);
     return started;
   });

@@ -108,14 +108,14 @@ Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const Bat
     Tenant own{name, is_directory_ ? series / name : fs::absolute(config.dir), job};
     const std::vector<Tenant> earlier = tenants_of(series);
     for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience);
+    // Its ranks may not answer in its HOLDFAST_DIR as this host sees it.
+    refuse_if_being_closed(series);
     claim_ = series / name;
     stake(own);
     const auto is_new = [&](const Tenant& other) {
       return other != own && std::ranges::count(earlier, other) == 0;
     };
     if (std::ranges::any_of(tenants_of(series), is_new)) continue;
-    // Its ranks may not answer in its HOLDFAST_DIR as this host sees it.
-    refuse_if_being_closed(series);
     for (const fs::path& claim : claims_in(series)) {
       const std::optional<Tenant> other = read_tenant(claim);
       if (!other || std::ranges::count(earlier, *other) == 0) continue;
@@ -142,16 +142,14 @@ void Tenancy::stake(const Tenant& tenant) {
   }
 }
 
-void Tenancy::keep(LocalRank& rank) {
-  if (is_directory_ && !claim_.empty()) {
-    try {
-      rank.record_in(claim_);
-    } catch (const StartError&) {
-      return withdraw();
-    }
-    Directory(claim_).remove_meeting();
+void Tenancy::record(LocalRank& rank) {
+  if (!is_directory_ || claim_.empty()) return;
+  try {
+    rank.record_in(claim_);
+  } catch (const StartError&) {
+    return withdraw();
   }
-  claim_.clear();
+  Directory(claim_).remove_meeting();
 }
 
 void Tenancy::withdraw() {

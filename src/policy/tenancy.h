@@ -29,8 +29,8 @@ class Tenancy {
   // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
   // seconds to tell unless that has finished or exited.
   Tenant take(const std::filesystem::path& series, const RankConfig& config, const BatchJob& job);
-  // The store has been launched, so its claim outlasts this.
-  void keep(LocalRank& rank);
+  void record(LocalRank& rank);    // Once it has been launched, so that others can find it.
+  void keep() { claim_.clear(); }  // The store has opened, so its claim outlasts this.
 
  private:
   void stake(const Tenant& tenant);

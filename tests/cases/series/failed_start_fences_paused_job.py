@@ -4,8 +4,6 @@ The second job has too little memory for the snapshot. It ends, having stored an
 the control it starts and is refused before the pause.
 """
 
-# Expected to fail: bug 2447.
-
 import signal
 import time
 

@@ -5,7 +5,6 @@ In the control the second job sees the first one's directory. A refusal of the s
 """
 
 # Needs: root.
-# Expected to fail: bug 2449.
 
 import contextlib
 import glob
