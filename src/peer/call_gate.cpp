@@ -381,10 +381,10 @@ const CallGate::Demand* CallGate::oldest(bool goes_ahead, Pass& pass) {
 // So they give that turn to an older call like them that has waited long.
 const CallGate::Demand& CallGate::first_of_range(const Demand& next) {
   const auto ahead = next.goes_ahead ? lines_.end() : lines_.find(line_of(next) + kKinds);
-  if (ahead == lines_.end() || !has_time(next)) return next;
-  const Demand& first = ahead->second.begin()->second;
-  if (!has_waited_long(first) || limit_of(first) != limit_of(next) || is_held(first)) return next;
-  return *older_of(first, &next);
+  const Demand* first = ahead != lines_.end() ? &ahead->second.begin()->second : nullptr;
+  const bool competes = first != nullptr && has_time(next) && has_waited_long(*first) &&
+                        limit_of(*first) == limit_of(next) && !is_held(*first);
+  return *older_of(next, competes ? first : nullptr);
 }
 
 const CallGate::Demand* CallGate::next_of_run(const Pass& pass) {

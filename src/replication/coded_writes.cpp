@@ -242,10 +242,10 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
       pending.result = pending.scatter->result();
       pending.stripe.head = pending.scatter->head();
     }
-    if (!pending.result && pending.offer && pending.began != kNever) {
-      if (now >= pending.began + kOriginSilence) pending.result = ScatterResult::kFailed;
-      due_ = std::min(due_, pending.began + kOriginSilence);
-    }
+    const bool awaits_origin = !pending.result && pending.offer && pending.began != kNever;
+    const Time silent_at = awaits_origin ? pending.began + kOriginSilence : kNever;
+    if (now >= silent_at) pending.result = ScatterResult::kFailed;
+    due_ = std::min(due_, silent_at);
     if (!pending.result && is_better_whole(pending)) {
       turn_to_copies(pending, ready);
       return true;
