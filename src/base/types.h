@@ -92,6 +92,15 @@ struct Member {
   HOLDFAST_FIELDS(rank, incarnation)
 };
 
+// One start of a member of an ensemble. Once a view has a later one, its guests are shut out.
+struct GuestLife {
+  uint32_t member = 0;
+  uint64_t start = 0;  // Rises with each restart.
+
+  auto operator<=>(const GuestLife&) const = default;
+  HOLDFAST_FIELDS(member, start)
+};
+
 // Identifies a write across all its retries. No two writes have the same one.
 struct WriteId {
   Member origin;

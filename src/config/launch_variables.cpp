@@ -1,5 +1,8 @@
 #include "config/launch_variables.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 namespace holdfast::core {
 
 bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other) {
@@ -11,12 +14,24 @@ bool is_same_place(const std::filesystem::path& one, const std::filesystem::path
          (plain(one) == plain(other) || equivalent(one, other, ignored));
 }
 
+std::optional<GuestLife> life_of_member(const std::string& directory,
+                                        const Environment& environment) {
+  const std::vector<std::string> fields =
+      absl::StrSplit(of_own_job(environment)(kLaunchLifeVariable), absl::MaxSplits(':', 2));
+  GuestLife life;
+  if (fields.size() != 3 || !absl::SimpleAtoi(fields[0], &life.member) ||
+      !absl::SimpleAtoi(fields[1], &life.start) || !is_same_place(fields[2], directory)) {
+    return std::nullopt;
+  }
+  return life;
+}
+
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {
   std::map<std::string, std::string> changes;
   for (const char* name :
        {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable, kUsersRestoreVariable,
         kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchStageVariable,
-        kLaunchTurnVariable, kResumedDirVariable}) {
+        kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);

@@ -2,8 +2,10 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
+#include "base/types.h"
 #include "config/launcher.h"
 
 // What `holdfast launch` and `holdfast run` tell their ranks, beside the user's settings.
@@ -23,6 +25,8 @@ inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";
 // The process ID of the rank's task; see policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
+// For a member of an ensemble: its GuestLife and its store's directory, as MEMBER:START:DIRECTORY.
+inline constexpr const char* kLaunchLifeVariable = "HOLDFAST_LAUNCH_LIFE";
 
 // From `run` too, beside the series if there is one: the launch that was on record before the ranks
 // started, their directory, and the Slurm job in which all these count.
@@ -36,6 +40,10 @@ inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
 
 // However they are spelt. Neither need exist yet.
 bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other);
+
+// Nothing unless this process is part of a member of the ensemble whose store is in `directory`.
+std::optional<GuestLife> life_of_member(const std::string& directory,
+                                        const Environment& environment);
 
 // The changes that take back what a launcher has told this process.
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment);

@@ -116,7 +116,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     on_done(*guest, done->number);
   } else if (const auto* echo = std::get_if<Echo>(&packet)) {
     guest->alive_at = std::max(guest->alive_at, std::min(Time(echo->sent_at), reactor_.now()));
-    answer(guest, Echo{machine_.hears_nobody(), !view_().is_up(self_)});
+    answer(guest, Echo{machine_.hears_nobody(), machine_.is_in_doubt()});
   } else if (std::holds_alternative<GuestMove>(packet)) {
     guest->name = 0;
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
@@ -135,6 +135,9 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
     guest->name = request.call.argument;
     return answer(guest, GuestOutcome{request.number, {.value = encode_value(self_)}});
   }
+  if (view_().has_replaced(request.life)) return turn_down(guest, request, Status::kClosed);
+  if (request.life) guest->life = request.life;
+  if (request.life && view_().has_yet_to_admit(request.life)) machine_.admit(*request.life);
   if (changes_data(request.call) && !accept_write(guest, request)) return;
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
   const Duration longest =
@@ -142,7 +145,10 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, longest);
   const uint64_t number = request.number;
   if (request.call.value.is_refused()) return answer(guest, GuestOutcome{number, {Status::kFull}});
-  const bool is_held = is_down(request.call) && held_bytes_ < machine_.room();
+  const bool is_held = is_down(request) && held_bytes_ < machine_.room();
+  if (!is_held && view_().has_yet_to_admit(request.life)) {
+    return turn_down(guest, request, Status::kUnavailable);
+  }
   const bool may_wait = is_held || may_lack_key(request.call);
   if (!is_held && large_bytes_of(request) == 0) {
     submit(guest, {std::move(request), began}, 0);
@@ -163,6 +169,11 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   guest->asked[number] = {std::move(request), began, deadline, is_held};
   if (may_wait) answer(guest, GuestHeld{number});
   if (is_one_too_many && guest->asked.contains(number)) refuse(guest, number, Status::kUnavailable);
+}
+
+void Gateway::turn_down(const ClientPtr& guest, const GuestCall& request, Status status) {
+  if (request.value) guest->link.decline(*request.value);
+  answer(guest, GuestOutcome{request.number, {status}});
 }
 
 // The guest's idea of this clock may be off, so it gets the time anew with a refusal.
@@ -225,7 +236,9 @@ void Gateway::stop_holding(Client& guest, Asked& asked) {
   --guest.held_calls;
 }
 
-bool Gateway::is_down(const Call& call) const {
+bool Gateway::is_down(const GuestCall& request) const {
+  if (view_().has_yet_to_admit(request.life)) return true;
+  const Call& call = request.call;
   if (call.op > Op::kAdd || call.op == Op::kWait) return false;
   const View& view = view_();
   if (view.is_sealed() && is_write(call.op)) return true;
@@ -259,7 +272,7 @@ bool Gateway::review_held() {
       Asked& asked = guest->asked[number];
       if (is_late) {
         refuse(guest, number, Status::kUnavailable);
-      } else if (is_down(asked.request.call)) {
+      } else if (is_down(asked.request)) {
         ++entry;
         continue;
       } else if (large_bytes_of(asked.request) == 0) {
@@ -280,7 +293,7 @@ void Gateway::note_transfers(const ClientPtr& guest) {
 }
 
 bool Gateway::advance() {
-  if (!guests_.empty()) review_grants();
+  if (!guests_.empty()) review_guests();
   if (reactor_.now() >= writers_due_) review_writers();
   bool has_work = !held_.empty() && review_held();
   due_ = std::min(writers_due_, held_.empty() ? kNever : held_.begin()->first);
@@ -377,12 +390,15 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   const Op op = asked.request.call.op;
   const bool is_repeated =
       changes_data(asked.request.call) && is_patient(asked.request.call.retry_for);
+  // A get that waits for its range must not keep room once its guest has gone.
+  const bool waits = op == Op::kWait ||
+                     (op == Op::kGet && reserved > 0 && is_patient(asked.request.call.retry_for));
   large_bytes_ += reserved;
   const auto parts = asked.request.wants_parts ? std::make_shared<OfferedParts>() : nullptr;
   const auto done = [=, this, weak = std::weak_ptr(guest)](size_t, Outcome&& outcome) {
     large_bytes_ -= reserved;
     const ClientPtr asker = weak.lock();
-    if (!asker || (op == Op::kWait && asker->waits.erase(number) == 0)) return;
+    if (!asker || (waits && asker->waits.erase(number) == 0)) return;
     if (parts && finish_parts(asker, number, *parts, outcome)) return;
     if ((op == Op::kGet || op == Op::kWait) && outcome.value.size() > 0) {
       pass_value(asker, {number, std::move(outcome)}, reserved);
@@ -406,7 +422,7 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
     };
   }
   const CallId id = machine_.calls.add(op, std::move(group));
-  if (op == Op::kWait) guest->waits[number] = id;
+  if (waits) guest->waits[number] = id;
   if (is_repeated) guest->writes[number] = id;
   machine_.submit(id, std::move(asked.request.call), reactor_.now() - asked.began);
 }
@@ -488,14 +504,15 @@ void Gateway::renew_grant(const ClientPtr& guest) {
 }
 
 // A range that has been reset takes no write under an earlier grant.
-void Gateway::review_grants() {
+void Gateway::review_guests() {
   const View& view = view_();
-  if (std::exchange(grants_reviewed_in_, view.epoch()) == view.epoch()) return;
+  if (std::exchange(guests_reviewed_in_, view.epoch()) == view.epoch()) return;
   Epoch last_reset;
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
     last_reset = std::max(last_reset, view.range(id).reset_in.value_or(Epoch{}));
   }
   for (const ClientPtr& guest : std::vector(guests_.begin(), guests_.end())) {
+    if (view.has_replaced(guest->life)) stop_writes(*guest);
     if (guest->grant && guest->grant->granted_in < last_reset) renew_grant(guest);
   }
 }

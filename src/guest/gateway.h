@@ -20,6 +20,7 @@ namespace holdfast::core {
 //
 // A write is begun or repeated only while its guest is known to be alive. Otherwise it could land
 // long after the guest's death, over what the guest's restart has written.
+// A restarted member's calls wait until a view has its life, which shuts out its predecessors.
 class Gateway {
  public:
   // `is_out` says that this rank has ended while the job may run on. Its outcomes would then pass
@@ -62,6 +63,7 @@ class Gateway {
     Time joining_until;  // A restarted rank keeps its place from one step of its join to the next.
     Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
+    std::optional<GuestLife> life;
     Time alive_at;  // When it sent its newest write or echo.
     // These four are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;
@@ -81,11 +83,12 @@ class Gateway {
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
   void on_call(const ClientPtr& guest, GuestCall&& request);
+  void turn_down(const ClientPtr& guest, const GuestCall& request, Status status);
   bool accept_write(const ClientPtr& guest, const GuestCall& request);
   void review_writers();
   void stop_writes(Client& guest);
   void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
-  [[nodiscard]] bool is_down(const Call& call) const;
+  [[nodiscard]] bool is_down(const GuestCall& request) const;
   [[nodiscard]] bool may_lack_key(const Call& call) const;
   void stop_holding(Client& guest, Asked& asked);
   Asked take(Client& guest, uint64_t number);
@@ -105,7 +108,7 @@ class Gateway {
   void hold(Client& guest, uint64_t number, uint64_t bytes);
   void release(Client& guest, uint64_t number);
   void renew_grant(const ClientPtr& guest);
-  void review_grants();
+  void review_guests();
   void take_grant_from(Client& guest);
   void dismiss(ClientPtr guest);
 
@@ -116,7 +119,7 @@ class Gateway {
   std::function<Progress()> launched_;
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;
-  Epoch grants_reviewed_in_;
+  Epoch guests_reviewed_in_;
   std::deque<uint64_t> vanished_;  // The names of guests whose connections ended, oldest first.
   std::list<ClientPtr> guests_;
   std::deque<Waiting> waiting_;

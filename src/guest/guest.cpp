@@ -27,7 +27,8 @@ bool have_all_exited(const JobRecord& job) {
 
 Guest::Guest(const GuestConfig& config)
     : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)),
-      node_(config.node) {
+      node_(config.node),
+      life_(config.life) {
   if (config.dir.empty())
     throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
   const Time deadline = after(reactor_.tick(), config.timeout);

@@ -123,6 +123,7 @@ class Guest final : public Machine {
   BackgroundTasks background_;
   Directory directory_;
   std::string node_;
+  std::optional<GuestLife> life_;
   JobRecord job_;
   bool attached_ = false;
   bool job_ended_ = false;

@@ -224,6 +224,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   if (is_write(call.op) && call.op != Op::kSettle && !pending.is_settling) {
     if (!may_begin_write()) return false;
     call.author = writes_.name_next();
+    call.author->life = life_;
   }
 
   GuestCall request{id, call, now - pending.began, answer_bytes};
@@ -245,6 +246,8 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   }
   request.call.retry_for = call.retry_for;
   if (call.author) request.sent_at = gateway_time();
+  // A replaced member may still learn what has become of its writes.
+  if (call.op <= Op::kScan && request.call.op != Op::kSettle) request.life = life_;
   request.wants_parts = call.op == Op::kGet && !pending.has_had_parts;
   pending.flight = {.is_out = true};
   if (request.call.value.is_block()) {

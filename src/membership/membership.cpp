@@ -484,6 +484,17 @@ void Membership::on_call(CallId id, Call&& call) {
   roles.context_.host.complete(id, {Status::kInvalid});
 }
 
+bool Membership::is_in_doubt() const {
+  const Context& context = roles_->context_;
+  return roles_->active() && (!context.view->is_up(context.self) || roles_->suspicions_.is_stuck());
+}
+
+void Membership::admit(const GuestLife& life) {
+  if (!roles_->active()) return;
+  roles_->changed_ = true;
+  roles_->council_client_.request({.lives = {life}});
+}
+
 void Membership::promote(Promotion promotion) {
   roles_->changed_ = true;
   roles_->council_client_.request({.promotions = {std::move(promotion)}});

@@ -300,6 +300,7 @@ void Origin::send(uint64_t number, Pending& pending) {
   request.note_departure(context_.now);
   if (call.author) {
     request.guest = call.author->id;
+    request.life = call.author->life;
     request.released = call.author->released;
   }
   if (is_user_call(call.op) && !pending.is_lasting_wait()) ++context_.stats.requests_sent;

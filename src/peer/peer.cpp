@@ -441,6 +441,8 @@ Time Peer::flush() { return parts_->flush(); }
 bool Peer::replaced() const { return parts_->context.replaced(); }
 bool Peer::job_ended() const { return parts_->context.job_ended(); }
 std::vector<Rank> Peer::dead_to_declare() const { return parts_->membership.dead_to_declare(); }
+bool Peer::is_in_doubt() const { return parts_->membership.is_in_doubt(); }
+void Peer::admit(const GuestLife& life) { parts_->membership.admit(life); }
 bool Peer::hears_nobody() { return parts_->membership.hears_nobody(); }
 Duration Peer::slack() const { return parts_->context.slack(); }
 Time Peer::awake() const { return parts_->context.awake(); }

@@ -40,6 +40,8 @@ class Peer {
   [[nodiscard]] bool replaced() const;
   [[nodiscard]] bool job_ended() const;
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
+  [[nodiscard]] bool is_in_doubt() const;                   // As in Membership.
+  void admit(const GuestLife& life);                        // As in Membership.
   bool hears_nobody();                                      // As in Isolation.
   // As in Context.
   [[nodiscard]] Time awake() const;

@@ -118,6 +118,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
 
   [[nodiscard]] Intake intake() const override { return peer_->intake(); }
   bool hears_nobody() override { return peer_->hears_nobody(); }
+  [[nodiscard]] bool is_in_doubt() const override { return peer_->is_in_doubt(); }
+  void admit(const GuestLife& life) override { peer_->admit(life); }
   void set_time(Time now) override { peer_->set_time(now); }
   void submit(CallId id, Call&& call, Duration waited) override {
     if (call.op == Op::kHome) {

@@ -93,7 +93,8 @@ bool Writes::admit(Request& request) {
   } else if (request.guest && request.op == Op::kSettle && replica_.records.is_stale(id)) {
     // Another guest has written under this name since, and the result may be gone.
     services_.replier.answer(std::move(request.path), {Status::kInvalid});
-  } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin)) {
+  } else if (replica_.records.is_stale(id) || !context.view->is_current(request.path.origin) ||
+             context.view->has_replaced(request.life)) {
     // Nobody waits for this copy, but each hop keeps its room at the range until it is answered.
     context.count("write_stale");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});

@@ -27,8 +27,10 @@ class Machine {
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
   [[nodiscard]] virtual Intake intake() const { return {}; }
-  virtual bool hears_nobody() { return false; }  // As in Peer.
-  virtual Time flush() = 0;                      // Returns when to call it again at the latest.
+  virtual bool hears_nobody() { return false; }                     // As in Peer.
+  [[nodiscard]] virtual bool is_in_doubt() const { return false; }  // Likewise.
+  virtual void admit(const GuestLife& /*life*/) {}                  // Likewise.
+  virtual Time flush() = 0;            // Returns when to call it again at the latest.
   virtual void on_thread_started() {}  // On the background thread, which also calls stop().
   // The last call. `failure` is empty, or says why the machine's state can no longer be trusted.
   virtual void stop(std::string_view failure) = 0;

@@ -98,9 +98,10 @@ enum class Status : uint8_t {
 // gateway dies.
 struct Authorship {
   WriteId id;
-  uint64_t released = 0;  // As in Request.
-  Epoch granted_in;       // As in WriteIdGrant.
-  HOLDFAST_FIELDS(id, released, granted_in)
+  uint64_t released = 0;          // As in Request.
+  Epoch granted_in;               // As in WriteIdGrant.
+  std::optional<GuestLife> life;  // A range refuses the write if its view has a later one.
+  HOLDFAST_FIELDS(id, released, granted_in, life)
 };
 
 using CallId = uint64_t;

@@ -178,8 +178,9 @@ struct Requests {
   std::vector<Member> stops;  // The ranks that have passed on `holdfast serve --stop`.
   std::vector<Drain> drains;
   std::vector<Sighting> sightings;
+  std::vector<GuestLife> lives;
   HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
-                  exited, saves, stops, drains, sightings)
+                  exited, saves, stops, drains, sightings, lives)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

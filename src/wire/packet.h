@@ -34,7 +34,9 @@ struct GuestCall {
   bool wants_not_yet = false;        // See GuestNotYet.
   bool wants_parts = false;          // See GuestPart.
   Duration sent_at{};                // Of a write; see GatewayClock.
-  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet, wants_parts, sent_at)
+  std::optional<GuestLife> life;
+  HOLDFAST_FIELDS(number, call, waited, answer_bytes, value, wants_not_yet, wants_parts, sent_at,
+                  life)
 };
 
 struct GuestOutcome {

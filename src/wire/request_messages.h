@@ -93,8 +93,9 @@ struct Request {
   // For kWait: if the key is not newer, answer only once it is. The origin checks again after so
   // many kWaitHold.
   uint8_t hold = 0;
-  std::optional<WriteId> guest;  // The write is a guest's, and so is `released`.
-  Epoch epoch;                   // Of a write: the origin's.
+  std::optional<WriteId> guest;   // The write is a guest's, and so is `released`.
+  Epoch epoch;                    // Of a write: the origin's.
+  std::optional<GuestLife> life;  // As in Authorship.
   TimeLeft time_left;
   Time expires = kNever;   // By the clock of the rank that has the request. It is not sent.
   Duration age{};          // Of the call, when this left the last rank.
@@ -103,7 +104,7 @@ struct Request {
   // A block's place in its primary's memory, which lasts as long as any copy of this. Not sent.
   std::shared_ptr<const void> room;
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
-                  epoch, time_left, age)
+                  epoch, life, time_left, age)
 
   // Between the clock of the rank that has the request, and what travels.
   void note_departure(Time now) {

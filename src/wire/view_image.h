@@ -347,10 +347,11 @@ struct Change {
   bool servers_stop = false;
   std::vector<Drain> drains;
   std::vector<Member> sighted;  // Suspended, but heard from.
+  std::vector<GuestLife> lives;
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
-                  loads, author, leaves, fork, bad_paths, exited, saves, servers_stop, drains,
-                  sighted)
+                  loads, author, leaves, fork, bad_paths, exited, saves, servers_stop, lives,
+                  drains, sighted)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -370,14 +371,15 @@ struct ViewImage {
   Kernel only_kernel;           // If the whole job was launched on one.
   SavePlan plan;
   LastSave last_save;
-  bool servers_stop = false;  // `holdfast serve --stop` has been run.
+  bool servers_stop = false;     // `holdfast serve --stop` has been run.
+  std::vector<GuestLife> lives;  // The latest of each member that has been restarted, sorted.
   Sequence version_offset = 0;
   bool codes_blocks = false;
   uint32_t block_resets = 0;
   std::vector<Member> ended_well;
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
-                  era_ends, capacity, only_kernel, plan, last_save, servers_stop, version_offset,
-                  codes_blocks, block_resets, ended_well)
+                  era_ends, capacity, only_kernel, plan, last_save, servers_stop, lives,
+                  version_offset, codes_blocks, block_resets, ended_well)
 };
 
 }  // namespace holdfast::core

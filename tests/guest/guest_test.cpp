@@ -48,6 +48,22 @@ TEST(Guest, CarriesSmallAndLargeValues) {
   EXPECT_EQ(put(*guest, std::string(kMaxKeyBytes + 1, 'k'), "").status, Status::kInvalid);
 }
 
+TEST(Guest, IsShutOutOnceALaterLifeOfItsMemberHasMadeACall) {
+  const TestJob job(3);
+  const Ranks ranks = job.open();
+  const auto guest_of = [&](GuestLife life) {
+    return attach({.dir = job.dir(), .through = Rank{1}, .life = life});
+  };
+  const Call add{.op = Op::kAdd, .key = "count", .argument = 1, .retry_for = kLong};
+  const auto first = guest_of({2, 0});
+  ASSERT_EQ(first->run(Call(add)).number, 1);
+  ASSERT_EQ(guest_of({2, 7})->run({.key = "count", .retry_for = kLong}).status, Status::kOk);
+  EXPECT_EQ(first->run(Call(add)).status, Status::kClosed);
+  EXPECT_EQ(guest_of({2, 6})->run(Call(add)).status, Status::kClosed);
+  EXPECT_EQ(guest_of({2, 7})->run(Call(add)).number, 2);
+  EXPECT_EQ(guest_of({1, 0})->run(Call(add)).number, 3);
+}
+
 // The gateway has room for one of these answers at a time, and no way to foresee their size.
 TEST(Guest, GetsLargeAnswersThatItsGatewayAtFirstHadNoRoomFor) {
   const TestJob job(3);

@@ -115,6 +115,7 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.finished, from.finished, bound, exists);
   append(into.exited, from.exited, bound, exists);
   append(into.stops, from.stops, bound, exists);
+  append(into.lives, from.lives, bound, [](const GuestLife&) { return true; });
   append(into.saves, from.saves, bound, [](const SaveReport&) { return true; });
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.drains, from.drains, bound,
@@ -148,6 +149,8 @@ void prune(Requests& requests, const View& view) {
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
   prune_list(requests.exited, std::identity{}, [&](Member who) { return view.is_gone(who); });
   prune_list(requests.stops, std::identity{}, [&](Member) { return view.servers_stop(); });
+  prune_list(requests.lives, std::identity{},
+             [&](const GuestLife& each) { return !view.has_yet_to_admit(each); });
   prune_list(requests.saves, &SaveReport::sealed_in,
              [&](const SaveReport& each) { return !view.awaits(each); });
   prune_list(
@@ -214,7 +217,8 @@ Duration view_spacing(const Requests& requests, const View& view) {
       !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
       !requests.finished.empty() || !requests.leaves.empty() || !requests.loads.empty() ||
       !requests.saves.empty() || !requests.stops.empty() || !requests.exited.empty() ||
-      !requests.drains.empty() || std::ranges::any_of(requests.promotions, hands_over);
+      !requests.drains.empty() || !requests.lives.empty() ||
+      std::ranges::any_of(requests.promotions, hands_over);
   return awaited ? longest / 4 : longest;
 }
 
@@ -250,6 +254,7 @@ Change change_for(const Requests& requests, const View& view) {
                 .saves = requests.saves,
                 .servers_stop = !requests.stops.empty()};
   change.drains = requests.drains;
+  change.lives = requests.lives;
   for (const Sighting& sighting : requests.sightings) change.sighted.push_back(sighting.member);
   add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);

@@ -96,6 +96,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->plan_ = std::make_shared<SavePlan>(std::move(image.plan));
   view->last_save_ = std::move(image.last_save);
   view->servers_stop_ = image.servers_stop;
+  view->lives_ = std::move(image.lives);
   view->restore_ = std::move(image.restore);
   view->index_suspended();
   return view;
@@ -122,8 +123,9 @@ ViewImage View::image() const {
           era_ends_,        capacity_,
           only_kernel_,     *plan_,
           last_save_,       servers_stop_,
-          version_offset_,  codes_blocks_,
-          block_resets_,    ended_well_};
+          lives_,           version_offset_,
+          codes_blocks_,    block_resets_,
+          ended_well_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

@@ -86,6 +86,17 @@ class View {
   }
   [[nodiscard]] bool awaits(const SaveReport& report) const;
   [[nodiscard]] bool servers_stop() const { return servers_stop_; }
+  // The latest start of that member of an ensemble.
+  [[nodiscard]] uint64_t latest_start(uint32_t member) const {
+    const auto found = std::ranges::lower_bound(lives_, member, {}, &GuestLife::member);
+    return found != lives_.end() && found->member == member ? found->start : 0;
+  }
+  [[nodiscard]] bool has_replaced(const std::optional<GuestLife>& life) const {
+    return life && life->start < latest_start(life->member);
+  }
+  [[nodiscard]] bool has_yet_to_admit(const std::optional<GuestLife>& life) const {
+    return life && life->start > latest_start(life->member);
+  }
   [[nodiscard]] const RestoreState& restore() const { return restore_; }
   [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
 
@@ -186,6 +197,7 @@ class View {
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
+  void apply_life(const GuestLife& life);
   void apply_closing(const Change& change);
   void begin_era(Epoch last_of_old);
   void apply_departures(const Change& change);
@@ -235,6 +247,7 @@ class View {
   std::shared_ptr<const SavePlan> plan_;
   LastSave last_save_;
   bool servers_stop_ = false;
+  std::vector<GuestLife> lives_;
   bool closing_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;

@@ -66,10 +66,17 @@ void View::apply(const Change& change) {
   }
   if (recovering) waive_floor();
   raise_floor();
+  for (const GuestLife& life : change.lives) apply_life(life);
   apply_closing(change);
   last_holders_.reset();
   has_urgent_copies_.reset();
   remember(change);
+}
+
+void View::apply_life(const GuestLife& life) {
+  if (!has_yet_to_admit(life)) return;
+  std::erase_if(lives_, [&](const GuestLife& each) { return each.member == life.member; });
+  lives_.insert(std::ranges::lower_bound(lives_, life), life);
 }
 
 // The views that are given up may have given out versions that no survivor knows. A new offset

@@ -5,7 +5,6 @@ reaches every rank, and the job serves on without the two.
 With --control the gateway's node is cut off alone.
 """
 
-# Expected to fail: bug 2300.
 # Needs: root.
 
 import time

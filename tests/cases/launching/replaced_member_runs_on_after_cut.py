@@ -7,16 +7,11 @@ the old member is never ended. It writes for the rest of the job, over its succe
 
 Promise: docs/slurm.md, and docs/slurm.md on a silent node: "If it returns, its old ranks are
 killed".
-Cause (read; cuts of 45 s, or of a node without the member's srun, did end the old member): both tries
-to end it fall into the cut. cancel_steps_named in tools/batch/member.cpp runs `scancel` once, and Slurm
-gives that up. The node's own task kills only the member's srun (give_slot_up and follow_members in
-tools/batch/task_children.cpp), which leaves the tasks running. Nobody tries again later.
 Control: the node never returns.
 Needs: root and Slurm.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2022.
 
 import re
 
