@@ -12,6 +12,6 @@ With --control only one of the two writes. Needs root, ip, tc, nsenter and 4 GB.
 **Cause.** A rewrite asked for a place as a write from the primary's node. With over 192 ranks two nodes write to a range at once, and a node whose blocks overlapped never let go ([bug 2110](2110-two-busy-nodes-starve-other-writers.md)).
 
 **Fix.** A rewrite needs no turn, and counts as the oldest block when it waits for memory ([places-by-age.md](../places-by-age.md)).
-The case is now safe 1 s after the first domain dies, and loses nothing with the second.
+The case is now safe 1 s after the first domain dies, or 6 s with [the later pacing of rewrites](../paced-returns.md), and loses nothing with the second.
 
 **Cost.** While a range is repaired, it takes blocks from three nodes at once instead of two.

@@ -9,3 +9,19 @@ Breaks docs/guarantees.md (every key is writable within 30 s) and docs/guarantee
 --control leaves out the deaths and the burst, and --no-deaths only the deaths.
 
 **Cause**, profiled and read, but not traced: some 14,000 tries fail, and keep the cores full. A quarter of the time goes on copying, hashing, coding and page faults, and the rest on messages and the loop. Nothing bounds the blocks under way across nodes: NodeTurns::must_wait leaves every node a turn, and a repeat neither rests (CallGate::permit_pulled) nor pauses (BlockWindow::take). The deaths are not needed.
+
+**Traced.** The 38 nodes send about 50 tries a second, so each has under a second. A coder drops its scatter when a try ends, and keepers then lose about 500 fragments a second.
+The node's turn passes to another rank at once, and the next try codes the block again. So no block ever ends. Another 250 tries a second copy their value only to wait for a turn. Copying is 13% of the profile.
+
+**Tried, and not kept.** A scatter went on for 2 s after its put had failed, and the repeat took it over. A rank kept its node's turn between tries, for up to ten. One run each, on two cores of a busy machine:
+
+| | The cores were busy before the burst | Blocks stored, of 228 | Failed tries |
+|---|---|---|---|
+| Without, twice | 48%, 71% | 0, 0 | 17,455; 15,254 |
+| With it | 84% | 228 in 66 s, but one call took 3.1 s | 9,629 |
+| Only for puts that are already repeats, and on later code | 99% | 28 | 15,144 |
+
+The last two ran without the case's check for spare processor time. The first form made `sim.SlowPair.LeavesAPlaceForAHealthyWriter` fail: a slow writer that does not repeat kept its link full for nothing.
+The last run differs in three ways: that limit, busier cores, and the keyed hash that each repeat now costs. Which of them matters is not known, and the simulator's tests had no time to run.
+
+**Next.** Repeat both on quiet cores. Make a caller wait for its node's turn before it copies its value, by `Intake`. And bound the blocks under way across nodes, which nothing does.

@@ -16,7 +16,7 @@ A flood of other keys could also push the age out of the table, and no longer do
 **That was only half of it.** With that fix the case still failed, twice of two. A trace showed a repeat of 18 s that was never sent, while calls of no age went to its range.
 Calls that go ahead take turns with the others. A hop made one hot range rest, so it had room only every second or two. By then a call for the other hot key had nearly always just had the turn of those that go ahead.
 
-**The second fix.** A call gives its turn to an older one of its range and kind that has waited for 1.6 s. In 25 s of the case the longest stall fell from 15 s and more to 6 s.
+**The second fix.** A call gives its turn to an older one of its range and kind that has waited for 1.6 s. In 25 s of the case the longest stall fell from 15 s and more to 6 s. In the whole 150 s it was 7.3 s.
 Serving all such calls by age alone was not tried: a hot key's flood has ages too, and would shut out the rank's batches on other keys.
 A first form of this rule hung the rank, as it also swapped a call that was only due to be turned away.
 

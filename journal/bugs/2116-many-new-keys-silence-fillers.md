@@ -13,4 +13,6 @@ Promise: docs/guarantees.md (re-replication does not take down survivors), docs/
 **Fix.** The copy walks through the recent keys with a cursor, 4,096 to a page. A key that becomes recent behind the cursor reaches the learner by the log.
 The recent keys are also freed in steps now, as tables are. The case passes, with no healthy rank suspended.
 
+Other long turns are [bug 2211](2211-some-turns-still-grow-with-the-data.md).
+
 **Cost.** None. A page of changes uses two fields that were empty before.
