@@ -28,6 +28,19 @@ int shell_code(const tools::Exit& exit) {
   return exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
 }
 
+// That of the store in `directory`, or else those of all ranks' stores elsewhere, newest first.
+std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directory,
+                                            uint64_t earlier_launch, uint32_t size) {
+  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
+  if (own && own->launch().value != earlier_launch) return {*own};
+  std::vector<core::JobRecord> records;
+  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
+    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
+    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
+  }
+  return records;
+}
+
 // Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
 // fail it, if the store went on to close. A rank that crashed or reported an error does.
 class ExitCode {
@@ -40,17 +53,19 @@ class ExitCode {
     if (first == 0) first = code;
   }
 
-  [[nodiscard]] int get(const std::filesystem::path& directory, uint64_t earlier_launch) const {
+  [[nodiscard]] int get(const std::filesystem::path& directory, uint64_t earlier_launch,
+                        uint32_t size) const {
     if (first_failure_ != 0) return first_failure_;
     if (!any_finished_) return first_kill_;
-    std::optional<core::JobRecord> record = core::Directory(directory).read_job();
-    if (record && record->launch().value == earlier_launch) record.reset();
-    if (first_kill_ != 0 && !(record && record->finished)) {
+    const std::vector<core::JobRecord> records = records_of_job(directory, earlier_launch, size);
+    if (first_kill_ != 0 && (records.empty() || !records.front().finished)) {
       tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
       return first_kill_;
     }
-    const std::string unsaved = record ? tools::why_unsaved(*record, record->secret) : "";
-    if (!unsaved.empty()) throw std::runtime_error(unsaved);
+    for (const core::JobRecord& record : records) {
+      const std::string unsaved = tools::why_unsaved(record, record.secret);
+      if (!unsaved.empty()) throw std::runtime_error(unsaved);
+    }
     return 0;
   }
 
@@ -180,6 +195,7 @@ int run(const Arguments& arguments) {
       !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {
     told.environment[core::kLaunchSeriesVariable] = std::filesystem::absolute(series);
   }
+  core::LauncherMarks(options.directory).forget_elsewhere();
   tools::Job job(std::move(told));
   if (!quiet) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
@@ -204,7 +220,7 @@ int run(const Arguments& arguments) {
     }
     start.review(job.directory());
   }
-  return code.get(job.directory(), start.earlier_launch());
+  return code.get(job.directory(), start.earlier_launch(), options.shape.ranks());
 }
 
 void declare(CLI::App& app, Arguments& arguments) {

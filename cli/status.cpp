@@ -65,6 +65,8 @@ void print(const Arguments& arguments, tools::HealthReport health, const core::R
 // A job that is only silent may carry on, and is waited for.
 std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::ViewPtr& last,
                                                const std::string& dir) {
+  constexpr auto kProbeEvery = std::chrono::seconds(20);  // Each stays in a paused rank's backlog.
+  std::chrono::steady_clock::time_point next_probe;
   for (bool is_silent = false;; std::this_thread::sleep_for(poll_pause(*last))) {
     try {
       core::Reading reading = core::read_job(job, fetch_view(job, last));
@@ -73,14 +75,16 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
       return after->closing() ? std::nullopt : std::optional(std::move(reading));
     } catch (const NoRankAnswers& silence) {
       if (!std::exchange(is_silent, true)) tools::say("holdfast: {}\n", silence.what());
+      if (std::chrono::steady_clock::now() < next_probe) continue;
+      if (tools::are_ports_closed(*last)) break;
+      next_probe = std::chrono::steady_clock::now() + kProbeEvery;
     } catch (const core::Failure& failure) {
       if (failure.status != HOLDFAST_CLOSED) throw;
-      if (const auto record = core::Directory(dir).read_job(); !record || !record->finished) {
-        throw std::runtime_error("the job is gone, and its record does not say that it closed");
-      }
-      return std::nullopt;
+      break;
     }
   }
+  if (tools::is_end_recorded(dir, *last)) return std::nullopt;
+  throw std::runtime_error("the job is gone, and its record does not say that it closed");
 }
 
 int exit_code_of(const core::Reading& now, const tools::HealthReport& health) {

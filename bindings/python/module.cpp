@@ -203,6 +203,11 @@ struct Store {
     checked(without_gil([&] { return holdfast_close(store.get(), seconds); }));
   }
 
+  void await_background_puts() const {
+    without_gil([&] { return holdfast_await_background_puts(store.get()).status; });
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  }
+
   void close_implicitly() const {
     without_gil([&] {
       holdfast_close_implicitly(store.get());
@@ -341,6 +346,7 @@ PYBIND11_MODULE(_native, module) {
       .def("size", [](const Store& self) { return holdfast_size(self.store.get()); })
       .def("confined", &Store::confined)
       .def("close", &Store::close)
+      .def("await_background_puts", &Store::await_background_puts)
       .def("close_implicitly", &Store::close_implicitly)
       .def("close_at_exit", &Store::close_at_exit)
       .def("leave", &Store::leave)

@@ -64,6 +64,10 @@ HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,
 HOLDFAST_API holdfast_result holdfast_log_give_back(holdfast_log* log, const void* record,
                                                     size_t size, int64_t position);
 
+/* Waits until the store's background puts have ended, and leaves their failures to later calls.
+ * If it is interrupted, they go on. */
+HOLDFAST_API holdfast_result holdfast_await_background_puts(holdfast_store* store);
+
 /* Closes where no caller can be told of a failure, as in a destructor. If it ends FAILED, as after
  * a last snapshot that could not be saved, the message goes to stderr, and a process that then
  * exits with status 0 exits with 1 instead. */

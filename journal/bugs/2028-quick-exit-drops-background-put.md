@@ -13,4 +13,4 @@ Promise: checkpoints.h; docs/checkpoints.md, "`leave` and an exit with 0 wait fo
 
 **Test.** The case exits with 1 at 1a94ae0c. With the fix it exits with 0, with and without `--control`.
 
-**Cost.** Its handlers cannot see the status. So `quick_exit(3)` waits too, and becomes 1 if there is a failure to report.
+**Cost.** At first `quick_exit(3)` waited too, and became 1: bug 2409.

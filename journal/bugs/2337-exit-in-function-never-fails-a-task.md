@@ -1,6 +1,6 @@
 # A task that ends Python guests by sys.exit(1) is never set aside
 
-Rank: 3. Status: open. Tests: `cases.coordination.exit_in_function_never_fails_a_task`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.exit_in_function_never_fails_a_task`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.coordination.exit_in_function_never_fails_a
 
 **Cause.** Read, and borne out by the control. Python frees the frames of a `SystemExit` before it runs exit handlers. So `_end_guest` in `store.py` takes the guest for one that
 was dropped, and closes it in good order. That gives up its seat, and the gateway counts no crash.
+
+**Fix.** A guest that is dropped on the main thread with no Python code running is left to C's exit, which knows the status.
+
+**Test.** With the fix the case exits with 0, with and without `--control` (one run of each).
+
+**Cost.** A guest that a program which embeds Python drops from C stays attached until the exit.

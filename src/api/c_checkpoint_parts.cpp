@@ -149,7 +149,7 @@ holdfast_result holdfast_checkpoints_wait(holdfast_checkpoints* checkpoints, dou
     OpenCheckpoints& shared = *usable(checkpoints).shared;
     const bool have_ended = checkpoints->session->block_cancellably(
         checked_timeout(timeout), [&](Duration slice) { return shared.wait_for(slice); });
-    shared.report_failure();
+    shared.tell_failure();
     return result_of(have_ended ? HOLDFAST_OK : HOLDFAST_TIMEOUT);
   });
 }

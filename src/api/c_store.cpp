@@ -100,6 +100,18 @@ holdfast_result holdfast_close(holdfast_store* store, double timeout) {
   return end_handle(store, [&](Session& session) { session.close(checked_timeout(timeout)); });
 }
 
+holdfast_result holdfast_await_background_puts(holdfast_store* store) {
+  return guarded([&] {
+    if (store != nullptr && store->is_confined) return;  // Its end cuts none of them off.
+    Session& session = *session_of(store);
+    if (session.forked()) return;
+    const auto have_ended = [&](Duration slice) {
+      return session.closing() || session.before_close().wait_for(slice);
+    };
+    while (!session.block(std::chrono::hours(1), have_ended)) continue;
+  });
+}
+
 void holdfast_close_implicitly(holdfast_store* store) {
   const auto close = [](void* own) {
     end_handle(static_cast<holdfast_store*>(own), [](Session& session) {

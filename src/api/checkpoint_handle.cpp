@@ -12,7 +12,16 @@ void OpenCheckpoints::await_turn(PutQueue::Place place) {
     return wait_until([&] { return queue_.is_turn_of(place); }, slice);
   };
   while (!session_.block_cancellably(std::chrono::hours(1), is_turn)) continue;
-  report_failure();
+  tell_failure();
+}
+
+void OpenCheckpoints::tell_failure() {
+  try {
+    report_failure();
+  } catch (const Failure& failure) {
+    if (is_exiting()) fail_at_exit(failure.what());
+    throw;
+  }
 }
 
 void OpenCheckpoints::start_put(PutQueue::Place place, ArrayShape shape, PartBuffer& elements) {

@@ -26,6 +26,8 @@ class OpenCheckpoints final : public PendingWork,
 
   bool wait_for(Duration timeout) override;
   void report_failure() override;
+  // The same, to the program. An exit handler has no good way to change the status itself.
+  void tell_failure();
   [[nodiscard]] bool is_under_way() const override { return queue_.is_under_way(); }
   [[nodiscard]] bool has_failure() const override { return queue_.has_failure(); }
 

@@ -97,6 +97,11 @@ void note_loaded(const RankOptions& options, const SavePlan& plan) {
   if (const uint32_t restarts = config.restarts.value_or(0); restarts > 0 && !config.is_stand_in) {
     LauncherMarks(config.dir).mark_lived(plan.lineage.launch, restarts);
   }
+  if (const std::string launchers = of_own_job(process_environment)(kLaunchDirVariable);
+      !launchers.empty() && !config.dir.empty() && !is_same_place(launchers, config.dir) &&
+      process_environment("HOLDFAST_SIZE") == std::to_string(config.size)) {
+    LauncherMarks(launchers).mark_elsewhere(config.size, options.itself.dir);
+  }
   if (!options.launch_notes.empty()) note_open_store(options.launch_notes);
   if (const std::string& notes = options.notes_of_resume_passed_over; !notes.empty()) {
     note_resume_passed_over(notes);

@@ -88,13 +88,26 @@ void await_all_puts() {
   });
 }
 
-// quick_exit does not tell its status, which may be 0. Its caller is in a hurry to hand over.
-void end_all_stores_quickly() {
+// The parent sees only the lowest byte.
+bool reads_as_success(int status) { return status % 256 == 0; }
+
+// The caller of quick_exit is in a hurry to hand over, whatever its status.
+void end_all_stores_quickly(void* /*unused*/, int status) {
   abandon_interrupted_call();
-  await_all_puts();
+  if (status == 0) await_all_puts();
   exit_leaving = Leaving::kAfterError;
   end_all_stores();
-  if (has_untold_failure.exchange(false)) std::quick_exit(EXIT_FAILURE);
+  if (reads_as_success(status) && has_untold_failure.exchange(false)) std::quick_exit(EXIT_FAILURE);
+}
+
+void watch_quick_exit() {
+#ifdef __GLIBC__
+  // glibc calls these as it does those of __cxa_atexit: with an argument, and then the status.
+  std::at_quick_exit(
+      std::bit_cast<void (*)()>(reinterpret_cast<uintptr_t>(&end_all_stores_quickly)));
+#else
+  std::at_quick_exit([] { end_all_stores_quickly(nullptr, 0); });
+#endif
 }
 
 void note_exit_status(int status) {
@@ -105,8 +118,8 @@ void note_exit_status(int status) {
 
 [[maybe_unused]] void on_exit_status(int status, void* /*unused*/) {
   note_exit_status(status);
-  if (status != 0 || !has_untold_failure.exchange(false)) return;
-  await_all_puts();  // The program has not failed, so one store's failure must not cost another's.
+  if (!reads_as_success(status) || !has_untold_failure.exchange(false)) return;
+  if (status == 0) await_all_puts();  // One store's failure must not cost another's puts.
   // glibc lets a handler call exit: the remaining ones run, and the later status counts.
   std::exit(EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
 }
@@ -126,28 +139,30 @@ void watch_exit_status(void* /*unused*/ = nullptr) {
   guarded([] { for_each_session([](Session& session) { session.print_verdict(); }); });
 }
 
-// A static program has no names. In one that is not position-independent, &exit may be a stub's.
-[[maybe_unused]] bool is_exit(uintptr_t function) {
-  Dl_info symbol{};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): the unwinder's addresses are integers.
-  dladdr(reinterpret_cast<void*>(function), &symbol);
-  return function == reinterpret_cast<uintptr_t>(&std::exit) ||
-         (symbol.dli_sname != nullptr && std::string_view(symbol.dli_sname) == "exit");
+// A static program has no names. In one that is not position-independent, `function` may be a stub.
+bool is_called_by([[maybe_unused]] void (*function)(int), [[maybe_unused]] std::string_view name) {
+  bool is_found = false;
+#ifdef __GLIBC__
+  auto finds = [&](uintptr_t start) {
+    Dl_info symbol{};
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the unwinder's addresses are integers.
+    dladdr(reinterpret_cast<void*>(start), &symbol);
+    is_found = start == reinterpret_cast<uintptr_t>(function) ||
+               (symbol.dli_sname != nullptr && symbol.dli_sname == name);
+    return is_found;
+  };
+  const auto look = [](_Unwind_Context* frame, void* test) {
+    return (*static_cast<decltype(finds)*>(test))(_Unwind_GetRegionStart(frame)) ? _URC_END_OF_STACK
+                                                                                 : _URC_NO_REASON;
+  };
+  _Unwind_Backtrace(look, &finds);
+#endif
+  return is_found;
 }
 
 // Whether this thread runs an exit handler that is later than ours. Nothing but the stack tells.
 bool exits_with_unknown_status() {
-  bool is_in_exit = false;
-#ifdef __GLIBC__
-  if (!has_opened || knows_exit_status) return false;
-  const auto look = [](_Unwind_Context* frame, void* found) {
-    if (!is_exit(_Unwind_GetRegionStart(frame))) return _URC_NO_REASON;
-    *static_cast<bool*>(found) = true;
-    return _URC_END_OF_STACK;
-  };
-  _Unwind_Backtrace(look, &is_in_exit);
-#endif
-  return is_in_exit;
+  return has_opened && !knows_exit_status && is_called_by(&std::exit, "exit");
 }
 
 }  // namespace
@@ -157,7 +172,7 @@ void end_stores_at_exit() {
   calls_since_open = 0;
   if (has_opened.exchange(true)) return;
   pthread_atfork(nullptr, nullptr, [] { has_untold_failure = false; });
-  std::at_quick_exit(end_all_stores_quickly);
+  watch_quick_exit();
   watch_exit_status();
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
   // destructors of its thread, and a handler that one of those adds is the latest of all.
@@ -178,7 +193,10 @@ void fail_at_exit(const char* message) {
 
 bool will_fail_at_exit() { return has_untold_failure; }
 
-bool is_exiting() { return knows_exit_status || leaving_at_exit() != Leaving::kNo; }
+bool is_exiting() {
+  return knows_exit_status || leaving_at_exit() != Leaving::kNo ||
+         is_called_by(&std::quick_exit, "quick_exit");
+}
 
 std::unique_lock<std::mutex> lock_unless_stuck(std::mutex& mutex) {
   constexpr int kTries = 1000;

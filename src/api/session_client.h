@@ -27,6 +27,7 @@ class SessionClient final : public Client {
   void log_to(std::function<void(std::string_view)> log) { log_ = std::move(log); }
   // Tells a guest's gateway that the end of its connection will be no crash.
   void give_up_seat();
+  [[nodiscard]] bool has_seat() const { return seated_.load() != kNever; }
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;

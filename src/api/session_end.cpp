@@ -35,6 +35,9 @@ void Session::close(Duration timeout, Told told) {
   }
   give_verdict(told);
   if (!closes || !autosaver_ || has_job_ended()) return;
+  bool was_put_out = false;
+  local_->inspect([&](const Peer& peer) { was_put_out = peer.replaced(); });
+  if (!was_put_out) return;
   throw Failure(HOLDFAST_CLOSED,
                 "this rank was drained or replaced, so the job goes on without it, and has yet "
                 "to save its last snapshot");
@@ -76,11 +79,9 @@ void Session::close_with_others(Duration timeout) {
   }
   closing_ = true;
   const bool asks = !gave_up_before && finish_work(left());
+  if (asks) client_.give_up_seat();
   give_claims_back(left(), /*interruptible=*/true);
-  if (asks) {
-    client_.give_up_seat();
-    way_out_.ask_to_close(left());
-  }
+  if (asks) way_out_.ask_to_close(left());
   if ((asks || gave_up_before) && stop_when_let_go(left(), /*interruptible=*/true)) {
     return std::move(leaves_unless_closed).Cancel();
   }
@@ -130,7 +131,7 @@ void Session::give_claims_back(Duration timeout, bool interruptible) {
     try {
       SessionClient own(*this, SessionClient::Caller::kTask);
       own.hurry_from(std::min(deadline, Clock::now() + kCallDeadline));
-      return client_.held_claims().give_back(own);
+      return client_.held_claims().give_back(own, /*has_crashed=*/client_.has_seat());
     } catch (const CallFailed& failed) {
       if (!ran_out_of_time(failed.outcome)) return;
     } catch (const std::exception&) {

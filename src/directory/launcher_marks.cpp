@@ -15,6 +15,7 @@ namespace {
 constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
 constexpr const char* kUnusedMark = "unused";
+constexpr const char* kElsewhereMark = "elsewhere";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr const char* kPassedOverSuffix = ".passed-over";
@@ -62,6 +63,21 @@ void LauncherMarks::forget(const std::string& name) const {
 void LauncherMarks::mark_unused() const { mark(kUnusedMark); }
 void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
 bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
+
+void LauncherMarks::mark_elsewhere(uint32_t size, const std::string& directory) const {
+  std::error_code ignored;
+  create_directory(directory_ / kMarksFolder, ignored);
+  note_series(directory_ / kMarksFolder / kElsewhereMark, size, directory);
+}
+void LauncherMarks::forget_elsewhere() const { forget(kElsewhereMark); }
+
+std::vector<std::string> LauncherMarks::directories_elsewhere(uint32_t size) const {
+  std::vector<std::string> directories;
+  for (auto& [ranks, directory] : noted_series(directory_ / kMarksFolder / kElsewhereMark)) {
+    if (ranks == size) directories.push_back(std::move(directory));
+  }
+  return directories;
+}
 
 void LauncherMarks::mark_running(const RunningLaunch& launch) const {
   mark(kRunningMark, fmt::format("{} {} {} {} {:d}", launch.job.id, launch.job.run, launch.stage,

@@ -33,6 +33,11 @@ class LauncherMarks {
   void forget_unused() const;
   [[nodiscard]] bool is_unused() const;
 
+  // The program has opened stores of `size` ranks in other directories. Newest first.
+  void mark_elsewhere(uint32_t size, const std::string& directory) const;
+  void forget_elsewhere() const;
+  [[nodiscard]] std::vector<std::string> directories_elsewhere(uint32_t size) const;
+
   // For ranks from which a wrapper hides `launch`'s variables.
   void mark_running(const RunningLaunch& launch) const;
   void forget_running() const;

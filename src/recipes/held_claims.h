@@ -17,7 +17,8 @@ class HeldClaims {
   void remove(uint64_t claim);
   [[nodiscard]] bool empty();
   // Ends their leases. If a call throws, the rest stay for a repeat.
-  void give_back(Client& client);
+  // With `has_crashed`, the same write counts that, as the gateway learns of it only later.
+  void give_back(Client& client, bool has_crashed);
 
  private:
   static constexpr size_t kMostKept = 65536;  // A further one is left to its lease.

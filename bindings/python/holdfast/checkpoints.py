@@ -10,6 +10,7 @@ from typing import Any
 from . import _native
 from .arrays import Array, Description, Slices, dense, described, read_array, whole_number
 from .errors import InvalidArgument
+from .exiting import reporting_background_puts
 from .paths import Path, encoded
 
 TYPE_OF_BYTES = "V1[bytes]"
@@ -59,15 +60,18 @@ class Checkpoints:
     def put(self, step: int, part: int, array: Array) -> None:
         """Saves one part. Raises Conflict if the model was restarted without this process."""
         kept = dense(array)
-        self._saved.put(*_place(step, part), described(kept))
+        with reporting_background_puts():
+            self._saved.put(*_place(step, part), described(kept))
 
     def put_fields(self, step: int, part: int, fields: Mapping[str, Any]) -> None:
         """Saves named arrays, numbers and bytes as one part. A pathlib.Path stands for its file."""
-        self._saved.put_fields(*_place(step, part), _packed(fields))
+        with reporting_background_puts():
+            self._saved.put_fields(*_place(step, part), _packed(fields))
 
     def put_file(self, step: int, part: int, path: Path) -> None:
         """Saves a file as one part, with a field named "file"."""
-        self._saved.put_file(*_place(step, part), encoded(path))
+        with reporting_background_puts():
+            self._saved.put_file(*_place(step, part), encoded(path))
 
     def start_put(self, step: int, part: int, array: Array) -> None:
         """Copies the array, and puts it in the background.
@@ -75,15 +79,18 @@ class Checkpoints:
         A failure is raised by `wait`, or else by the next put, or else by the store's close.
         """
         kept = dense(array)
-        self._saved.start_put(*_place(step, part), described(kept))
+        with reporting_background_puts():
+            self._saved.start_put(*_place(step, part), described(kept))
 
     def start_put_fields(self, step: int, part: int, fields: Mapping[str, Any]) -> None:
         """Like `start_put`, for what `put_fields` takes."""
-        self._saved.start_put_fields(*_place(step, part), _packed(fields))
+        with reporting_background_puts():
+            self._saved.start_put_fields(*_place(step, part), _packed(fields))
 
     def wait(self, timeout: float | None = None) -> None:
         """Waits until the background puts have stored their parts. After Timeout they go on."""
-        self._saved.wait(timeout)
+        with reporting_background_puts():
+            self._saved.wait(timeout)
 
     def parts_of(self, step: int) -> int | None:
         """How many parts a whole step has. Ask before reading one that has another number."""

@@ -9,7 +9,8 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Callable
+import traceback
+from collections.abc import Callable, Iterator
 from multiprocessing import active_children, parent_process
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
@@ -18,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from ._native import fail_at_exit, will_fail_at_exit
+from .errors import Error
 
 
 def is_failure(error: BaseException | None) -> bool:
@@ -35,6 +37,30 @@ def fatal_error() -> BaseException | None:
     return exit_watch.failure
 
 
+def is_dropped_by_exit() -> bool:
+    """Whether no code has set off this finalizer, as when Python frees a SystemExit's frames."""
+    *_, (outermost, _) = traceback.walk_stack(sys._getframe())
+    return (
+        outermost.f_code is Finalize.__call__.__code__
+        and threading.current_thread() is threading.main_thread()
+        and parent_process() is None
+    )
+
+
+@contextlib.contextmanager
+def reporting_background_puts() -> Iterator[None]:
+    """For a call that may raise an earlier put's failure, which no exit handler may swallow."""
+    try:
+        yield
+    except Error as error:
+        if (
+            "the background put of" in str(error)
+            and threading.current_thread() is threading.main_thread()
+        ):
+            fail_if_exiting(error)
+        raise
+
+
 def fail_if_exiting(error: Exception) -> None:
     """Python prints an exit handler's exception, and then exits with 0."""
     if is_exiting() or not threading.main_thread().is_alive():
@@ -49,15 +75,18 @@ def pass_failure_to_exit() -> None:
         end_late_if_need_be(lambda: None)
 
 
-def end_late_if_need_be(end: Callable[[], None]) -> None:
-    """For a thread that outlasts a child's `run`: a finalizer that it adds may never be called."""
-    is_late = is_exiting() and threading.current_thread() is not threading.main_thread()
+def end_late_if_need_be(end: Callable[[], None], in_finalizers: bool = False) -> None:
+    """For code that outlasts a child's `run`: a finalizer that it adds may never be called."""
+    is_main = threading.current_thread() is threading.main_thread()
+    is_late = is_exiting() and (in_finalizers or not is_main)
     if is_late and parent_process() is not None:
         Closer(end, [], awaits_main=True).start()
 
 
 def _fail_child() -> None:
-    if is_failure(fatal_error()):
+    error = fatal_error()
+    code = error.code if isinstance(error, SystemExit) else None
+    if is_failure(error) and not (isinstance(code, int) and code % 256 == 0):
         return  # It has a status of its own.
     main = threading.main_thread()
     if threading.current_thread() is main and main.is_alive():

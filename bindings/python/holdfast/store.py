@@ -25,6 +25,7 @@ from .exiting import (
     exit_watch,
     fail_if_exiting,
     fatal_error,
+    is_dropped_by_exit,
     is_failure,
     outlive_handled_signals,
     pass_failure_to_exit,
@@ -71,7 +72,7 @@ class Store:
         else:
             self._ending = Finalize(self, _end_guest, (weakref.ref(self), store), exitpriority=0)
         if parent is None:
-            end_late_if_need_be(store.close_implicitly)
+            end_late_if_need_be(store.close_implicitly, in_finalizers=not is_failure(fatal_error()))
 
     def confined(self, prefix: Key = "", *, read_only: bool = False) -> Store:
         """Another handle, which puts `prefix` before every key and name, and may refuse writes.
@@ -316,9 +317,12 @@ class Store:
         trace: TracebackType | None,
     ) -> None:
         # After an error the other ranks may be waiting for this one, so closing could hang. A
-        # generator cannot tell why its caller has stopped.
+        # generator cannot tell why its caller has stopped, so it must suit a success and a failure.
         if isinstance(error, GeneratorExit):
-            self.leave()
+            try:
+                self._store.await_background_puts()
+            finally:
+                self.leave_after_error()
         elif is_failure(error):
             self.leave_after_error()
         elif not self._has_verdict:
@@ -350,8 +354,7 @@ class Store:
             if not has_threads:
                 Finalize(None, closer.join, exitpriority=-1)
         elif has_ended_well:
-            self._store.close_implicitly()
-            pass_failure_to_exit()
+            _close_for_good(self._store)
         else:
             self.leave_after_error()
 
@@ -363,8 +366,22 @@ def _end_guest(guest: weakref.ref[Store], native: _native.Store) -> None:
     """Runs at exit, or once nothing refers to the guest or to its handles."""
     if (store := guest()) is not None:
         store._at_exit()
-    else:
-        native.close_implicitly()
+    elif not (is_dropped_by_exit() and native.close_at_exit(False)):
+        _close_for_good(native)
+
+
+def _close_for_good(native: _native.Store) -> None:
+    """No other way out may follow, so a signal's exception must not leave the store open."""
+    try:
+        while True:
+            try:
+                native.await_background_puts()
+                return native.close_implicitly()
+            except BaseException as error:
+                if is_failure(error):
+                    native.leave(True)
+                    raise
+    finally:
         pass_failure_to_exit()
 
 

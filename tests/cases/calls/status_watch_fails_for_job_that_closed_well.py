@@ -1,12 +1,8 @@
 """`status --watch` now and then exits with 1, and says that the job is gone, when it has closed and saved.
 
 Promise: docs/command.md (`--watch` repeats until the job ends, and exits with 0 for a safe one).
-Cause (read): read_unless_ended in cli/status.cpp reads the record once when a call ends Closed, and a
-closing rank can answer so before the record is written.
 With --control the watchers are paused while the job closes.
 """
-
-# Expected to fail in some runs: bug 2415.
 
 import signal
 import time

@@ -1,14 +1,11 @@
 """`status --watch` on a login node never ends if the job is killed, though every port refuses it.
 
 Promise: docs/command.md, "`--watch` repeats that until the job ends". Release 0.6.0 exits with 1.
-Cause (read; the control shows that the host decides): read_unless_ended in cli/status.cpp repeats with
-no limit while no rank answers, and only a guest on the ranks' own machine learns that they have exited.
 With --control the watcher is on the job's machine.
 Needs: root.
 """
 
 # Needs: root.
-# Expected to fail: bug 2403.
 
 import subprocess
 

@@ -2,13 +2,9 @@
 process exits with 0, if that is `close` in a handler of quick_exit, or the checkpoints' wait in any.
 
 Promise: holdfast.h, "an exit with 0 becomes one with 1. So does one that an exit handler is told".
-Cause (read): is_exiting in src/api/process_exit.cpp knows `exit` alone, and only Session::give_verdict
-asks it. OpenCheckpoints::report_failure does not.
 With --control the handler is one of `exit` that closes, and the code is 1.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2407.
 
 import compiled
 from saving import CONTROL, HOLDFAST, main

@@ -1,13 +1,9 @@
 """`quick_exit(3)` exits with 1 if a background put has failed.
 
 Promise: holdfast.h, by which only "an exit with 0 becomes one with 1". Release 0.6.0 exits with 3.
-Cause (read): end_all_stores_quickly in src/api/process_exit.cpp does not know the status, and calls
-quick_exit(1) in any case.
 The control calls exit(3).
 Needs: gcc.
 """
-
-# Expected to fail: bug 2409.
 
 import compiled
 from saving import CONTROL, HOLDFAST, main

@@ -3,14 +3,9 @@ put, a SIGTERM handler calls `sys.exit(0)`. The put is dropped, nothing is print
 
 Promise: holdfast.h, "However a store ends, a failure ... of a background put that no call has returned
 goes to stderr, and an exit with 0 becomes one with 1".
-Cause (read): the handler's exception interrupts `close_implicitly` in `Store._at_exit`
-(bindings/python/holdfast/store.py). Session::close leaves the verdict to the next way out, but the
-finalizer is spent, and a forked child ends by `os._exit`.
 The ranks are paused for a second, so that the put is surely under way. With --control the signal comes
 just before the child returns. A put that is lost with another exit code is no fault. Needs NumPy.
 """
-
-# Expected to fail: bug 2401.
 
 import signal
 import time

@@ -2,7 +2,6 @@
 
 With --control it is a global one.
 """
-# Expected to fail: bug 2337.
 
 import subprocess
 import sys

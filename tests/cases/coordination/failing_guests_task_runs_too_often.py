@@ -2,12 +2,8 @@
 
 Promise: ensemble.h (a task is set aside "once `count` of its owners have crashed, or exited without
 close").
-Cause (read; the control shows that the way out decides): Session::hand_over gives a guest's claims back
-after an error too, and before its gateway has counted a crash. A waiting guest takes the task in between.
 With --control the guests end by `os._exit`.
 """
-
-# Expected to fail in some runs: bug 2412.
 
 from saving import CONTROL, HOLDFAST, main
 

@@ -3,11 +3,8 @@
 
 Promise: holdfast.h, "After a timeout or an interruption the rank begins to leave, and another close
 waits for that"; docs/snapshots.md has Closed only for a drained or replaced rank.
-Cause (read): Session::close no longer asks whether the rank was replaced, only whether the job has ended.
 With --control the job saves no snapshots.
 """
-
-# Expected to fail: bug 2410.
 
 from job import CONTROL, run
 

@@ -3,12 +3,8 @@ room for its copies, it neither prints its traceback nor exits. Release 0.6.0 ex
 
 Promise: holdfast.h (a program that has failed hands over for 5 s, and then only keeps last copies; "So
 does a process that exits with a status other than 0").
-Cause (read; the control shows that the generator decides): `Store.__exit__` answers GeneratorExit with
-an orderly `leave`, which waits without limit, while the caller's exception is still on its way up.
 With --control the exception is raised inside the generator.
 """
-
-# Expected to fail: bug 2408.
 
 import time
 

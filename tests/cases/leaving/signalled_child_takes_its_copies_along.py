@@ -3,12 +3,8 @@ handler calls `sys.exit(0)`. They exit with 0 at once, hand nothing over, and ac
 
 Promise: holdfast.h (after an interruption a rank goes on leaving, and a process that exits with the
 store open hands its copies over).
-Cause (read; the control shows that the child decides): the exception interrupts `close_implicitly` in
-`Store._at_exit`. The finalizer is spent, and a forked child ends by `os._exit`.
 With --control the same ranks are not children. They serve on, and all keys can be read.
 """
-
-# Expected to fail: bug 2411.
 
 import os
 import signal

@@ -3,13 +3,8 @@ has failed. So does a guest whose background put has failed.
 
 Promise: holdfast.h, "an exit with 0 becomes one with 1. So does one that an exit handler is told";
 docs/snapshots.md, "A rank that is still leaving or exiting prints the failure, and exits with 1".
-Cause (read; the control shows that the handler decides): Session::give_verdict knows only C's exit
-handlers, and Python's run before those. The failure counts as told, Python ignores the exception, and
-the implicit close that follows finds nothing left to report.
 With --control nothing is registered, and all exit with 1. Needs NumPy.
 """
-
-# Expected to fail: bug 2400.
 
 import os
 

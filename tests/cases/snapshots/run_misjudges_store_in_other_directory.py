@@ -3,12 +3,8 @@ exits with 137 if one rank was killed and the others closed and saved, where rel
 
 Promise: docs/command.md, "Killed ranks count unless others went on to close the store. A job that lacks
 its last snapshot exits with 1."
-Cause (read; the control shows that the directory decides): ExitCode::get in cli/run.cpp reads only its
-own directory, and takes a missing record for a job that owed no snapshot, though it has set a series.
 With --control the program keeps the directory.
 """
-
-# Expected to fail: bug 2414.
 
 from saving import CONTROL, main
 

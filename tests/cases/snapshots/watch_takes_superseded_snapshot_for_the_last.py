@@ -5,14 +5,9 @@ A killed rank restarts while the others' snapshot is being renamed, which opens 
 that save fails. All this falls between two looks of the watcher.
 
 Promise: docs/command.md (it exits with 3 "if a watched job ends without its last one").
-Cause (read; the control shows that the first save decides): why_unsaved in src/snapshot/series.cpp takes
-any snapshot that was sealed after the last view seen for the last one, and tools::why_unsaved believes
-that before it reads the job's record, which has the failure.
 With --control the rank restarts before the others close.
 Needs: gcc.
 """
-
-# Expected to fail: bug 2406.
 
 import signal
 

@@ -45,6 +45,7 @@ int main(int count, char** words) {
   if (IS("hasty_leave")) holdfast_leave_after_error(store);
   if (IS("free")) holdfast_checkpoints_free(saved), holdfast_free(store);
   if (IS("quick_exit")) quick_exit(0);
+  if (IS("hasty_256")) exit(256);
   if (IS("close_at_exit")) atexit(close_unheard);
   if (IS("signal")) signal(SIGTERM, end), raise(SIGTERM);
   return 0;
@@ -120,6 +121,7 @@ def work():
     print("ready", flush=True)
     open(0, closefd=False).readline()
     saved.start_put_fields(7, 0, {"state": bytes(1 << 19)})
+    if way == "wait_at_exit": atexit.register(saved.wait)
     return store
 def steps():
     with work(): yield
@@ -132,6 +134,9 @@ def main():
     if way.endswith("break"): next(steps())
     if way.endswith("thread"): threading.Timer(0.2, lambda: work().leave()).start()
     if way.endswith("late"): threading.Timer(0.2, lambda: globals().update(kept=work())).start()
+    if way.endswith("wait_at_exit"): kept = work()
+    if way.endswith("finalizer"):
+        multiprocessing.util.Finalize(None, lambda: globals().update(kept=work()), exitpriority=1)
     if way.endswith("with"):
         with contextlib.suppress(holdfast.Closed), work(): pass
     if way.endswith("raise"):
@@ -149,10 +154,10 @@ main()
 # A hasty way need not wait for the put.
 WAYS = {
     "c": "return close hasty_close hasty_close_and_close leave hasty_leave free quick_exit"
-    " close_at_exit signal",
+    " close_at_exit signal hasty_256",
     "cpp": "destructor static static_and_other_thread hasty_throw",
     "f90": "return close leave",
     "py": "return drop leave break with hasty_raise child_return child_drop child_leave"
-    " child_thread child_late close_at_exit",
+    " child_thread child_late close_at_exit wait_at_exit child_finalizer",
 }
 SOURCES = {"c": C, "cpp": CPP, "f90": FORTRAN}
