@@ -4,6 +4,6 @@ Rank: 3. Status: open. Tests: `cases.coordination.pause_of_keepers_fails_innocen
 
 **Found by** a model testing the fixes for copies, blocks and second tries.
 
-**How it showed.** Seven of 16 nodes are paused, so blocks are out of reach while every range serves. One owner is killed. After 60 s its task is set aside, and the loop ends `TaskFailed`. RUNS At 1a94ae0c the task was finished.
+**How it showed.** Seven of 16 nodes are paused, so blocks are out of reach while every range serves. One owner is killed. After 60 s its task is set aside, and the loop ends `TaskFailed`. It showed in 2 of 2 runs, and not in the one control. At 1a94ae0c the task was finished.
 
 **Cause.** `SecondTries::look` takes 60 s without a new view or rewrite for a stuck repair, though it waits only for silent ranks that may return. `weigh_risk` then answers `kSetAside`, as `may_lose_data` holds.

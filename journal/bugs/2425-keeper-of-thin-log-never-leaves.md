@@ -1,0 +1,9 @@
+# After one crash in a job without room, a rank that has only a range's log can never leave
+
+Rank: 2. Status: open. Tests: `cases.leaving.keeper_of_thin_log_never_leaves`.
+
+**Found by** a model testing the fixes for copies, blocks and second tries.
+
+**How it showed.** A holder on another machine is killed, one key is erased, and the range's log-only member calls `leave`. Another takes its place on the list, but it had not left after 20 s, in 2 of 2 runs. It left in both controls, which erase nothing, and at 1a94ae0c.
+
+**Cause.** Read; the effect is shown. Its successor is sent the log only from `committed + 1` (`Repair::step_to_thin`). So the leaver stays a reserve for its own stretch, and `View::has_handed_over` is false until there is room or the user recovers the job. Bug 2421 has the same root.
