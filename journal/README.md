@@ -55,6 +55,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
 | [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
 | [one-instant](one-instant.md) | A snapshot as one instant | |
+| [symbols](symbols.md) | Names that a program could replace | |
+| [identity-by-likeness](identity-by-likeness.md) | Knowing a repeat without trusting a hash | |
 
 ## Failures
 
@@ -73,6 +75,10 @@ The last column names the entries that supersede a part of one. Read those first
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
 | [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |
+| [copies-below-the-floor](copies-below-the-floor.md) | A copy counts by what it holds | |
+| [judging-data](judging-data.md) | One judge of ranges and blocks | |
+| [proof-of-exit](proof-of-exit.md) | What proves that a rank has exited | |
+| [given-up-writers](given-up-writers.md) | Fencing dead guests and replaced members | |
 
 ## Load and speed
 
@@ -92,6 +98,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [chain](chain.md) | Rounds that pass from follower to follower | |
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
+| [places-by-age](places-by-age.md) | Who gets a place for a block | |
+| [paced-returns](paced-returns.md) | A chassis comes back through a full uplink | |
 
 ## Starting, restarting and ending
 
@@ -109,6 +117,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [launch](launch.md) | One step, spares and requeues | |
 | [limits-of-membership](limits-of-membership.md) | Which limits of membership, placement and start-up can be lifted | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
+| [one-verdict-for-every-end](one-verdict-for-every-end.md) | One verdict for every end of a store | |
+| [series-fence](series-fence.md) | Fencing a series of snapshots | |
+| [strangers](strangers.md) | Other users of a machine: each socket and file | |
 
 ## Calls and tools
 
@@ -144,6 +155,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 | [quick-build](quick-build.md) | Compiling in large units | |
 | [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | |
+| [exact-values](exact-values.md) | What is stored is what was given | |
+| [zarr-store-is-its-handle](zarr-store-is-its-handle.md) | A Zarr store is its handle | |
 
 ## Evidence
 

@@ -1,6 +1,7 @@
 // Every way in which a store ends.
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 

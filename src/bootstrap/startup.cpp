@@ -360,6 +360,11 @@ void Startup::back_off() {
       start_.obstacle = failed_rejoin_->reason;
     } else if (!was_free && search_ && !gateway_) {
       start_.obstacle = describe_silent_job();
+    } else if (!was_free && !search_) {
+      start_.obstacle = fmt::format(
+          "{:?} has been removed, and its job has 4 s to show that it still runs; raise "
+          "HOLDFAST_TIMEOUT",
+          start_.directory.job_path());
     }
     start_.time_out();
   }

@@ -174,7 +174,12 @@ std::string OutsetChooser::newest_own(const DeadJob& dead) const {
     return entry.origin && entry.origin->lineage.batch_job == options_.system_job;
   };
   if (options_.series.directory.empty()) return {};
-  return newest_in_series(options_.series.directory, {is_own, options_.config.log}).value_or("");
+  const auto newest = newest_in_series(options_.series.directory, {is_own, options_.config.log});
+  refuse_newer_names(options_.series.directory, newest, [&](const fs::path& named) {
+    const std::optional<SnapshotOrigin> origin = read_origin(named);
+    return origin && origin->lineage.launch == dead.launch;
+  });
+  return newest.value_or("");
 }
 
 // The snapshot that a dead store was started from. Throws if there is none.

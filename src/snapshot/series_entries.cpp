@@ -37,23 +37,24 @@ bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) 
 }
 
 // Numbers tell for a copy of one of the same line of runs. Other snapshots have only their time.
-bool may_be_newer(const fs::path& named, const SeriesEntry& entry) {
+bool may_be_newer(const fs::path& named, const fs::path& chosen) {
   std::error_code ignored;
   try {
-    if (const std::optional<SnapshotOrigin> origin = read_origin(named); origin && entry.origin) {
+    const std::optional<SnapshotOrigin> other = read_origin(chosen);
+    if (const std::optional<SnapshotOrigin> origin = read_origin(named); origin && other) {
       const uint64_t launch = origin->lineage.launch;
-      if (is_saved_by(entry, launch)) return origin->number > entry.origin->number;
+      if (other->lineage.launch == launch) return origin->number > other->number;
       const auto descends = [](const Lineage& heir, const Lineage& from) {
         return std::ranges::count(heir.ancestors, from.launch, &Ancestor::launch) > 0;
       };
-      if (descends(entry.origin->lineage, origin->lineage)) return false;
-      if (descends(origin->lineage, entry.origin->lineage)) return true;
+      if (descends(other->lineage, origin->lineage)) return false;
+      if (descends(origin->lineage, other->lineage)) return true;
     }
   } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): its time decides.
   }
-  return !equivalent(named / kManifestName, entry.path / kManifestName, ignored) &&
+  return !equivalent(named / kManifestName, chosen / kManifestName, ignored) &&
          last_write_time(named / kManifestName, ignored) >=
-             last_write_time(entry.path / kManifestName, ignored);
+             last_write_time(chosen / kManifestName, ignored);
 }
 
 }  // namespace
@@ -170,29 +171,36 @@ std::optional<SeriesEntry> newest_entry(const fs::path& directory, const SeriesS
       fmt::format("no snapshot in {} is whole: {}", quoted_path(directory), first_fault));
 }
 
-std::optional<fs::path> newest_of_all(const fs::path& directory, const SeriesSearch::Log& log) {
-  const std::optional<SeriesEntry> newest = newest_entry(directory, {.log = log});
+void refuse_newer_names(const fs::path& directory, const std::optional<fs::path>& chosen,
+                        const std::function<bool(const fs::path&)>& is_wanted) {
   std::error_code ignored;
-  if (!newest && exists(directory / kManifestName, ignored)) return directory;
   for (fs::directory_iterator file(directory, ignored); file != end(file);
        file.increment(ignored)) {
     const std::string name = file->path().filename();
     if (series_number(name) || name.find(kPartialMark) != std::string::npos ||
         !exists(file->path() / kManifestName, ignored) ||
-        (newest && !may_be_newer(*file, *newest))) {
+        (chosen && !may_be_newer(*file, *chosen))) {
       continue;
     }
+    if (is_wanted && !is_wanted(*file)) continue;
     throw SnapshotError(
         fmt::format("{} may be the newest snapshot in its directory, but is not called "
                     "snapshot-NUMBER; name the "
                     "snapshot that is wanted, or rename or move that one",
                     quoted_path(*file)));
   }
+}
+
+std::optional<fs::path> newest_of_all(const fs::path& directory, const SeriesSearch::Log& log) {
+  std::optional<fs::path> newest = newest_in_series(directory, {.log = log});
+  std::error_code ignored;
+  if (!newest && exists(directory / kManifestName, ignored)) return directory;
+  refuse_newer_names(directory, newest);
   if (log && has_open_last_save(directory)) {
     log(fmt::format("passing over a job's last snapshot in {}, which it has not finished",
                     quoted_path(directory)));
   }
-  return newest ? std::optional(newest->path) : std::nullopt;
+  return newest;
 }
 
 std::optional<fs::path> newest_in_series(const fs::path& directory, const SeriesSearch& search) {

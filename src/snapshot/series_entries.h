@@ -57,6 +57,12 @@ std::optional<SeriesEntry> newest_entry(const std::filesystem::path& directory,
 std::optional<std::filesystem::path> newest_in_series(const std::filesystem::path& directory,
                                                       const SeriesSearch& search = {});
 
+// Throws SnapshotError if a snapshot there that has a name of the user's may be newer than
+// `chosen`.
+void refuse_newer_names(const std::filesystem::path& directory,
+                        const std::optional<std::filesystem::path>& chosen,
+                        const std::function<bool(const std::filesystem::path&)>& is_wanted = {});
+
 // The snapshot that a user means by `directory`: the newest in it, or else that directory if it is
 // one. Also throws SnapshotError if a snapshot under a name of the user's may be newer.
 std::optional<std::filesystem::path> newest_of_all(const std::filesystem::path& directory,

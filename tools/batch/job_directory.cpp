@@ -142,7 +142,14 @@ void say_what_it_lacks(const std::filesystem::path& snapshot, std::vector<std::s
 void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& runs,
                           JobDirectory& made) {
   core::claim_series(made.series, launch.job);
-  if (const auto newest = runs.newest_snapshot(launch.is_chained, made.news)) {
+  const auto newest = runs.newest_snapshot(launch.is_chained, made.news);
+  core::refuse_newer_names(made.series, newest, [&](const std::filesystem::path& named) {
+    const std::optional<core::StoreOwner> owner = core::read_owner(named);
+    return owner && owner->stage == launch.stage &&
+           core::read_origin(named).value_or(core::SnapshotOrigin{}).lineage.batch_job.id ==
+               launch.job.id;
+  });
+  if (newest) {
     made.environment[core::kRestoreVariable] = *newest;
     made.environment[core::kLaunchResumeVariable] = *newest;
     // In a chain, every store is meant to carry on from the one before.

@@ -4,7 +4,6 @@ It is called step-1200, and in the control snapshot-1200. A refusal is no fault.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2452.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -4,8 +4,6 @@ A new start with the same settings is refused. The respawned job resumes from an
 names the newer, and exits with 0. In the control the newer one is called snapshot-1200.
 """
 
-# Expected to fail: bug 2448.
-
 import os
 import re
 import signal

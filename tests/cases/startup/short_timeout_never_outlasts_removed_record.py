@@ -3,8 +3,6 @@
 The control leaves the record. A failure that says why is no fault.
 """
 
-# Expected to fail: bug 2454.
-
 import os
 
 from saving import CONTROL, main
