@@ -13,9 +13,6 @@
 namespace holdfast::core {
 namespace {
 
-// Only members that fail again and again, during a fill that cannot end, make so many.
-constexpr size_t kMostReserves = 64;
-
 // The next state of a range whose lost keys are given up, without its list.
 RangeState after_reset(const RangeState& range) {
   const Generation generation = std::max(range.generation.next(), {kLeastGenerationOfReset});
@@ -151,7 +148,8 @@ void View::relist(RangeId id, std::vector<Filler> members, Sequence committed) {
 }
 
 // A reserve is of no more use once it is gone or is a holder, once a gap parts its writes from the
-// list's, or once the whole list has them.
+// list's, or once the whole list has them. All others stay, however many: each may be the only link
+// between the older rows and the list.
 void View::prune_reserves(RangeId id) {
   RangeState& range = ranges_[id.value];
   const Sequence earliest = lost_before(id);
@@ -159,7 +157,6 @@ void View::prune_reserves(RangeId id) {
     return is_gone(each.member) || contains(range.holders, each.member) || each.first < earliest ||
            each.first >= range.fillers.back().first;
   });
-  if (range.reserves.size() > kMostReserves) range.reserves.resize(kMostReserves);
 }
 
 void View::reset_lost() {

@@ -9,8 +9,6 @@ Promise: docs/guarantees.md (any two crashes; all returns if ranks were only pau
 --control has only five short pauses.
 """
 
-# Expected to fail: bug 2421.
-
 import time
 
 from lab import CONTROL, run, say
