@@ -67,6 +67,7 @@ On 16 real processes in four domains, with 4,000 tasks and each rank checking it
 ## Wrong guesses
 
 - Every silent owner was first given 2 s to turn out dead. That cost each power loss as much. A node or domain that is silent as a whole is now taken over at once.
+- Those takeovers seemed innocent, and so skipped the list. Three bad tasks among them lost blocks ([bug 2420](bugs/2420-second-tries-after-power-loss-crash-keepers.md)).
 - A restarted rank was kept from its own old task as a neighbour. An existing test caught that. A restart shows that the domain is not going down.
 - A silent rank's second try blocked the others for its whole lease, which may be endless.
 - Waiting for repair seemed cheap, but repair itself waited 30 s for silent ranks ([bug 1200](bugs/1200-second-try-waits-for-silent-ranks.md)).
@@ -77,6 +78,7 @@ On 16 real processes in four domains, with 4,000 tasks and each rank checking it
 |---|---|
 | At most `max_crashes` owners at once | By reasoning: two owners that hang would block a task in a job of any size |
 | **As many as the store can lose, by the list of second tries** | Kept ([bug 2007](bugs/2007-slow-bad-task-takes-the-store.md)). It may crash more than two ranks: 3 of 8 in that case |
+| Only while every range would keep serving | Two owners that hang blocked a task in any job of three copies. After a wait, it is now enough that repair would follow ([bug 2422](bugs/2422-task-of-two-hung-owners-is-never-taken.md)) |
 
 ## Many bad tasks at once
 

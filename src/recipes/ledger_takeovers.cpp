@@ -41,6 +41,23 @@ size_t count_crashes(const Crew& crew, std::span<const TaskTry> tries) {
   return count_apart(crew, tries, [](const TaskTry& each) { return each.has_crashed; });
 }
 
+// Crashes that count as one, as their domain might have been going down, though it still stands.
+bool has_crashed_several_nodes(const Crew& crew, std::span<const TaskTry> tries) {
+  std::set<NodeId> nodes;
+  for (const TaskTry& each : tries) {
+    const Owner& owner = each.owner;
+    if (each.has_crashed && owner.is_rank && crew.domain_of(owner) && !crew.lost_domain_of(owner)) {
+      nodes.insert(crew.layout().node_of(owner.member.rank));
+    }
+  }
+  return nodes.size() > 1;
+}
+
+// A task may freeze its owners, so each try waits four times longer than the last.
+Duration wait_after(size_t frozen_owners) {
+  return doubled(kWaitForSpareRank / 4, 2 * frozen_owners, Duration::max());
+}
+
 // A smaller job does not survive the two crashes that it takes to fail a task, whatever is done
 // here, and yet its tasks must be taken over.
 bool survives_two_crashes(const Crew& crew) { return crew.copies() >= kHoldersToServe; }
@@ -71,9 +88,9 @@ Takeovers::Verdict Takeovers::judge(uint64_t task, const TaskPage& page, size_t 
   if (!is_ownerless && std::cmp_less(waited / milliseconds(1), slot.lease_ms)) return {};
 
   std::vector<TaskTry> tries = review_tries(*crew, page, place);
-  const size_t crashes = count_crashes(*crew, tries);
+  const size_t crashes = std::ranges::count_if(tries, &TaskTry::has_crashed);
   const std::string reason = counted(crashes, "owner") + " crashed or exited while running it";
-  if (crashes >= max_crashes_) return {kSetAside, std::move(tries), reason};
+  if (count_crashes(*crew, tries) >= max_crashes_) return {kSetAside, std::move(tries), reason};
   const Verdict::Action action = weigh(*crew, tries, is_put_back, waited);
   if (action == kSetAside) {
     return {action, std::move(tries), reason + ", and the job cannot spare another rank"};
@@ -133,7 +150,8 @@ std::vector<Member> Takeovers::fellows_in(const Crew& crew, std::span<const Task
 
 // No owner has crashed yet, but a slow task may crash all of them in the end.
 Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
-                                                         std::span<const TaskTry> tries) {
+                                                         std::span<const TaskTry> tries,
+                                                         Duration waited) {
   using enum Verdict::Action;
   const std::vector<Member> fellows = fellows_in(crew, tries);
   const auto is_own = [&](const TaskTry& each) { return is_self(each.owner); };
@@ -141,10 +159,21 @@ Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
   if (fellows.size() >= kMostLiveTries) return kLeave;
   const SecondTries::Risk risk = second_tries_.look(fellows);
   if (risk.margin == CrashMargin::kEnough) return kTakeListed;
+  // No rank may ever have a margin, as with three copies. It is then enough that repair would
+  // follow.
+  if (!risk.may_stop_store && waited >= wait_after(fellows.size())) return kTakeListed;
   // A job that cannot spare two ranks still relieves an owner that hangs, if that risks no data.
   const bool takes_risk =
       fellows.size() == 1 && (!risk.may_lose_data || !survives_two_crashes(crew));
   return takes_risk && !risk.has_company ? kTakeListed : kLeave;
+}
+
+// A silent rank's copies are replaced only after 30 s, which is too long to wait for a margin at
+// every pause.
+Takeovers::Verdict::Action Takeovers::weigh_one_silence(const Crew& crew) {
+  using enum Verdict::Action;
+  if (!survives_two_crashes(crew)) return kTake;
+  return second_tries_.look({}).may_lose_data ? kLeave : kTakeListed;
 }
 
 Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const TaskTry> tries,
@@ -156,18 +185,14 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   const size_t silences = count_apart(crew, tries, is_silent);
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
   if (!self_.is_rank) return kTake;
-  if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries);
+  if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries, waited);
 
-  // A silence never fails a task. But a task may freeze its owners, so each waits four times
-  // longer. After a crash, a silence is most likely the next one.
-  const bool has_waited = waited >= doubled(kWaitForSpareRank / 4, 2 * silences, Duration::max());
+  // A silence never fails a task. After a crash, a silence is most likely the next one.
+  const bool has_waited = waited >= wait_after(silences);
   if (silences + (has_crashed ? 1 : 0) > 1 && !has_waited) return kLeave;
-  // A silent rank's copies are replaced only after 30 s, which is too long to wait for every pause.
   const bool is_one_silence =
       silences == 1 && !has_crashed && !is_put_back && fellows_in(crew, tries).empty();
-  if (is_one_silence && has_waited) {
-    return survives_two_crashes(crew) && second_tries_.look({}).may_lose_data ? kLeave : kTake;
-  }
+  if (is_one_silence && has_waited) return weigh_one_silence(crew);
 
   // Until the owner is back or restarted, its domain may be going down node by node.
   const bool is_neighbour = std::ranges::any_of(tries, [&](const TaskTry& each) {
@@ -178,7 +203,7 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   const bool is_hardware = std::ranges::all_of(tries, [&](const TaskTry& each) {
     return !is_silent(each) || crew.is_silent_with_neighbours(each.owner);
   });
-  if (is_one_silence && is_hardware) return kTake;
+  if (is_one_silence && is_hardware) return weigh_one_silence(crew);
   return weigh_risk(crew, tries, is_put_back, waited);
 }
 
@@ -192,7 +217,11 @@ Takeovers::Verdict::Action Takeovers::weigh_risk(const Crew& crew, std::span<con
   if (risk.margin == CrashMargin::kEnough) return kTakeListed;
   if (risk.margin != CrashMargin::kNone || waited < kWaitForSpareRank) return kLeave;
   if (risk.may_lose_data && survives_two_crashes(crew)) {
-    return (has_crashed || is_put_back) && !risk.has_company ? kSetAside : kLeave;
+    const bool may_pass = risk.has_company || risk.awaits_silent;
+    return (has_crashed || is_put_back) && !may_pass ? kSetAside : kLeave;
+  }
+  if (risk.may_stop_store && has_crashed_several_nodes(crew, tries)) {
+    return risk.awaits_silent ? kLeave : kSetAside;
   }
 
   // A job that has no margin after a single failure must take the risk, or that failure would fail

@@ -46,7 +46,9 @@ class Takeovers {
                         Duration waited);
   [[nodiscard]] std::vector<Member> fellows_in(const Crew& crew,
                                                std::span<const TaskTry> tries) const;
-  Verdict::Action weigh_lapsed_lease(const Crew& crew, std::span<const TaskTry> tries);
+  Verdict::Action weigh_lapsed_lease(const Crew& crew, std::span<const TaskTry> tries,
+                                     Duration waited);
+  Verdict::Action weigh_one_silence(const Crew& crew);
   Verdict::Action weigh_risk(const Crew& crew, std::span<const TaskTry> tries, bool is_put_back,
                              Duration waited);
   void add_own_try(const Crew& crew, std::vector<TaskTry>& tries, size_t place);

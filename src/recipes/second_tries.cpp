@@ -109,6 +109,16 @@ CrashMargin margin_of_view(const View& view, Member self, std::span<const Member
   return margin;
 }
 
+// Whether repair would find enough ranks to bring ranges back to the floor.
+bool leaves_a_floor(const View& view, std::span<const Member> going) {
+  const auto stays = [&](Rank rank) {
+    return view.takes_roles(rank) && std::ranges::count(going, view.member(rank)) == 0;
+  };
+  Members holders;
+  for (const Rank rank : view.placement(RangeId{}, stays)) holders.push_back(view.member(rank));
+  return view.meets_floor(holders);
+}
+
 }  // namespace
 
 SharedRecord<SecondTries::List> SecondTries::list_of(Client& client) {
@@ -187,6 +197,11 @@ SecondTries::Risk SecondTries::look(std::span<const Member> fellows) {
     risk.margin =
         std::max(margin_of_view(view, self, others), margin_of_blocks(view, safety, self, others));
     risk.may_lose_data = risk.margin != CrashMargin::kEnough && !safety.can_lose(going);
+    risk.may_stop_store = risk.may_lose_data || !leaves_a_floor(view, going) ||
+                          margin_of_council(view, self, others) != CrashMargin::kEnough;
+    risk.awaits_silent = std::ranges::any_of(view.suspended(), [&](Rank rank) {
+      return view.state(rank).standing == Standing::kSilent;
+    });
     const std::pair repair(view.epoch(), blocks_.unsafe);
     if (std::exchange(repair_, repair) != repair) repair_moved_ = now;
   });

@@ -27,8 +27,10 @@ class SecondTries {
 
   struct Risk {
     CrashMargin margin = CrashMargin::kAfterRepair;
-    bool may_lose_data = true;  // The crashes might not only stop the store.
-    bool has_company = false;   // Ranks run second tries of other tasks.
+    bool may_lose_data = true;   // The crashes might not only stop the store.
+    bool may_stop_store = true;  // It might not serve again by itself after them.
+    bool awaits_silent = false;  // Some ranks are down that may come back.
+    bool has_company = false;    // Ranks run second tries of other tasks.
   };
 
   // Reads the list, and judges a crash of this rank together with those on it, and with the

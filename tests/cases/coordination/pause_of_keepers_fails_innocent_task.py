@@ -8,8 +8,6 @@ Promise: ensemble.h (pauses never fail a task; it is still tried if all dead ran
 Control: the pause lasts 10 s.
 """
 
-# Expected to fail: bug 2424.
-
 from lab import CONTROL, MiB, run, say
 from lost_blocks import KEEPERS, until_coded
 from place import until

@@ -9,8 +9,6 @@ ensemble.h (a rank whose crash could lose data makes no second try).
 Control: the domain's ranks are killed, so that they refuse connections.
 """
 
-# Expected to fail: bug 2420.
-
 from lab import CONTROL, MiB, run, say
 from lost_blocks import until_coded
 from place import until

@@ -8,8 +8,6 @@ waits for a rank that the store could do without, even if only a lease has run o
 Control: the lease outlasts the task. Two ranks die, and the others carry on.
 """
 
-# Expected to fail: bug 2423.
-
 from job import together
 from lab import CONTROL, run, say
 

@@ -9,13 +9,11 @@ for `lease` seconds, by a rank that the store could do without).
 Control: only the first owner hangs.
 """
 
-# Expected to fail: bug 2422.
-
 import time
 
 from lab import CONTROL, run
 
-SIZE, LEASE, PATIENCE = 16, 1, int(__import__("os").environ.get("P", 20))
+SIZE, LEASE, PATIENCE = 16, 1, 20
 LEDGER = f"store.ledger('cycle', 1, lease={LEASE})"
 
 
