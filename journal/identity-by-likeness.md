@@ -33,7 +33,7 @@ An ID of the ledger in each key would settle everything, but a reset may take th
 So claims are tied to their slot by inherited bits, and handles to their ledger by an ID in the header.
 
 The first build read the header for each page. That made it a hot key: 819 calls where `sim.Ensemble.ALedgerCostsLittleMoreThanAClaimAndAFinishAndHasNoHotKey` allows 100.
-A handle now asks the last page that it knows to be its own, and the header only if that page has changed its first claim's bits.
+A handle then asked the last page that it knew to be its own. That was not enough: see [ledger-keys](ledger-keys.md).
 
 ## With a constant hash
 

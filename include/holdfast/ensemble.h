@@ -95,7 +95,7 @@ HOLDFAST_API holdfast_result holdfast_erase_array(holdfast_store* store, const c
 /* Waits until every rank has arrived, is down or has called close. Writes up to `capacity` of those
  * that arrived, in rising order; `size` counts them all. Every rank gets the same list, also one
  * that comes late and is not in it. A name serves once in each job. After TIMEOUT this rank has
- * still arrived.
+ * still arrived. It is LOST for a rank that was paused while the others passed and erased it.
  */
 HOLDFAST_API holdfast_result holdfast_barrier(holdfast_store* store, const char* name,
                                               size_t name_size, double timeout, int* ranks,
@@ -115,10 +115,9 @@ typedef struct holdfast_claim {
  * seconds. One task runs in no more ranks at once than the store could lose, or in two.
  *
  * A guest's tasks are taken over only after their lease, or once it closes, leaves or exits. After
- * `holdfast recover
- * --reset-lost`, tasks whose record or result is gone are handed out and finished once more. If the
- * reset took the ledger's own key, and the job was restored at another size or from the first
- * release with ledgers, its calls may end LOST: give it a new name.
+ * `holdfast recover --reset-lost`, tasks whose record or result is gone are handed out and finished
+ * once more. If the reset took all 17 copies of the ledger's own key, its handles are LOST, and
+ * opening it begins it afresh. If opening is LOST too, give it a new name.
  *
  * Once a ledger is erased, its handles' claims and reads are LOST, and its claims finish nothing. A
  * new ledger may then take the name. */

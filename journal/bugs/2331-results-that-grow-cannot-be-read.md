@@ -1,6 +1,6 @@
 # A ledger's results cannot be read if the later ones are much larger
 
-Rank: 2. Status: open. Tests: `cases.coordination.results_that_grow_cannot_be_read`.
+Rank: 2. Status: fixed. Tests: `cases.coordination.results_that_grow_cannot_be_read`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -9,3 +9,9 @@ Rank: 2. Status: open. Tests: `cases.coordination.results_that_grow_cannot_be_re
 
 **Cause.** `LedgerPages::results` sizes each step by the largest result so far, so it asks for all 512 at once, though a batch is to end after about 64 MiB.
 If one get runs out of time, the whole batch is dropped, and the repeat does the same.
+
+**Fix.** That of bug 2330. A batch may still exceed 64 MiB.
+
+**Test.** The case passes.
+
+**Cost.** None without a failure.

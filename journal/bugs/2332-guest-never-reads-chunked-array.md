@@ -1,6 +1,6 @@
 # A guest on a slow link never reads an array that has chunks
 
-Rank: 2. Status: open. Tests: `cases.arrays.guest_on_slow_link_never_reads_array`.
+Rank: 2. Status: fixed. Tests: `cases.arrays.guest_on_slow_link_never_reads_array`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -9,3 +9,9 @@ Rank: 2. Status: open. Tests: `cases.arrays.guest_on_slow_link_never_reads_array
 
 **Cause.** Read, not proved. `ChunkReader::read` has four chunks under way, and goes on only if the first failure is a `late_answer`. A guest gives that only for a value which
 it was already pulling. The gets that wait in its line end as plain `Unavailable`, so the read fails, and its repeat begins with the first chunk.
+
+**Fix.** That of bug 2330, and `run_all` reports a late answer before a plain `Unavailable`.
+
+**Test.** The case passes.
+
+**Cost.** None without a failure.

@@ -15,6 +15,7 @@
 #include "base/memory_reserve.h"
 #include "flow/deadlines.h"
 #include "recipes/hidden_keys.h"
+#include "recipes/ledger_pages.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -60,6 +61,7 @@ class Eraser {
   int64_t run(Scanner& scanner, std::string_view prefix, ArrayRemains& remains) {
     std::vector<ScannedPage> pages;
     uint64_t pages_read = 0;
+    const std::string ledger_suffix = hidden_key("", "ledger");
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
       if (scanner.pages_read() > pages_read) failing_since_.reset();
       pages_read = scanner.pages_read();
@@ -70,6 +72,7 @@ class Eraser {
       }
       for (ScannedPage& page : pages) {
         std::erase_if(page.items, [&](const ItemView& item) {
+          has_met_ledger_ |= item.key.ends_with(ledger_suffix);
           return is_of_shorter_name(item.key, prefix) || remains.take(item.key);
         });
         if (!page.items.empty()) start(std::move(page));
@@ -78,6 +81,17 @@ class Eraser {
     }
     finish_until(0);
     return erased_;
+  }
+
+  void erase_strays_of_ledgers(Client& client, const std::string& prefix) {
+    while (has_met_ledger_) {
+      try {
+        return LedgerPages::erase_strays(client, prefix);
+      } catch (const CallFailed& failed) {
+        if (failed.is_interruption || !ran_out_of_time(failed.outcome)) throw;
+        tolerate(failed.outcome.status);
+      }
+    }
   }
 
  private:
@@ -222,6 +236,7 @@ class Eraser {
   Duration patience_;
   std::deque<StartedPage> started_;
   int64_t erased_ = 0;
+  bool has_met_ledger_ = false;
   std::optional<Clock::time_point> failing_since_;  // With no progress in between.
 };
 
@@ -235,11 +250,13 @@ int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& pre
 
 int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry_for) {
   ArrayRemains remains;
-  const int64_t erased =
-      erase_prefix(session.endpoint(), session.size(), prefix, session.call_options(),
-                   std::max(SessionClient::kPatienceOfTasks, retry_for), remains);
+  Scanner scanner(session.endpoint(), session.size(), prefix);
+  Eraser eraser(session.endpoint(), session.call_options(),
+                std::max(SessionClient::kPatienceOfTasks, retry_for));
+  const int64_t erased = eraser.run(scanner, prefix, remains);
   SessionClient client(session, SessionClient::Caller::kTask);
   remains.free(client);
+  eraser.erase_strays_of_ledgers(client, prefix);
   return erased;
 }
 

@@ -1,18 +1,14 @@
 // Reads arrays and their slices. Only the selected bytes are asked for; see journal/slices.md.
 #include <fmt/format.h>
 
-#include <set>
-
 #include "recipes/arrays.h"
+#include "recipes/patient_gets.h"
 #include "recipes/uploads.h"
-#include "wire/late_answer.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr uint32_t kMostReadTries = 32;
-// A read ends if its chunks keep arriving too slowly for any to be whole in this time.
-constexpr Duration kLongestChunkRead = std::chrono::seconds(60);
 // For slices that take little of each chunk.
 constexpr size_t kWidestChunkWindow = 32;
 // A slice asks for so many excerpts, and then for the whole value, which needs no shape.
@@ -79,35 +75,23 @@ class ChunkReader {
     return wanted_.bytes_before(std::min(offset, array_bytes_), array_bytes_);
   }
 
-  // Returns false if a chunk is gone. One that was arriving when its get ran out of time is asked
-  // for again, which goes on from its pieces. If the whole read failed instead, its repeat would
-  // begin with the first chunk.
+  // Returns false if a chunk is gone.
   bool read(Take take) {
-    std::set<uint64_t> needed;
+    std::vector<uint64_t> needed;
     uint64_t most_bytes = 1;
     for (uint64_t index = 0, chunks = head_.chunks(); index < chunks; ++index) {
-      if (wanted_of(index) > 0) needed.insert(index);
+      if (wanted_of(index) > 0) needed.push_back(index);
       most_bytes = std::max(most_bytes, wanted_of(index));
     }
     const size_t window =
         std::min(ArrayHead::kChunkWindow * head_.chunk_bytes / most_bytes, kWidestChunkWindow);
     bool has_all = true;
-    for (Time last_arrival = client_.now(); !needed.empty();) {
-      const std::vector<uint64_t> asked(needed.begin(), needed.end());
-      const auto on_answer = [&](size_t place, Outcome&& got) {
-        last_arrival = client_.now();
-        needed.erase(asked[place]);
-        has_all &= whole_size(got) == size_of(asked[place]);
-        if (has_all) take(asked[place] * head_.chunk_bytes, std::move(got));
-      };
-      try {
-        client_.run_all(
-            asked.size(), window, [&](size_t place) { return get_of(asked[place]); }, on_answer);
-      } catch (const CallFailed& failed) {
-        if (!was_arriving(failed.outcome) || client_.now() - last_arrival >= kLongestChunkRead)
-          throw;
-      }
-    }
+    get_patiently(
+        client_, needed.size(), window, [&](size_t place) { return get_of(needed[place]); },
+        [&](size_t place, Outcome&& got) {
+          has_all &= whole_size(got) == size_of(needed[place]);
+          if (has_all) take(needed[place] * head_.chunk_bytes, std::move(got));
+        });
     return has_all;
   }
 

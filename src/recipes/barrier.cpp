@@ -49,11 +49,14 @@ class Barrier {
         self_(self),
         attendance_(client, prefix_) {}
 
-  std::optional<std::vector<Rank>> pass(Time deadline) {
+  enum class IfErased : uint8_t { kWait, kThrow };
+
+  std::optional<std::vector<Rank>> pass(Time deadline, IfErased if_erased) {
     counters_.resize((client_.crew()->size() + kRanksPerCounter - 1) / kRanksPerCounter);
     arrive();
     while (!is_open()) {
-      if (has_lost_keys()) arrive();
+      if (if_erased == IfErased::kThrow) check_not_erased();
+      if (!is_open() && has_lost_keys()) arrive();
       if (is_open()) break;
       gathers() ? gather(deadline) : stand_by(deadline);
       if (!is_open() && client_.now() >= deadline) return std::nullopt;
@@ -75,8 +78,27 @@ class Barrier {
 
   [[nodiscard]] bool has_lost_keys() const { return client_.crew()->losses() != losses_; }
 
+  // While a rank was paused or cut off, which changes the view, the others may have passed and
+  // erased the attendance. The mark is read first, as it also goes when the barrier opens.
+  void check_not_erased() {
+    const Epoch epoch = client_.crew()->epoch();
+    if (marked_in_ == epoch) return;
+    try {
+      if (has_arrived(client_.get(counter_key(self_.value / kRanksPerCounter)), self_)) {
+        marked_in_ = epoch;
+        return;
+      }
+      attendance_.read();
+    } catch (const CallFailed& failed) {
+      if (failed.is_interruption || !ran_out_of_time(failed.outcome)) throw;
+      return;  // A rank that only waits outlasts an outage.
+    }
+    if (!is_open() && !has_lost_keys()) throw_missing("the barrier in which this rank was waiting");
+  }
+
   void arrive() {
     losses_ = client_.crew()->losses();
+    marked_in_ = client_.crew()->epoch();
     const std::string own = counter_key(self_.value / kRanksPerCounter);
     // Threads that all found no mark would all add one, and carry into the next rank's bits.
     const std::scoped_lock lock(client_.mutex_for(own));
@@ -236,6 +258,7 @@ class Barrier {
   SharedRecord<Attendance> attendance_;
   std::vector<Outcome> counters_;  // As this rank last read them.
   uint64_t losses_ = 0;            // When it arrived. A reset may have emptied its counter since.
+  Epoch marked_in_;                // When it last saw its mark.
   bool fills_counter_ = false;
   std::optional<std::string> made_late_;
   bool has_decided_ = false;
@@ -248,12 +271,14 @@ std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name
   if (!client.member()) {
     throw std::invalid_argument("a barrier is for ranks, and this process is a guest");
   }
-  return pass_barrier(client, name, deadline);
+  return Barrier(client, name, client.member().value().rank)
+      .pass(deadline, Barrier::IfErased::kThrow);
 }
 
 std::optional<std::vector<Rank>> pass_barrier(Client& client, const std::string& name,
                                               Time deadline) {
-  return Barrier(client, name, client.member().value().rank).pass(deadline);
+  return Barrier(client, name, client.member().value().rank)
+      .pass(deadline, Barrier::IfErased::kWait);
 }
 
 bool has_barrier_opened(Client& client, const std::string& name) {

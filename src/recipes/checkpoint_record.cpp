@@ -80,8 +80,11 @@ void CheckpointRecord::replace_part(StepId key, uint64_t new_save) {
   std::erase_if(steps, [&](const SavedStep& step) { return step.id == key; });
   const uint32_t part = listed.only_part.value();
   if (unfinished(key.number) == nullptr) {
-    steps.push_back(
-        {.id = {key.number, new_save}, .life = life.id, .parts = parts, .losses = listed.losses});
+    steps.push_back({.id = {key.number, new_save},
+                     .life = life.id,
+                     .parts = parts,
+                     .bytes = listed.bytes,
+                     .losses = listed.losses});
   }
   SavedStep& save = *find(unfinished(key.number)->id);
   listed.id = save.key_of(part);

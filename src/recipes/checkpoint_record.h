@@ -37,10 +37,12 @@ struct SavedStep {
   std::optional<uint32_t> only_part;
   std::vector<Replaced> replaced;  // Sorted.
   bool is_whole = false;
-  uint64_t bytes = 0;   // Of all parts, once it is whole. 0 if unknown.
+  // Of all parts, once it is whole. Until then, the epoch in which it began. 0 if unknown.
+  uint64_t bytes = 0;
   uint64_t losses = 0;  // Crew::losses when no part was missing.
 
   [[nodiscard]] bool is_unfinished() const { return !is_whole && !only_part; }
+  [[nodiscard]] bool began_in(Epoch epoch) const { return !is_whole && bytes == epoch.value; }
   [[nodiscard]] StepId key_of(uint32_t part) const;
   HOLDFAST_FIELDS(id, life, parts, only_part, replaced, is_whole, bytes, losses)
 };

@@ -219,6 +219,7 @@ SavedStep CheckpointWriter::new_save(int64_t step) const {
   return {.id = {step, client_.random()},
           .life = life_,
           .parts = series_.parts(),
+          .bytes = client_.crew()->epoch().value,
           .losses = client_.crew()->losses()};
 }
 
@@ -286,11 +287,14 @@ void CheckpointWriter::make_whole(Record& record, StepId id, uint64_t bytes) {
   series_.change(record, [&](CheckpointRecord& state) {
     SavedStep* save = state.find(id);
     if (save == nullptr || save->is_whole) return false;
-    const uint64_t losses = client_.crew()->losses();
+    // Made whole, a step that has lost a part would push out one that can be read. The loss comes
+    // long before the reset that counts it.
+    const CrewPtr crew = client_.crew();
+    const bool is_in_doubt = save->losses != crew->losses() ||
+                             (!save->began_in(crew->epoch()) && crew->may_have_lost_writes());
+    const bool is_intact = !is_in_doubt || series_.has_all_parts(*save);
     save->bytes = bytes;
-    // Made whole, a step that a reset has broken would push out one that can be read.
-    const bool is_intact =
-        std::exchange(save->losses, losses) == losses || series_.has_all_parts(*save);
+    save->losses = crew->losses();
     is_intact ? state.make_whole(id, keep_) : state.drop(id);
     return true;
   });

@@ -7,12 +7,18 @@
 
 #include "flow/timing.h"
 #include "recipes/hidden_keys.h"
+#include "wire/late_answer.h"
 
 namespace holdfast::core {
 namespace {
 
 bool is_answer(Status status) {
   return status == Status::kOk || status == Status::kNotFound || status == Status::kConflict;
+}
+
+bool says_more(const Outcome& failure, const Outcome& earlier) {
+  return failure.status == Status::kUnknown ||
+         (was_arriving(failure) && earlier.status == Status::kUnavailable && !earlier.is_lost);
 }
 
 // Which of a series of calls may have changed the store.
@@ -181,7 +187,7 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
         ++ended;
         if (is_answer(outcome.status)) {
           take(index, std::move(outcome));
-        } else if (!failure || outcome.status == Status::kUnknown) {
+        } else if (!failure || says_more(outcome, *failure)) {
           failure = std::move(outcome);
         }
       }

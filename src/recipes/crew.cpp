@@ -120,6 +120,13 @@ std::optional<DomainId> Crew::lost_domain_of(const Owner& owner) const {
   return is_lost ? domain : std::nullopt;
 }
 
+bool Crew::may_have_lost_writes() const {
+  std::set<DomainId> domains;
+  for (const Rank rank : down_) domains.insert(layout_->domain_of(rank));
+  for (const Member member : restarted_) domains.insert(layout_->domain_of(member.rank));
+  return domains.size() > std::min<size_t>(copies(), layout_->domain_count()) / 2;
+}
+
 size_t Crew::domains_with_deaths() const {
   std::set<DomainId> domains;
   for (const Rank rank : dead_) domains.insert(layout_->domain_of(rank));

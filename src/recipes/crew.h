@@ -55,6 +55,8 @@ class Crew {
   // Only if the owner is a rank that has not been replaced, and all of that domain is down.
   [[nodiscard]] std::optional<DomainId> lost_domain_of(const Owner& owner) const;
   [[nodiscard]] size_t domains_with_deaths() const;
+  // Whether ranks are down or replaced in enough domains to have had all copies of a write.
+  [[nodiscard]] bool may_have_lost_writes() const;
 
  private:
   [[nodiscard]] Incarnation incarnation_of(Rank rank) const;

@@ -242,7 +242,7 @@ void Ledger::announce_end() {
   pages_.check_not_erased();
   end.update([&](LedgerPages::Header& state) {
     // A header that is gone is not made again from nothing.
-    return (losses_ != 0 || state.page_tasks != 0) && !std::exchange(state.is_over, true);
+    return (losses_ != 0 || pages_.is_own(state)) && !std::exchange(state.is_over, true);
   });
   if (losses_ != 0) pages_.erase_if_retired(end.key(), client_.random());
   is_over_ = has_ended_well_ = true;
@@ -255,7 +255,7 @@ std::optional<TaskClaim> Ledger::claim_here() {
     if (is_over_) return std::nullopt;
     const auto [place, verdict] = pick(*page_);
     if (verdict.action == kLeave) return std::nullopt;
-    pages_.check_own(here_, *page_);
+    pages_.check_not_erased(here_, *page_);
     TaskPage next = *page_;
     next.forget_tries(place);
     next.tries.insert(next.tries.end(), verdict.tries.begin(), verdict.tries.end());
@@ -293,7 +293,6 @@ std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_liste
     throw;
   }
   if (is_new) busy_pages_met_ = 0;
-  pages_.note_own(here_, *page_);
   has_claimed_here_ = true;
   return claim;
 }

@@ -18,10 +18,13 @@ constexpr uint64_t kPagesPerRank = 4;  // In a small ledger, so that few ranks s
 constexpr uint64_t kPagesAskedForSize = 128;
 constexpr uint64_t kPagesPerSeal = 32;
 constexpr uint64_t kMostSeals = 1024;
-// So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
-constexpr uint64_t kSealsWithCopy = 8;
 constexpr std::string_view kSeatFolder = "seat/";
 constexpr std::string_view kResultFolder = "result/";
+
+// The ledgers of earlier releases have no ID.
+std::string key_with_id(std::string_view name, uint64_t id, std::string_view rest) {
+  return hidden_key(name, id == 0 ? std::string(rest) : fmt::format("{:x}/{}", id, rest));
+}
 
 // The first release's pages do not say their size. But none has more slots than tasks, and one that
 // is marked as done has a slot for each.
@@ -76,11 +79,13 @@ uint64_t TaskPage::settled() const { return finished() + std::popcount(failed_pl
 LedgerPages::LedgerPages(Client& client, const std::string& name, int64_t tasks)
     : client_(client),
       name_(name),
-      prefix_(hidden_key(name, "tasks/")),
-      shape_(agree_on_shape(client, name, tasks)) {}
+      shape_(agree_on_shape(client, name, tasks, has_made_header_)),
+      prefix_(key_with_id(name, shape_.id, "tasks/")) {
+  if (has_made_header_ || is_without_copies()) write_copies();
+}
 
 LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::string& name,
-                                                int64_t tasks) {
+                                                int64_t tasks, bool& has_made_header) {
   check_name(name, "a ledger");
   if (tasks < 0 || tasks > kMostTasks) {
     throw std::invalid_argument(
@@ -88,7 +93,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   }
   SharedRecord<Header> header(client, hidden_key(name, "ledger"));
   header.read();
-  header.update([&](Header& state) {
+  has_made_header = header.update([&](Header& state) {
     if (state.page_tasks != 0) return false;
     if (client.is_snapshot()) {
       throw std::invalid_argument(fmt::format("the snapshot has no ledger {:?}", name));
@@ -98,7 +103,14 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
     if (client.crew()->losses() != 0) {
-      state.page_tasks = size_of_pages_left(client, name, tasks).value_or(state.page_tasks);
+      const std::optional<Header> copy = find_copy(client, name);
+      if (copy && copy->page_tasks != 0) {
+        state = *copy;
+        return true;
+      }
+      const std::optional<uint64_t> size = size_of_pages_left(client, name, tasks);
+      if (copy || size) state.id = 0;
+      state.page_tasks = size.value_or(state.page_tasks);
     }
     state.seals =
         std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);
@@ -112,7 +124,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   return *header;
 }
 
-// A reset may have taken the header of a ledger that a job of another size made.
+// A reset may have taken the header of a ledger with no ID, that a job of another size made.
 std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const std::string& name,
                                                         uint64_t tasks) {
   std::map<uint64_t, TaskPage> left;
@@ -197,22 +209,23 @@ LedgerPages::Retirement LedgerPages::retirement() {
   client_.run_all(
       kSealsWithCopy, kSealsWithCopy,
       [&](size_t index) {
-        return Call{Op::kGet, seal_key(index)};
+        return Call{Op::kGet, seal_key(name_, shape_.id, index)};
       },
       [&](size_t, Outcome&& seal) {
-        if (seal.status != Status::kOk) return;
+        if (!is_own_copy(seal)) return;
         found.is_sealed = true;
-        std::optional<Header> copy = decode_value<Header>(seal.value);
-        if (!copy) copy = Header::from_first_format(seal.value);
-        found.has_lost_count |= !copy;
-        if (copy) take_counts(*copy);
+        const Header copy = copy_in(seal).value();
+        found.has_lost_count |= copy.page_tasks == 0;
+        take_counts(copy);
       });
   found.has_lost_count &= !found.finished;
   return found;
 }
 
 bool LedgerPages::is_sealed(uint64_t number) {
-  if (client_.get(seal_key(number % shape_.seals)).status == Status::kOk) return true;
+  number %= shape_.seals;
+  const Outcome seal = client_.get(seal_key(name_, shape_.id, number));
+  if (number < kSealsWithCopy ? is_own_copy(seal) : seal.status == Status::kOk) return true;
   const uint64_t known = losses();
   if (known == unsealed_after_) return false;
   if (retirement().is_sealed) return true;
@@ -229,8 +242,9 @@ SharedRecord<LedgerPages::Header> LedgerPages::header() const {
   return {client_, hidden_key(name_, "ledger")};
 }
 
-std::string LedgerPages::seal_key(uint64_t number) const {
-  return hidden_key(name_, fmt::format("retired/{}", number));
+// Those with a copy must be found by a process that does not know the ID.
+std::string LedgerPages::seal_key(const std::string& name, uint64_t id, uint64_t number) {
+  return key_with_id(name, number < kSealsWithCopy ? 0 : id, fmt::format("retired/{}", number));
 }
 
 void LedgerPages::check_task(int64_t task) const {
@@ -354,6 +368,7 @@ void LedgerPages::seal(bool& has_changed) {
   SharedRecord<Header> record = header();
   record.read();
   has_changed |= record.update([&](Header& state) {
+    if (!is_own(state)) read_own_header();
     if (state.finished_when_retired) return false;
     state = shape_;  // A reset may have taken it.
     state.is_over = true;
@@ -366,14 +381,27 @@ void LedgerPages::seal(bool& has_changed) {
 }
 
 void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed) {
+  std::vector<std::string> taken;
   client_.run_all(
       count, kSmallCallWindow,
       [&](size_t index) {
-        return Call{op, seal_key(index), index < kSealsWithCopy ? encode_value(copy) : Value{}};
+        return Call{op, seal_key(name_, shape_.id, index),
+                    index < kSealsWithCopy ? encode_value(copy) : Value{}};
       },
-      [&](size_t, Outcome&& outcome) {
+      [&](size_t index, Outcome&& outcome) {
         has_changed |= op == Op::kPutIf && outcome.status == Status::kOk;  // The seal is new.
+        if (outcome.status == Status::kConflict && index < kSealsWithCopy) {
+          taken.push_back(seal_key(name_, shape_.id, index));
+        }
       });
+  // A process that was retiring an erased ledger of this name may have left some.
+  for (const std::string& key : taken) {
+    for (Outcome seal = client_.get(key); !is_own_copy(seal); seal = client_.get(key)) {
+      read_own_header();
+      has_changed |=
+          client_.run({Op::kPutIf, key, encode_value(copy), seal.version}).status == Status::kOk;
+    }
+  }
 }
 
 // A page that nobody has confirmed is erased instead, as closing it would need room.
@@ -448,7 +476,7 @@ void LedgerPages::retire() {
 }
 
 void LedgerPages::erase_sealed(bool& has_changed) {
-  const std::vector<std::string> keys = client_.keys_with(prefix_);
+  std::vector<std::string> keys = client_.keys_with(prefix_);
   // An erasure ends no wait, so those who wait for a seat are told first.
   std::vector<std::string> seats;
   std::ranges::copy_if(keys, std::back_inserter(seats), [&](std::string_view key) {
@@ -460,6 +488,7 @@ void LedgerPages::erase_sealed(bool& has_changed) {
         return Call{Op::kPut, seats[index], encode_value(LedgerSeat{.is_over = true})};
       },
       [](size_t, Outcome&&) {});
+  for (uint64_t number = 0; number < copies(); ++number) keys.push_back(copy_key(name_, number));
   erase(keys, has_changed);
 }
 

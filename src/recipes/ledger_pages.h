@@ -13,6 +13,9 @@ namespace holdfast::core {
 //
 // The tree of finished pages, the seats and the news of the end only sum the pages up. A reset may
 // empty a page and leave those, so each value of Crew::losses has its own.
+//
+// Those keys and the pages have the ledger's ID in their names, so that what a handle writes after
+// an erase is nothing to the next ledger.
 class LedgerPages {
  public:
   using Page = SharedRecord<TaskPage>;
@@ -27,6 +30,9 @@ class LedgerPages {
   [[nodiscard]] std::string result_key(uint64_t task, uint64_t name) const;
   [[nodiscard]] std::string seat_key(uint64_t losses, uint64_t width, uint64_t number) const;
   [[nodiscard]] SharedRecord<Header> header() const;
+  [[nodiscard]] bool is_own(const Header& found) const {
+    return found.page_tasks != 0 && found.id == shape_.id;
+  }
   [[nodiscard]] SharedRecord<Header> end(uint64_t losses) const;  // Only `is_over` counts.
   [[nodiscard]] DoneTree done(uint64_t losses);
   [[nodiscard]] uint64_t losses() const;
@@ -36,9 +42,8 @@ class LedgerPages {
   void check_size(const TaskPage& page) const;
   // Throws if the ledger has been erased, whether or not another has taken its name.
   void check_not_erased();
-  // Throws if a page that was read earlier may be such another ledger's.
-  void check_own(uint64_t number, const TaskPage& page);
-  void note_own(uint64_t number, const TaskPage& page);
+  // The same, but it trusts the page for which it last passed, while that has slots.
+  void check_not_erased(uint64_t number, const TaskPage& page);
 
   // Notes that a claim's finish is repeated through another client than the one in which it failed,
   // as no page shows that after retiring. Returns false if the ledger is retired already.
@@ -57,6 +62,9 @@ class LedgerPages {
   RecordBatch results(int64_t first, int64_t end);
   uint64_t progress();
   void retire();
+  // For an erase_prefix that has taken ledgers. It spares the keys that their workers write
+  // meanwhile, and those would carry on in them.
+  static void erase_strays(Client& client, const std::string& prefix);
 
   // Writes `next` with the task as failed, unless the page has changed.
   void set_aside(uint64_t task, Page& page, TaskPage next, std::string_view reason);
@@ -85,13 +93,8 @@ class LedgerPages {
     HOLDFAST_FIELDS(pages)
   };
 
-  // A page that is known to be this ledger's. While its first slot keeps that line, the ledger has
-  // not been erased. This spares the header, which all processes would ask.
-  struct OwnPage {
-    uint64_t number = 0;
-    uint64_t line = 0;
-    bool operator==(const OwnPage&) const = default;
-  };
+  // So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
+  static constexpr uint64_t kSealsWithCopy = 8;
 
   struct NumberedSlot {
     int64_t task = 0;
@@ -104,16 +107,26 @@ class LedgerPages {
   std::vector<uint64_t> pages_that_may_have_failures();
   void read_pages(std::span<const uint64_t> numbers,
                   absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
-  OwnPage own_page();
+  // Until it is retired, some keys that never change keep copies of the header. They spare the
+  // header, which all processes would ask. An erase takes them all, and a reset hardly ever does.
+  static std::string copy_key(const std::string& name, uint64_t number);
+  [[nodiscard]] uint64_t copies() const;
+  bool is_without_copies();
+  void write_copies();
+  // Of a copy or a seal. Those of the first release give a header of zeros.
+  static std::optional<Header> copy_in(const Outcome& got);
+  static std::optional<Header> find_copy(Client& client, const std::string& name);
+  [[nodiscard]] bool is_own_copy(const Outcome& got) const;
   std::optional<Header> read_header_unless_erased();
   Header read_own_header();
   Retirement retirement();
   [[noreturn]] void throw_retired() const;
   bool is_sealed(uint64_t number);
-  static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks);
+  static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks,
+                               bool& has_made_header);
   static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name,
                                                     uint64_t tasks);
-  [[nodiscard]] std::string seal_key(uint64_t number) const;
+  static std::string seal_key(const std::string& name, uint64_t id, uint64_t number);
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
   uint64_t count_finished(uint64_t losses);
@@ -128,12 +141,12 @@ class LedgerPages {
 
   Client& client_;
   const std::string name_;
-  const std::string prefix_;                           // Of all that retiring erases.
   std::atomic<uint64_t> had_header_after_ = losses();  // These losses did not take it.
+  bool has_made_header_ = false;
   const Header shape_;
+  const std::string prefix_;                  // Of all that retiring erases, but for the copies.
   std::atomic<uint64_t> unsealed_after_ = 0;  // These losses took no seal, as there was none.
-  std::mutex own_page_mutex_;
-  OwnPage own_page_;
+  std::atomic<uint64_t> checked_page_ = UINT64_MAX;
 };
 
 }  // namespace holdfast::core

@@ -79,7 +79,6 @@ struct TaskPage {
   [[nodiscard]] bool is_confirmed() const { return confirmation != 0; }
   [[nodiscard]] uint64_t page_tasks() const { return is_confirmed() ? confirmation - 1 : 0; }
   [[nodiscard]] bool is_closed() const { return !is_confirmed() && !slots.empty(); }
-  [[nodiscard]] uint64_t first_line() const { return slots.empty() ? 0 : slots[0].line(); }
   [[nodiscard]] uint64_t finished() const;
   [[nodiscard]] uint64_t failed_places() const;  // As a mask.
   [[nodiscard]] uint64_t settled() const;        // Finished or failed.

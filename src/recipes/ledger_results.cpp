@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "recipes/ledger_pages.h"
+#include "recipes/patient_gets.h"
 
 namespace holdfast::core {
 namespace {
@@ -53,7 +54,7 @@ std::vector<LedgerPages::NumberedSlot> LedgerPages::settled_among(int64_t first,
   std::vector<NumberedSlot> settled;
   std::optional<uint64_t> unused;
   read_pages(numbers, [&](uint64_t number, const TaskPage& state) {
-    if (number == numbers.back()) check_own(number, state);
+    if (number == numbers.back()) check_not_erased(number, state);
     if (state.is_closed()) throw_retired();
     if (!state.is_confirmed()) unused = number;
     auto task = static_cast<int64_t>(number * page_tasks());
@@ -78,8 +79,8 @@ std::vector<Value> LedgerPages::results_of(std::span<const NumberedSlot> finishe
   }
   if (apart.empty()) return values;
   std::optional<int64_t> missing;
-  client_.run_all(
-      apart.size(), kSmallCallWindow,
+  get_patiently(
+      client_, apart.size(), kSmallCallWindow,
       [&](size_t index) {
         const NumberedSlot& each = finished[apart[index]];
         return Call{Op::kGet, result_key(each.task, each.slot.result_name())};

@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/log_keys.h"
+#include "recipes/patient_gets.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -153,8 +154,8 @@ RecordBatch RecordLog::read(int64_t from, int64_t most, Time deadline) {
   const Length length = await_record(from, deadline);
   std::vector<Outcome> got(
       std::clamp<int64_t>(length.records - from, 0, std::min(most, kMostRead)));
-  client_.run_all(
-      got.size(), kSmallCallWindow,
+  get_patiently(
+      client_, got.size(), kSmallCallWindow,
       [&](size_t index) {
         return Call{Op::kGet, record_key(length_key_, from + index)};
       },

@@ -164,6 +164,7 @@ Outcome FakeProcess::answer(const Call& call) {
   if (call.op == Op::kSettle) return settled_.at(call.argument);
   const Fault fault = before_call ? before_call(call) : Fault::kNone;
   if (fault == Fault::kNone) return job_.apply(call);
+  if (fault == Fault::kLost) return {.status = Status::kUnavailable, .is_lost = true};
   if (fault == Fault::kLateAnswer) return late_answer(1);
   if (fault == Fault::kUnavailable || !is_write(call.op)) return {Status::kUnavailable};
   const uint64_t ticket = ++job_.last_number;

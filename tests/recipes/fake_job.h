@@ -50,6 +50,7 @@ class FakeProcess final : public Client {
     kNone,
     kUnavailable,
     kLateAnswer,
+    kLost,
     kUnknownButDone,
     kUnknownAndNotDone
   };

@@ -5,6 +5,7 @@
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger.h"
 #include "tests/recipes/fake_job.h"
+#include "tests/recipes/older_ledger.h"
 
 namespace holdfast::core {
 namespace {
@@ -284,11 +285,13 @@ INSTANTIATE_TEST_SUITE_P(Releases, OlderLedgerRecords, testing::Bool());
 
 TEST_P(OlderLedgerRecords, CarryOn) {
   tasks_ = 500;
+  for (const char* name : {"l", "over", "retired"}) make_older_ledger(job_, name, tasks_);
   work_off(on(1, kLongLease, "over"));
   on(1, kLongLease, "retired").pages().retire();
   Ledger& half = on(1);
   for (int task = 0; task < 250; ++task) half.finish(half.claim().value(), "done");
   half.claim();
+  for (const std::string& key : job_.keys_with("header/")) job_.table.erase(key);
   for (auto& [key, stored] : job_.table) {
     if (key.find("done/") != std::string::npos || stored.value.size() == 0) continue;
     size_t added = key.find("seat/") != std::string::npos ? 2 : 1;

@@ -37,6 +37,46 @@ TEST_F(SharedClaim, OfAnErasedLedgerFinishesNothingThroughAnyHandle) {
   EXPECT_EQ(result(), "new");
 }
 
+TEST_F(SharedClaim, AnEraseBeforeAnyCallOfAWorkerLeavesTheNextLedgerUntouched) {
+  constexpr int64_t kTasks = 3;
+  const auto work = [](Ledger& ledger) {
+    int64_t finished = 0;
+    while (const auto claim = ledger.claim()) finished += ledger.finish(*claim, "r") ? 1 : 0;
+    ledger.pages().retire();
+    return finished;
+  };
+  for (int erased_at = 0;; ++erased_at) {
+    job_.table.clear();
+    one_.before_call = nullptr;
+    Ledger old = open(one_, kTasks);
+    std::optional<Ledger> next;
+    one_.before_call = [&, calls = 0](const Call&) mutable {
+      if (calls++ == erased_at) {
+        job_.table.clear();
+        next.emplace(other_, "l", kTasks, kLease);
+      }
+      return Fault::kNone;
+    };
+    status_of([&] { work(old); });
+    if (!next) break;
+    ASSERT_EQ(next->pages().progress(), 0) << erased_at;
+    ASSERT_EQ(work(*next), kTasks) << erased_at;
+    ASSERT_THROW(next->pages().result(0), LedgerRetired) << erased_at;
+  }
+}
+
+TEST_F(SharedClaim, AHandleTellsAResetOfTheHeaderFromAnErase) {
+  Ledger idle = open(one_, 2);
+  job_.reset([](const std::string& key) { return key.ends_with("ledger"); });
+  EXPECT_TRUE(idle.finish(idle.claim().value(), "old"));
+  EXPECT_EQ(open(other_, 2).pages().progress(), 1);
+  job_.table.clear();
+  EXPECT_THROW(idle.claim(), CallFailed);
+  Ledger next = open(other_, 2);
+  EXPECT_THROW(idle.claim(), CallFailed);
+  EXPECT_EQ(next.pages().progress(), 0);
+}
+
 TEST_F(SharedClaim, TheHandleOfAnErasedLedgerLeavesTheNextAlone) {
   constexpr int64_t kTasks = 96;
   for (int64_t finished = 0; finished < 6; ++finished) {

@@ -4,6 +4,7 @@
 
 #include "recipes/hidden_keys.h"
 #include "tests/recipes/fake_job.h"
+#include "tests/recipes/older_ledger.h"
 
 namespace holdfast::core {
 namespace {
@@ -193,6 +194,21 @@ TEST_F(TaskLedger, TasksThatAResetTookAreHandedOutAgain) {
   }
 }
 
+TEST_F(TaskLedger, AResultThatAResetHasYetToEraseIsComputedAgain) {
+  work_off(ledger_);
+  const std::string lost = job_.keys_with("result/101/").at(0);
+  const Version version = job_.table.at(lost).version;
+  job_.reset([](const std::string&) { return false; });
+  worker_.before_call = [&](const Call& call) {
+    const bool is_lost =
+        call.op == Op::kGet && call.key == lost && job_.table.at(lost).version == version;
+    return is_lost ? FakeProcess::Fault::kLost : FakeProcess::Fault::kNone;
+  };
+  EXPECT_EQ(ledger_.pages().progress(), kTasks - 1);
+  EXPECT_EQ(work_off(ledger_), 1);
+  EXPECT_EQ(ledger_.pages().result(101).value().bytes(), result_of(101));
+}
+
 TEST_F(TaskLedger, AProcessWithAnOldViewSeesWhatAResetTook) {
   work_off(ledger_);
   other_.old_crew = job_.crew;
@@ -243,10 +259,12 @@ TEST_F(TaskLedger, PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits) 
   const auto check = [](uint32_t ranks, int64_t finished, bool has_marks) {
     FakeJob job;
     FakeProcess worker(job, Member{{0}});
+    make_older_ledger(job, "l", kTasks);
     const auto tasks = finish_as_first_release(Ledger(worker, "l", kTasks, kLease), finished);
     job.restore(ranks);
     job.reset([&](const std::string& key) {
-      return key.ends_with("/ledger") || (!has_marks && key.find("done/") != std::string::npos);
+      return key.ends_with("/ledger") || key.find("header/") != std::string::npos ||
+             (!has_marks && key.find("done/") != std::string::npos);
     });
     Ledger reopened(worker, "l", kTasks, kLease);
     for (const int64_t task : tasks)
@@ -276,7 +294,8 @@ TEST_F(TaskLedger, AProcessThatFindsItRetiredErasesNoPageThatWasFinishedMeanwhil
   late.at([](const Call& call) { return call.key.find("retired/") != std::string::npos; },
           [&] {
             EXPECT_TRUE(ledger_.finish(ledger_.claim().value(), ""));
-            job_.apply({Op::kPut, hidden_key("l", "retired/0")});  // Retiring begins.
+            const Value seal = encode_value(ledger_.pages().header().read());
+            job_.apply({Op::kPut, hidden_key("l", "retired/0"), seal});  // Retiring begins.
             return Fault::kNone;
           });
   EXPECT_FALSE(of_late.claim());
@@ -301,11 +320,13 @@ TEST_F(TaskLedger, AnyOneKeyThatAResetSparesKeepsItRetired) {
 }
 
 TEST_F(TaskLedger, ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt) {
+  make_older_ledger(job_, "l", kTasks);
+  Ledger older(worker_, "l", kTasks, kLease);
   job_.apply({Op::kPut, hidden_key("l", "retired/0")});
   job_.reset([](const std::string& key) { return key.ends_with("/ledger"); });
-  EXPECT_FALSE(ledger_.claim());
-  ledger_.pages().retire();
-  EXPECT_THROW(ledger_.pages().progress(), CallFailed);
+  EXPECT_FALSE(older.claim());
+  older.pages().retire();
+  EXPECT_THROW(older.pages().progress(), CallFailed);
 }
 
 TEST_F(TaskLedger, LeasesEndThoughThereAreMoreClaimsThanAWatcherRemembers) {

@@ -104,7 +104,7 @@ class Python(Ranks):
         guest.ledger("squares", 100).retire()
         self.signal(signal.SIGCONT, 1, 2)
         late = "".join(self.ranks[rank].stdout.readline() for rank in (1, 2))
-        self.assertEqual((finished(late), late.count("is retired")), ([], 2))
+        self.assertEqual((finished(late), late.count("is retired")), ([], 2), late)
         eventually(lambda: guest.status()["data"]["keys"] == 9)
         (self.scratch / "end").touch()
         self.assert_once(self.output(), totals=4)

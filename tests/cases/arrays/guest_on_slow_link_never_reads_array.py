@@ -2,7 +2,6 @@
 
 With --control the same bytes are two arrays of 8 MB, which have no chunks.
 """
-# Expected to fail: bug 2332.
 # Needs: root.
 
 import time

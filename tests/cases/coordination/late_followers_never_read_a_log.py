@@ -2,7 +2,6 @@
 
 All links carry 1 Gbit/s. With --control they ask for 100 records at a time.
 """
-# Expected to fail: bug 2330.
 # Needs: root.
 
 import time

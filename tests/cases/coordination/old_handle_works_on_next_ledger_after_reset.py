@@ -6,8 +6,6 @@ Promise: ensemble.h: "Once a ledger is erased, its handles' claims and reads are
 With --control there is no reset.
 """
 
-# Expected to fail: bug 2196.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 

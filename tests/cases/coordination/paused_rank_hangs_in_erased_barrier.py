@@ -2,7 +2,6 @@
 
 It had arrived, and is in the others' list. With --control they erase another cycle.
 """
-# Expected to fail: bug 2338.
 
 from job import CONTROL, run, together
 from place import until

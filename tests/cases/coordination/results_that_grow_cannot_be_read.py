@@ -2,7 +2,6 @@
 
 It asks for 512 MiB at once, over links of 1 Gbit/s. With --control the large results come first.
 """
-# Expected to fail: bug 2331.
 # Needs: root.
 
 import time

@@ -4,8 +4,6 @@ Nothing was erased: their loop should end, and the progress can still be read. I
 handle that was also opened after the reset retires it.
 """
 
-# Expected to fail: bug 2445.
-
 import time
 
 from job import CONTROL, run

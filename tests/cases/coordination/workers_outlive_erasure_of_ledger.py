@@ -4,17 +4,20 @@ has their results, for tasks that none of its own workers has run.
 In the control the workers stand between two tasks while the ledger is erased.
 """
 
-# Expected to fail in some runs: bug 2444.
-
 import time
 
 from job import CONTROL, run
 
 TASKS, ROUNDS = 20000, 12
 WORK = """
+last_win = 0
 def work(most):
+    global last_win
     try:
-        for _, task in zip(range(most), ledger): task.finish(b"old"); time.sleep(0.001)
+        for _, task in zip(range(most), ledger):
+            began = time.monotonic()
+            if task.finish(b"old"): last_win = began
+            time.sleep(0.001)
     except holdfast.Lost:
         return "Lost"
     return "not told"
@@ -32,6 +35,7 @@ def scenario(job):
         for worker in workers if CONTROL else ():
             worker.answer()
         boss.must(f"_ = store.erase_prefix('{cycle}/').wait()")
+        erased_at = time.monotonic()
         for worker in workers if CONTROL else ():
             worker.start("work(500)")
         ends = [worker.answer() for worker in workers]
@@ -40,6 +44,8 @@ def scenario(job):
         print(f"the old workers: {ends}; the new ledger's progress and results: {old}")
         if old != (0, 0):
             return f"a new ledger, in which nothing was claimed, has {old[1]} results"
+        if any(worker("last_win") > erased_at for worker in workers):
+            return "a task was finished after its ledger had been erased"
     return None
 
 
