@@ -10,6 +10,6 @@ Rank: 1. Status: fixed. Tests: `cases.checkpoints.some_way_out_hides_a_failure`.
 
 **Fix.** An untold failure turns every multiple of 256 into 1, also for `quick_exit` and children of multiprocessing.
 
-**Test.** The table's way `hasty_256`.
+**Test.** The table's way `hasty_256` exits with 0 and no step at 1a94ae0c, and passes with the fix.
 
 **Cost.** None known.
