@@ -40,6 +40,12 @@ bool shows_exit(const Connection& ended, Time now) {
   return !ended.was_cut() && !may_have_moved;
 }
 
+// A get that waits for its range must not keep room once its guest has gone.
+bool ends_with_its_guest(const Call& call, uint64_t reserved) {
+  return call.op == Op::kWait ||
+         (call.op == Op::kGet && reserved > 0 && is_patient(call.retry_for));
+}
+
 }  // namespace
 
 // A guest whose host has lost power never closes, so one that is silent makes room. One that is at
@@ -140,6 +146,10 @@ void Gateway::on_call(const ClientPtr& guest, GuestCall&& request) {
   if (request.life && view_().has_yet_to_admit(request.life)) machine_.admit(*request.life);
   if (changes_data(request.call) && !accept_write(guest, request)) return;
   if (request.call.op == Op::kJoin) guest->joining_until = reactor_.now() + 2 * kPromisedBound;
+  take_in(guest, std::move(request));
+}
+
+void Gateway::take_in(const ClientPtr& guest, GuestCall&& request) {
   const Duration longest =
       std::clamp<Duration>(request.call.retry_for, kPromisedBound, std::chrono::years(10));
   const Time began = reactor_.now() - std::clamp<Duration>(request.waited, 0s, longest);
@@ -390,9 +400,7 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   const Op op = asked.request.call.op;
   const bool is_repeated =
       changes_data(asked.request.call) && is_patient(asked.request.call.retry_for);
-  // A get that waits for its range must not keep room once its guest has gone.
-  const bool waits = op == Op::kWait ||
-                     (op == Op::kGet && reserved > 0 && is_patient(asked.request.call.retry_for));
+  const bool waits = ends_with_its_guest(asked.request.call, reserved);
   large_bytes_ += reserved;
   const auto parts = asked.request.wants_parts ? std::make_shared<OfferedParts>() : nullptr;
   const auto done = [=, this, weak = std::weak_ptr(guest)](size_t, Outcome&& outcome) {

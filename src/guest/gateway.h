@@ -83,6 +83,7 @@ class Gateway {
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
   void on_call(const ClientPtr& guest, GuestCall&& request);
+  void take_in(const ClientPtr& guest, GuestCall&& request);
   void turn_down(const ClientPtr& guest, const GuestCall& request, Status status);
   bool accept_write(const ClientPtr& guest, const GuestCall& request);
   void review_writers();

@@ -101,8 +101,10 @@ class Guest final : public Machine {
   bool has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_bytes);
   bool may_begin_write();
   bool forward(CallId id, Pending& pending, uint64_t answer_bytes);
+  void add_terms(GuestCall& request, const Pending& pending) const;
   void send_echo(Window::Cost cost = {});
   void on_held(CallId id);
+  [[nodiscard]] bool must_wait_on(const Pending& pending, const Outcome& outcome) const;
   void on_answer(GuestOutcome&& answer);
   void give_up_overdue();
   Time give_up_early();

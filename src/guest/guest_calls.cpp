@@ -244,11 +244,7 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
     }
     request.call = std::move(*settlement);
   }
-  request.call.retry_for = call.retry_for;
-  if (call.author) request.sent_at = gateway_time();
-  // A replaced member may still learn what has become of its writes.
-  if (call.op <= Op::kScan && request.call.op != Op::kSettle) request.life = life_;
-  request.wants_parts = call.op == Op::kGet && !pending.has_had_parts;
+  add_terms(request, pending);
   pending.flight = {.is_out = true};
   if (request.call.value.is_block()) {
     request.value = link_->offer(std::exchange(request.call.value, {}));
@@ -284,6 +280,28 @@ void Guest::on_held(CallId id) {
   large_window_.abandon(flight.large);
 }
 
+void Guest::add_terms(GuestCall& request, const Pending& pending) const {
+  const Call& call = pending.call;
+  request.call.retry_for = call.retry_for;
+  if (call.author) request.sent_at = gateway_time();
+  // A replaced member may still learn what has become of its writes.
+  if (call.op <= Op::kScan && request.call.op != Op::kSettle) request.life = life_;
+  request.wants_parts = call.op == Op::kGet && !pending.has_had_parts;
+}
+
+bool Guest::must_wait_on(const Pending& pending, const Outcome& outcome) const {
+  // The gateway may have been given only the rest of a long wait, and have taken it for a short
+  // one.
+  const bool has_time = pending.call.timeout > kPromisedBound &&
+                        reactor_.now() < after(pending.began, pending.call.timeout);
+  // To fetch a value that was withheld, it had only a call's time.
+  const bool has_missed_value =
+      pending.answer_bytes > 0 && outcome.status == Status::kUnavailable && !outcome.is_lost;
+  return pending.call.op == Op::kWait &&
+         (outcome.status == Status::kTimeout ? pending.answer_bytes > 0 || has_time
+                                             : has_missed_value && has_time);
+}
+
 void Guest::on_answer(GuestOutcome&& answer) {
   const CallId id = answer.number;
   const bool is_pulled = answer.value || answer.digest_of_parts != 0;
@@ -306,16 +324,7 @@ void Guest::on_answer(GuestOutcome&& answer) {
   flight.is_out = is_pulled;
   // From a settle, "unavailable" would be taken to mean that the write never happened.
   const bool untold = op == Op::kSettle && status == Status::kUnavailable;
-  // The gateway may have been given only the rest of a long wait, and have taken it for a short
-  // one.
-  const bool has_time = pending.call.timeout > kPromisedBound &&
-                        reactor_.now() < after(pending.began, pending.call.timeout);
-  // To fetch a value that was withheld, it had only a call's time.
-  const bool has_missed_value =
-      pending.answer_bytes > 0 && status == Status::kUnavailable && !answer.outcome.is_lost;
-  const bool waits_on =
-      op == Op::kWait && (status == Status::kTimeout ? pending.answer_bytes > 0 || has_time
-                                                     : has_missed_value && has_time);
+  const bool waits_on = must_wait_on(pending, answer.outcome);
   if (tries_again(id, answer.outcome)) return;
   if (answer.value) {
     pending.answer = std::move(answer.outcome);

@@ -54,7 +54,7 @@ i64 starved() {
   thread_local const int file = open("/proc/thread-self/schedstat", O_RDONLY);
   char text[96] = {};
   if (pread(file, text, sizeof(text) - 1, 0) <= 0) _exit(2);
-  return atoll(strchr(text, ' ')) / 1000;
+  return strtoll(strchr(text, ' '), nullptr, 10) / 1000;
 }
 u64 draw() {
   thread_local std::mt19937_64 random(std::random_device{}());
@@ -254,6 +254,11 @@ void watch(Stream stream) {
 
 void reply(const std::string& text) { std::cout << 'V' << text << "\n." << std::flush; }
 
+std::jthread start(const std::string& verb, const Stream& s, int thread) {
+  if (verb == "walk") return std::jthread(walk, s, thread);
+  return std::jthread(verb == "ask" ? ask : verb == "offer" ? offer : watch, s);
+}
+
 int main(int, char** arguments) {
   alarm(kTicks * kTickUs / 1000000);
   shared = static_cast<Shared*>(mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED,
@@ -278,12 +283,7 @@ int main(int, char** arguments) {
     } else if (verb == "close") {
       reply(holdfast_status_name(holdfast_close(store, s.kind).status));
     } else {
-      for (int i = 0; i < s.threads; ++i) {
-        if (verb == "walk")
-          threads[kind].emplace_back(walk, s, i);
-        else
-          threads[kind].emplace_back(verb == "ask" ? ask : verb == "offer" ? offer : watch, s);
-      }
+      for (int i = 0; i < s.threads; ++i) threads[kind].push_back(start(verb, s, i));
     }
   }
   _exit(0);
