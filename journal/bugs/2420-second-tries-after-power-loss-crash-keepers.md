@@ -11,4 +11,4 @@ Rank: 1. Status: fixed. Tests: `cases.coordination.second_tries_after_power_loss
 **Fix.** Each enters the list, and waits while the crash of everyone on it could lose data. It does not wait for a margin, which may take 30 s. The case then passed in all of 6 runs.
 
 **Cost.** Such takeovers count the blocks and write one shared record. No more run at once in a crew than its blocks have fragments to spare.
-Simulated, with no blocks, one run: when 64 of 512 ranks lose power, the ledger ends 0.06 s late, against 0.03 s at 1a94ae0c.
+Simulated, with no blocks, one run: when 64 of 512 ranks lose power, the ledger ends 0.06 s late, against 0.03 s at 1a94ae0c. For 496 of 4,000 it is 0.41 s, against 0.05 s.
