@@ -337,10 +337,13 @@ bool Ledger::renew(TaskClaim claim) {
   const auto stands = [&](const TaskSlot& slot) {
     return slot.stage == TaskSlot::Stage::kClaimed && slot.claim == claim.id;
   };
-  return stands(change(claim.task, [&](TaskSlot& slot) {
+  const TaskSlot found = change(claim.task, [&](TaskSlot& slot) {
     ++slot.renewals;
     return stands(slot);
-  }));
+  });
+  // A task that has only been taken over may yet crash this rank.
+  if (found.is_finished()) SecondTries::leave(client_, claim.id);
+  return stands(found);
 }
 
 // The first result wins, so a takeover never holds a slow task back.

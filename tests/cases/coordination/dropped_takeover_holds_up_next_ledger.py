@@ -8,8 +8,6 @@ Promise: docs/ensembles.md (a task is taken over when its rank is down).
 Control: the second rank calls `finish` all the same.
 """
 
-# Expected to fail: bug 2427.
-
 import time
 
 from lab import CONTROL, run
