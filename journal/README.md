@@ -99,6 +99,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
 | [places-by-age](places-by-age.md) | Who gets a place for a block | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Calls a second before and after the fixes that follow 1a94ae0c | |
 | [paced-returns](paced-returns.md) | A chassis comes back through a full uplink | |
 
 ## Starting, restarting and ending

@@ -1,6 +1,6 @@
 # A block filled a slow path, which then seemed cut
 
-Rank: 3. Status: fixed. Tests: `sim.Seeds/NarrowPath.IsNotFilledByAWindowThatOtherPathsKeepLarge`, `cases.links.slow_path_stalls_small_calls_again_and_again`.
+Rank: 3. Status: open. Tests: `sim.Seeds/NarrowPath.IsNotFilledByAWindowThatOtherPathsKeepLarge`, `cases.links.slow_path_stalls_small_calls_again_and_again`.
 
 **Found by** the test of [bug 603](603-slow-path-stalls-ranges.md), which allows one stall of over 2 s. It saw two in 5 of 25 runs, the second of 4 to 9 s. The test is unchanged.
 
@@ -40,3 +40,5 @@ Another 15 runs of the test on the merged code had no stall of over 2 s either.
 We also took the second stall for a second full queue. In the one failing run that was sampled, that path's queue stayed short after the node's return. That stall was not traced.
 
 **What is left.** A path that slows down within about 0.1 s of carrying blocks still gets one full window. The limit is for a pair of ranks, so many pairs on one slow path add up.
+
+**Open,** for a path that slows while it carries blocks: see bug 2117 and its case.

@@ -1,6 +1,6 @@
 # The weakest machine's own blocks starved while all ranks read
 
-Rank: 3. Status: fixed in the simulator, and not yet tried on many machines. Test: `sim.WeakKeeper.ItsOwnPutsGetThroughWhileAllOthersRead`.
+Rank: 3. Status: open. Test: `sim.WeakKeeper.ItsOwnPutsGetThroughWhileAllOthersRead`.
 
 4,096 ranks on 128 machines audited 1 TB as fast as they could. One machine was 95% busy throughout, of which its host took 15 points. It sent 140 MB/s of fragments to readers, and took in 27.
 Three of its ranks repeated a put for 120 s without success. No answer was wrong.
@@ -31,3 +31,5 @@ Their p99 was 0.38 to 0.44 s, and 0.42 to 0.47.
 | Readers avoid the whole node, or for longer | Each of thousands of readers still has to find out for itself |
 | The keeper declines by the length of its own queue | It cannot see a queue in the network, or whether the other keepers are as slow |
 | A window for the keeper's pieces | It needs an answer to each piece, and messages are most of a fragment's cost |
+
+**Open,** as it still shows on real processes: see bug 2114 and its case.
