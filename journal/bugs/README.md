@@ -14,36 +14,37 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
+| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
 | [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
 | [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
+| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
+| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
-| [2022](2022-replaced-member-runs-on-after-cut.md) | 1 | A member whose node was cut off runs on beside its successor, and the job ends with its old state and code 0 |
+| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
 | [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
-| [2043](2043-zarr-writes-after-rank-is-replaced.md) | 1 | A process that was paused and replaced wakes, and overwrites its successor's Zarr chunk with OK |
-| [2051](2051-list-of-64-bit-ints-is-saved-rounded.md) | 1 | A list of 64-bit integers is saved with OK, and comes back as other numbers |
-| [2052](2052-dask-masked-array-loses-its-mask.md) | 1 | A masked Dask array is stored with OK, and its masked elements come back as data |
-| [2053](2053-wrapped-buffer-escapes-field-and-mask-checks.md) | 1 | An array inside a wrapper escapes the checks for masks, hidden fields and pointers |
-| [2054](2054-put-many-of-lazy-subclass-stores-last-value.md) | 1 | `put_many` of a dict or list subclass that makes its values on demand, in one buffer, stores the last value under every key, and gives a version for each |
-| [2055](2055-cpp-field-of-char-array-is-cut-short.md) | 1 | C++: Fields::add_bytes of a character array saves only the bytes before its first NUL, with OK |
-| [2056](2056-file-of-unknown-size-is-saved-empty.md) | 1 | A file whose size the system gives as 0, though it has contents, is saved as 0 bytes with OK |
-| [2057](2057-get-file-misses-file-without-name.md) | 1 | `get_file` says that it has replaced a file, and leaves it as it was, if the file has no name |
 | [2125](2125-damage-in-memory-goes-unseen.md) | 1 | A slice returns bytes that were damaged in memory, and a damaged fragment counts as safe |
-| [2196](2196-old-handle-works-on-next-ledger-after-reset.md) | 1 | After a reset, the handle of an erased ledger still works on the next one of its name |
+| [2231](2231-chunk-lost-to-reset-reads-as-fill-value.md) | 1 | A Zarr chunk that `recover --reset-lost` erased reads as the fill value |
 | [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
+| [2426](2426-slow-bad-task-takes-both-copies.md) | 1 | In a job of two nodes, one bad task that outlasts its lease kills both holders of a range |
+| [2450](2450-unseen-healthy-job-loses-its-series.md) | 1 | A second job takes the series of a healthy one whose directory it cannot see |
+| [2462](2462-required-array-hides-lost-chunks.md) | 1 | If a reset takes a Zarr array's metadata, `require_array` makes its lost chunks read as the fill value |
+| [2463](2463-dead-guests-block-lands-late.md) | 1 | A dead guest's block is committed long after its death, over what its restart has saved |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
+| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
+| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
+| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
 | [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
-| [2013](2013-two-busy-nodes-stop-repair-of-blocks.md) | 2 | While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them |
-| [2059](2059-get-file-kills-rank-under-file-size-limit.md) | 2 | `get_file` of a field that is larger than `ulimit -f` kills the rank, and leaves a hidden file behind |
-| [2060](2060-ctrl-c-does-not-end-zarr-write.md) | 2 | After Ctrl-C in a Zarr write during an outage, the process lives on for a minute or more |
-| [2061](2061-fortran-huge-timeout-traps-overflow.md) | 2 | Fortran: `timeout=huge(1d0)` kills the rank with SIGFPE under -fdefault-real-8 -ffpe-trap=overflow |
 | [2084](2084-cut-link-fills-keeper.md) | 2 | With one link cut, a keeper of fragments grows without bound while blocks are overwritten |
 | [2085](2085-cut-link-makes-coded-store-full.md) | 2 | With one link cut, an empty store refuses puts, for as long as the cut lasts |
 | [2086](2086-cut-link-after-lost-domain-keeps-blocks-unreadable.md) | 2 | After the loss of a domain, one cut link keeps blocks unreadable for as long as it lasts |
@@ -56,28 +57,20 @@ Numbers are not consecutive. All testers were models.
 | [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
 | [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
-| [2100](2100-dead-guests-call-keeps-gateways-room.md) | 2 | A killed guest's put keeps its gateway's room while its range is down, which shuts out the other guests |
-| [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
-| [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
-| [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
-| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
-| [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
-| [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
+| [2124](2124-old-kernels-hide-socket-owners.md) | 2 | On older kernels, another user can still stall a rank, or hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
-| [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
-| [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
 | [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
-| [2330](2330-late-followers-never-read-log.md) | 2 | Followers that are far behind in a log never get a record |
-| [2331](2331-results-that-grow-cannot-be-read.md) | 2 | A ledger's results cannot be read if the later ones are much larger |
-| [2332](2332-guest-never-reads-chunked-array.md) | 2 | A guest on a slow link never reads an array that has chunks |
-| [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
 | [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
 | [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
 | [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
 | [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
+| [2405](2405-other-users-lingering-socket-stops-rank.md) | 2 | Another user stops a rank by passing a lingering socket to its board's socket |
+| [2425](2425-keeper-of-thin-log-never-leaves.md) | 2 | After one crash in a job without room, a rank that has only a range's log can never leave |
+| [2460](2460-absent-shard-is-unwritable-after-reset.md) | 2 | After `recover --reset-lost`, an absent shard of an older Zarr array can never be written |
+| [2461](2461-queued-writes-are-refused-for-ever.md) | 2 | A live guest whose own puts fill a slow link gets hardly any of them stored |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -103,19 +96,9 @@ Numbers are not consecutive. All testers were models.
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
-| [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range |
-| [2062](2062-zarr-writes-after-handle-is-closed.md) | 3 | A Zarr store goes on writing, with OK, after the guest or confined handle that made it is closed |
-| [2063](2063-zarr-fails-on-rank-without-directory.md) | 3 | In a job that was opened from an MPI communicator, with no directory, a rank's Zarr store fails at its first call |
-| [2064](2064-zarr-misses-job-behind-link-and-dots.md) | 3 | A Zarr store looks for its job in another directory than its handle did, if the path has `link/..` |
-| [2065](2065-zarr-first-call-gives-up-after-5-s.md) | 3 | A Zarr store's first call in a process gives up after 5 s of an outage, though it has 60 s |
-| [2066](2066-making-zarr-store-gives-up-after-2-s.md) | 3 | On a guest with no `retry_for`, `store.zarr(path)` ends Unavailable after 2 s of an outage, where the Zarr store's calls have 60 s |
-| [2067](2067-zarr-counts-neighbours-chunks.md) | 3 | Zarr's array "u" also counts the chunks of "u10" |
-| [2068](2068-zarr-3-1-2-cannot-make-store.md) | 3 | With Zarr 3.1.2, `store.zarr` raises TypeError, so no Zarr store can be made at all |
-| [2074](2074-dtype-of-other-byte-order-is-ignored.md) | 3 | `get_array(key, dtype=">f8")` gives little-endian elements with OK: neither that type, nor a refusal |
-| [2075](2075-slice-of-field-moves-whole-field.md) | 3 | Reading one column of a checkpoint's field, 16 KB of 32 MB, moves the whole field over the network |
+| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [2076](2076-busy-gateway-voids-guests-ticket.md) | 3 | At a gateway with 930 guests, a ticket is void after 100 more writing guests, not about 1,000 |
-| [2077](2077-put-command-gives-up-before-30-s.md) | 3 | `holdfast put` exits with 4, "the write may have happened", after 26 s instead of 30 |
-| [2078](2078-two-keys-are-shown-alike.md) | 3 | `scan` prints one text for two different keys, and `status --prometheus` gives them one series twice |
 | [2092](2092-link-that-drops-fragments-fails-calls.md) | 3 | One link that drops large packets makes calls on coded blocks fail for as long as it lasts, on all ranks |
 | [2093](2093-cut-link-fails-suspended-ranks-blocks.md) | 3 | A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end |
 | [2094](2094-cut-links-rewrite-blocks-for-ever.md) | 3 | With a primary cut off from two keepers, an idle job rewrites that primary's blocks every 10 s, for ever |
@@ -128,16 +111,17 @@ Numbers are not consecutive. All testers were models.
 | [2107](2107-copy-of-part-is-never-given-back.md) | 3 | After `put_fields` has returned, the process keeps the part's size in memory for good, also after close |
 | [2108](2108-forked-guest-never-frees-memory.md) | 3 | A guest that is opened in a rank's forked child never gives back the memory of its values |
 | [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
-| [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
-| [2124](2124-old-kernels-hide-socket-owners.md) | 3 | Before Linux 5.3, another user can still hide a launch's local sockets |
 | [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
+| [2211](2211-some-turns-still-grow-with-the-data.md) | 3 | Some turns of a rank's loop still grow with the data |
 | [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
 | [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
 | [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
-| [2337](2337-exit-in-function-never-fails-a-task.md) | 3 | A task that ends Python guests by sys.exit(1) is never set aside |
 | [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
+| [2427](2427-dropped-takeover-holds-up-next-ledger.md) | 3 | A takeover that was dropped, as `renew` said that the task was finished, holds up later ones |
+| [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
+| [2453](2453-repeat-of-done-finish-ends-full.md) | 3 | In a full store, the repeat of a finish that has happened ends Full |
 
 ## Fixed
 
@@ -284,7 +268,6 @@ Numbers are not consecutive. All testers were models.
 | [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
 | [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
 | [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
-| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
 | [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
 | [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
 | [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
@@ -362,7 +345,6 @@ Numbers are not consecutive. All testers were models.
 | [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
 | [269](269-drained-close-succeeds-unsaved.md) | 3 | `close` succeeded on a rank that was drained in it, with no last snapshot |
 | [270](270-foreign-abstract-socket-is-trusted.md) | 2 | `launch` trusted abstract sockets of any user |
-| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
 | [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
 | [291](291-empty-word-names-rank-0.md) | 2 | `recover --dead-ranks ""` declared rank 0 dead |
 | [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
@@ -435,7 +417,6 @@ Numbers are not consecutive. All testers were models.
 | [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
 | [471](471-drained-rank-respawns-on-its-node.md) | 1 | With `--respawn`, a drained rank was restarted on the drained node after it had moved |
 | [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
-| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
 | [474](474-cut-off-node-ends-suspended-job.md) | 1 | A node that was cut off ended the whole job, unsaved, when Slurm suspended the others |
 | [475](475-stage-ahead-takes-snapshots.md) | 1 | A stage lost the snapshots of a run to one that had run ahead of it |
 | [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
@@ -467,7 +448,6 @@ Numbers are not consecutive. All testers were models.
 | [621](621-submitted-job-inherits-requeues-snapshot.md) | 1 | A job that a requeued job's rank submitted started from the snapshot of before the requeue |
 | [622](622-repeated-open-after-failed-restore-is-empty.md) | 1 | After a requeue, an `open` that was repeated because its restore had failed got an empty store |
 | [623](623-early-leaver-blocks-resume.md) | 2 | A job did not resume from its snapshot if one of its ranks had ended before the others died |
-| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [625](625-next-job-overtakes-last-save.md) | 1 | A job that started while its predecessor wrote its last snapshot started without that, and buried it |
 | [626](626-private-store-loads-series-spelt-otherwise.md) | 1 | A private store started from the job's series if its path was spelt in two ways |
 | [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
@@ -534,7 +514,6 @@ Numbers are not consecutive. All testers were models.
 | [747](747-failed-start-uses-up-all-respawns.md) | 3 | After one start that timed out, the restarts of `--respawn` failed at once with its error, and used up their tries |
 | [748](748-here-document-is-dropped.md) | 3 | `launch` gave its ranks an empty input in place of a here-document, and said nothing |
 | [749](749-launches-side-by-side-share-a-store.md) | 3 | Two launches that a script started side by side made one store out of ranks of both programs |
-| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
 | [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
 | [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
 | [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
@@ -542,8 +521,6 @@ Numbers are not consecutive. All testers were models.
 | [764](764-killed-first-task-hides-failures.md) | 1 | `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did |
 | [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
 | [766](766-cut-off-spare-is-never-replaced.md) | 3 | Ranks that had moved to a spare with no network never moved on |
-| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
-| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
 | [769](769-early-leaver-on-lost-node-blocks-resume.md) | 2 | A job did not resume from its snapshot if a rank had ended early and its node was then lost |
 | [770](770-comment-after-word-splits-rack.md) | 1 | `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan` |
 | [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
@@ -597,7 +574,6 @@ Numbers are not consecutive. All testers were models.
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
-| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
@@ -606,7 +582,6 @@ Numbers are not consecutive. All testers were models.
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
-| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
 | [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
 | [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked |
@@ -674,7 +649,6 @@ Numbers are not consecutive. All testers were models.
 | [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
 | [1411](1411-launch-loads-srun-step.md) | 1 | A requeued launch started from the snapshot of an `srun` step |
 | [1412](1412-restart-loads-earlier-stage.md) | 1 | Restarted ranks with no job on record resumed from an earlier stage's snapshot |
-| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
 | [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
@@ -712,11 +686,10 @@ Numbers are not consecutive. All testers were models.
 | [1825](1825-detour-is-cut-too.md) | 3 | A rank that was cut off from many nodes kept taking a detour that was cut too |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
 | [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
+| [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range |
 | [1900](1900-starved-machine-stays.md) | 2 | 1900: A machine that other programs starved stayed in |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
-| [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
 | [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
 | [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
@@ -732,6 +705,7 @@ Numbers are not consecutive. All testers were models.
 | [2010](2010-reset-of-blocks-leaves-broken-steps-and-tasks.md) | 1 | After `recover --reset-lost` erases lost blocks, resume names a broken step for ever, and ledgers redo nothing |
 | [2011](2011-reset-drops-paused-copies.md) | 1 | After `recover --reset-lost`, one crash loses keys that were acknowledged on three nodes |
 | [2012](2012-reset-erases-rewritten-block.md) | 1 | `recover --reset-lost` erases a block that has survived, and that a get has just returned |
+| [2013](2013-two-busy-nodes-stop-repair-of-blocks.md) | 2 | While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them |
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2015](2015-rolling-deaths-leave-blocks-lost.md) | 2 | If all ranks of a coded job die in turn, and are restarted, the job is LOST and never resumes |
 | [2016](2016-ensemble-with-lost-blocks-is-never-requeued.md) | 2 | An ensemble with `--requeue` that has lost nodes and blocks is never requeued, and idles on its nodes |
@@ -740,6 +714,7 @@ Numbers are not consecutive. All testers were models.
 | [2019](2019-stop-from-login-node-hides-failed-last-save.md) | 1 | From a login node, `holdfast serve --stop` exits with 0, in silence, though the last snapshot failed |
 | [2020](2020-second-stop-hides-failed-last-save.md) | 1 | `holdfast serve --stop` exits with 0, in silence, for a job that has closed without its last snapshot |
 | [2021](2021-run-succeeds-though-store-was-killed.md) | 1 | `holdfast run` exits with 0 though every rank of the store was killed, and its data is lost |
+| [2022](2022-replaced-member-runs-on-after-cut.md) | 1 | A member whose node was cut off runs on beside its successor, and the job ends with its old state and code 0 |
 | [2023](2023-break-from-generator-drops-background-put.md) | 1 | A `break` out of a generator that holds the store drops the last background put, and the exit code is 0 |
 | [2024](2024-handled-error-drops-background-put-at-exit.md) | 1 | A Python program that ends well drops its last background put, if an exception was handled earlier |
 | [2025](2025-drained-rank-exits-0-after-failed-put.md) | 1 | In a job that saves snapshots, a drained rank whose last background put has failed ends with 0, and prints nothing |
@@ -759,6 +734,7 @@ Numbers are not consecutive. All testers were models.
 | [2040](2040-snapshot-reader-falls-back-in-silence.md) | 3 | `get`, `scan` and `du --snapshot SERIES` answer from an older snapshot, and do not say so |
 | [2041](2041-sigterm-during-stop-fails-saved-servers.md) | 3 | A SIGTERM while servers write their last snapshot makes all of them fail, though the snapshot is saved |
 | [2042](2042-status-watch-ends-at-a-pause.md) | 3 | `holdfast status --watch` and `holdfast top` exit with 1 when the job is silent for 2 s |
+| [2043](2043-zarr-writes-after-rank-is-replaced.md) | 1 | A process that was paused and replaced wakes, and overwrites its successor's Zarr chunk with OK |
 | [2044](2044-lower-steps-are-dropped-with-ok.md) | 1 | Puts of steps below the kept ones are OK, and are erased before they return |
 | [2045](2045-later-save-is-taken-for-a-repeat.md) | 1 | A step is saved a second time, and all its puts are OK, but readers still get the first save |
 | [2046](2046-old-claim-finishes-task-of-new-ledger.md) | 1 | A claim on an erased ledger finishes the task of a new ledger of that name, with the old result |
@@ -766,18 +742,47 @@ Numbers are not consecutive. All testers were models.
 | [2048](2048-renew-through-second-handle-denies-claim.md) | 1 | `renew` of a claim that stands, through another handle of the same ledger and store, is OK with 0, which means "taken over or finished" |
 | [2049](2049-cpp-stream-repeats-record-after-break.md) | 1 | C++: after a `break`, the next loop over a log's or a ledger's `RecordStream` gives the last record again |
 | [2050](2050-range-from-end-of-array-gives-its-head.md) | 1 | `get_range` from the end of a small array gives bytes of the library's own head |
+| [2051](2051-list-of-64-bit-ints-is-saved-rounded.md) | 1 | A list of 64-bit integers is saved with OK, and comes back as other numbers |
+| [2052](2052-dask-masked-array-loses-its-mask.md) | 1 | A masked Dask array is stored with OK, and its masked elements come back as data |
+| [2053](2053-wrapped-buffer-escapes-field-and-mask-checks.md) | 1 | An array inside a wrapper escapes the checks for masks, hidden fields and pointers |
+| [2054](2054-put-many-of-lazy-subclass-stores-last-value.md) | 1 | `put_many` of a dict or list subclass that makes its values on demand, in one buffer, stores the last value under every key, and gives a version for each |
+| [2055](2055-cpp-field-of-char-array-is-cut-short.md) | 1 | C++: Fields::add_bytes of a character array saves only the bytes before its first NUL, with OK |
+| [2056](2056-file-of-unknown-size-is-saved-empty.md) | 1 | A file whose size the system gives as 0, though it has contents, is saved as 0 bytes with OK |
+| [2057](2057-get-file-misses-file-without-name.md) | 1 | `get_file` says that it has replaced a file, and leaves it as it was, if the file has no name |
 | [2058](2058-put-stores-other-value-of-same-hash.md) | 1 | A put ends OK but stores an earlier put's bytes, if the two have the same size and XXH3-64 |
+| [2059](2059-get-file-kills-rank-under-file-size-limit.md) | 2 | `get_file` of a field that is larger than `ulimit -f` kills the rank, and leaves a hidden file behind |
+| [2060](2060-ctrl-c-does-not-end-zarr-write.md) | 2 | After Ctrl-C in a Zarr write during an outage, the process lives on for a minute or more |
+| [2061](2061-fortran-huge-timeout-traps-overflow.md) | 2 | Fortran: `timeout=huge(1d0)` kills the rank with SIGFPE under -fdefault-real-8 -ffpe-trap=overflow |
+| [2062](2062-zarr-writes-after-handle-is-closed.md) | 3 | A Zarr store goes on writing, with OK, after the guest or confined handle that made it is closed |
+| [2063](2063-zarr-fails-on-rank-without-directory.md) | 3 | In a job that was opened from an MPI communicator, with no directory, a rank's Zarr store fails at its first call |
+| [2064](2064-zarr-misses-job-behind-link-and-dots.md) | 3 | A Zarr store looks for its job in another directory than its handle did, if the path has `link/..` |
+| [2065](2065-zarr-first-call-gives-up-after-5-s.md) | 3 | A Zarr store's first call in a process gives up after 5 s of an outage, though it has 60 s |
+| [2066](2066-making-zarr-store-gives-up-after-2-s.md) | 3 | On a guest with no `retry_for`, `store.zarr(path)` ends Unavailable after 2 s of an outage, where the Zarr store's calls have 60 s |
+| [2067](2067-zarr-counts-neighbours-chunks.md) | 3 | Zarr's array "u" also counts the chunks of "u10" |
+| [2068](2068-zarr-3-1-2-cannot-make-store.md) | 3 | With Zarr 3.1.2, `store.zarr` raises TypeError, so no Zarr store can be made at all |
 | [2069](2069-drained-owners-fail-a-task.md) | 3 | A sound task is set aside as failed after two of its owners were drained, and restarted on spares |
 | [2070](2070-short-cut-of-guests-fails-a-task.md) | 3 | With max_crashes=1, a sound task is set aside as failed after its owner, a guest, was cut off for 1 to 4 s while it waited for the task's input |
 | [2071](2071-interrupted-write-has-happened.md) | 3 | In C, `put_array`, `erase_array` and a log's `append` end INTERRUPTED, though their write takes effect |
 | [2072](2072-interrupted-put-array-keeps-its-chunks.md) | 3 | A large `put_array` that a signal interrupts leaves its chunks in the store for a minute |
 | [2073](2073-erase-of-librarys-key-is-not-refused.md) | 3 | `erase` accepts the library's own keys, and so damages a log, checkpoint or ledger |
+| [2074](2074-dtype-of-other-byte-order-is-ignored.md) | 3 | `get_array(key, dtype=">f8")` gives little-endian elements with OK: neither that type, nor a refusal |
+| [2075](2075-slice-of-field-moves-whole-field.md) | 3 | Reading one column of a checkpoint's field, 16 KB of 32 MB, moves the whole field over the network |
+| [2077](2077-put-command-gives-up-before-30-s.md) | 3 | `holdfast put` exits with 4, "the write may have happened", after 26 s instead of 30 |
+| [2078](2078-two-keys-are-shown-alike.md) | 3 | `scan` prints one text for two different keys, and `status --prometheus` gives them one series twice |
 | [2079](2079-dead-ranks-port-opens-job-to-other-user.md) | 2 | Another local user who listens on a dead rank's old port is admitted to the job as a guest |
 | [2080](2080-libraries-come-from-working-directory.md) | 2 | The built command, library and Python module load libraries from the working directory |
 | [2081](2081-board-is-handed-to-unmapped-user.md) | 2 | A rank that runs as `nobody` in a user namespace hands its board to any other local user |
 | [2082](2082-other-user-stalls-rank-at-board-socket.md) | 2 | Another local user stalls a rank by connecting to its board's socket again and again |
 | [2083](2083-other-user-hides-running-launch.md) | 3 | Another user's connections make a running `launch` pass for gone, so that a second runs beside it |
 | [2087](2087-cut-link-keeps-returned-holder-out.md) | 2 | One cut link keeps a range's only whole copy out of use, though all other nodes reach its holder |
+| [2100](2100-dead-guests-call-keeps-gateways-room.md) | 2 | A killed guest's put keeps its gateway's room while its range is down, which shuts out the other guests |
+| [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
+| [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
+| [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
+| [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
+| [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
+| [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
 | [2120](2120-stranger-relays-rendezvous.md) | 2 | A stranger who had the rendezvous port before rank 0 was admitted to the start |
 | [2121](2121-restart-declares-neighbour-gone.md) | 1 | A restart with a cut-off machine's address declared that machine's other ranks gone |
 | [2122](2122-programs-yaml-cpp-reads-topology.md) | 3 | A program's own yaml-cpp would read topology files for the library |
@@ -786,15 +791,64 @@ Numbers are not consecutive. All testers were models.
 | [2170](2170-late-thread-of-child-drops-background-put.md) | 1 | A thread that outlasts a child's `run` drops its background put, and the child exits with 0 |
 | [2171](2171-last-threads-end-leaves-process-hanging.md) | 2 | A program whose main thread ends by `pthread_exit` never exits while a store is open |
 | [2172](2172-close-in-pythons-exit-handler-exits-0.md) | 1 | A `close` that fails in one of Python's exit handlers leaves the exit code at 0 |
+| [2173](2173-exit-256-hides-dropped-put.md) | 1 | `exit(256)` drops a background put, and the exit code is 0 |
+| [2174](2174-store-of-childs-finalizer-hides-failed-put.md) | 1 | A store that a child's finalizer opens exits with 0 after a failed put |
 | [2190](2190-failed-put-stands-for-one-of-same-hash.md) | 1 | After a failed put, one of other bytes with the same hash stores the first one's |
 | [2191](2191-chunk-stands-for-one-of-same-hash.md) | 1 | A large `put_array` keeps a failed put's chunks that differ, and have the same hash |
 | [2192](2192-write-of-same-hash-is-taken-for-repeat.md) | 1 | After a failed append or checkpoint put, one of other bytes with the same hash is dropped |
 | [2193](2193-failed-append-hides-one-to-next-log.md) | 1 | A failed append hides the same record's append to the next log of that name |
 | [2194](2194-loser-overwrites-large-result.md) | 1 | Of two stores that finish one claim, the loser's large result may stay |
 | [2195](2195-old-handle-works-on-next-ledger.md) | 1 | The handle of an erased ledger claims, marks, reads and retires the next one of its name |
+| [2196](2196-old-handle-works-on-next-ledger-after-reset.md) | 1 | After a reset, the handle of an erased ledger still works on the next one of its name |
+| [2210](2210-two-slow-keepers-make-every-put-late.md) | 3 | Two keepers on slow links make every large put of their crew late |
+| [2230](2230-numpy-true-as-index-reads-row-1.md) | 1 | An index of `numpy.True_` reads row 1 |
+| [2232](2232-lazy-rows-store-the-last-row.md) | 1 | A sequence that gives its rows in one buffer is stored with the last row in every place |
+| [2233](2233-get-file-misses-open-file-with-name.md) | 1 | `get_file` to /dev/fd/N leaves that path as it was, also if the file has a name |
+| [2234](2234-copy-of-zarr-store-outlives-its-handle.md) | 3 | A copy of a Zarr store writes after its handle has closed, in the same process |
+| [2235](2235-complex-int128-passes-for-long-double.md) | 1 | C++: an array of `complex<__int128>` passes for `complex<long double>` |
+| [2270](2270-broken-step-evicts-intact-one-before-reset.md) | 1 | Between a loss and its reset, a step that has lost a part pushes out an intact one |
+| [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
+| [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
+| [2330](2330-late-followers-never-read-log.md) | 2 | Followers that are far behind in a log never get a record |
+| [2331](2331-results-that-grow-cannot-be-read.md) | 2 | A ledger's results cannot be read if the later ones are much larger |
+| [2332](2332-guest-never-reads-chunked-array.md) | 2 | A guest on a slow link never reads an array that has chunks |
 | [2334](2334-snapshot-reader-follows-moved-link.md) | 3 | A snapshot's reader fails once the link that it was opened by is moved |
 | [2335](2335-guests-repeated-append-is-doubled.md) | 1 | A guest's repeated append can put its record in the log twice |
 | [2336](2336-tail-follower-carries-on-in-new-log.md) | 1 | A follower that began at a log's end carries on in the next log of that name |
+| [2337](2337-exit-in-function-never-fails-a-task.md) | 3 | A task that ends Python guests by sys.exit(1) is never set aside |
+| [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
 | [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
 | [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
 | [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |
+| [2400](2400-python-atexit-close-hides-failed-last-save.md) | 1 | A close in Python's atexit turns a failed save into exit code 0 |
+| [2401](2401-signalled-child-drops-background-put.md) | 1 | A child whose end is interrupted by sys.exit(0) drops its background put in silence |
+| [2402](2402-rendezvous-refuses-masqueraded-ranks.md) | 2 | A rendezvous refuses ranks whose connections are masqueraded |
+| [2403](2403-status-watch-outlives-killed-job.md) | 2 | On another host, `status --watch` never ends if the job is killed |
+| [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 1 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
+| [2406](2406-watch-takes-superseded-snapshot-for-the-last.md) | 1 | The snapshot of an abandoned close passes for the job's last one |
+| [2407](2407-exit-handler-hides-failed-put.md) | 1 | Some exit handlers swallow a background put's failure, and the exit code stays 0 |
+| [2408](2408-failed-loop-over-generator-never-exits.md) | 2 | A rank that fails in a loop over a generator hangs in a full store, with no traceback |
+| [2409](2409-quick-exit-loses-its-status.md) | 3 | A failed background put turns any status of quick_exit into 1 |
+| [2410](2410-close-after-timeout-says-drained.md) | 3 | The close after a timed-out one says that the rank was drained or replaced |
+| [2411](2411-signalled-child-takes-its-copies-along.md) | 1 | A child rank whose end is interrupted by sys.exit(0) takes its copies along |
+| [2412](2412-failing-guests-task-runs-too-often.md) | 3 | A task that fails its guests runs once more than `max_crashes` allows |
+| [2413](2413-hidden-boot-id-hides-end-of-killed-job.md) | 3 | Where the boot ID is hidden, no exit of a rank is ever proved |
+| [2414](2414-run-misjudges-store-in-other-directory.md) | 1 | `run` misjudges a store whose program chose its own directory |
+| [2415](2415-status-watch-fails-for-job-that-closed-well.md) | 3 | `status --watch` sometimes fails for a job that has closed and saved |
+| [2420](2420-second-tries-after-power-loss-crash-keepers.md) | 1 | After a domain has lost power, second tries crash ranks whose fragments are needed |
+| [2421](2421-pauses-of-log-keepers-spoil-reserves.md) | 1 | One crash loses a range, after short pauses of the ranks that keep only its log |
+| [2422](2422-task-of-two-hung-owners-is-never-taken.md) | 2 | A task whose first two owners hang is never taken over |
+| [2423](2423-slow-bad-task-stops-five-nodes.md) | 2 | One bad task that outlasts its lease kills three of five nodes, and stops the store |
+| [2424](2424-pause-of-keepers-fails-innocent-task.md) | 3 | A pause of some keepers fails a healthy task, whose one owner has been killed |
+| [2440](2440-paused-job-saves-over-rolled-back-series.md) | 1 | A paused job saves over its successor, if the series was rolled back |
+| [2441](2441-snapshot-command-puts-old-branch-on-top.md) | 1 | `holdfast snapshot` saves a job from an old snapshot on top of a newer run's |
+| [2442](2442-private-store-loads-jobs-named-snapshot.md) | 1 | A private store starts with the job's data, if the job resumes from a snapshot saved by hand |
+| [2443](2443-copied-series-hides-newer-named-snapshot.md) | 1 | In a copied series, a job passes over a newer snapshot of another name without a word |
+| [2444](2444-workers-outlive-erasure-of-ledger.md) | 1 | Busy workers outlive their ledger's erasure, and the next ledger of its name has their results |
+| [2445](2445-retiring-after-reset-looks-like-erasure.md) | 2 | After a reset, a ledger that is retired is Lost to workers that opened it since |
+| [2446](2446-column-of-node-numbers-beats-names.md) | 3 | A column of node numbers is taken for the hosts |
+| [2447](2447-failed-start-fences-paused-job.md) | 1 | A job whose `open` fails takes a paused job's series for good |
+| [2448](2448-respawn-passes-over-named-snapshot.md) | 3 | After all ranks have died, a job passes over its newest snapshot if the program named it |
+| [2449](2449-next-job-spoils-last-save.md) | 1 | A job that starts just before another's last snapshot is done makes that fail, and starts empty |
+| [2452](2452-requeue-passes-over-named-snapshot.md) | 1 | A requeued job starts empty beside a snapshot that its program has named |
+| [2454](2454-short-timeout-never-outlasts-removed-record.md) | 3 | Once an ended job's record is removed, a start with a short timeout fails and gives no reason |
