@@ -119,7 +119,6 @@ Numbers are not consecutive. All testers were models.
 | [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
 | [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
 | [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
-| [2427](2427-dropped-takeover-holds-up-next-ledger.md) | 3 | A takeover that was dropped, as `renew` said that the task was finished, holds up later ones |
 | [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
 | [2453](2453-repeat-of-done-finish-ends-full.md) | 3 | In a full store, the repeat of a finish that has happened ends Full |
 
@@ -840,6 +839,7 @@ Numbers are not consecutive. All testers were models.
 | [2422](2422-task-of-two-hung-owners-is-never-taken.md) | 2 | A task whose first two owners hang is never taken over |
 | [2423](2423-slow-bad-task-stops-five-nodes.md) | 2 | One bad task that outlasts its lease kills three of five nodes, and stops the store |
 | [2424](2424-pause-of-keepers-fails-innocent-task.md) | 3 | A pause of some keepers fails a healthy task, whose one owner has been killed |
+| [2427](2427-dropped-takeover-holds-up-next-ledger.md) | 3 | A takeover that was dropped, as `renew` said that the task was finished, holds up later ones |
 | [2440](2440-paused-job-saves-over-rolled-back-series.md) | 1 | A paused job saves over its successor, if the series was rolled back |
 | [2441](2441-snapshot-command-puts-old-branch-on-top.md) | 1 | `holdfast snapshot` saves a job from an old snapshot on top of a newer run's |
 | [2442](2442-private-store-loads-jobs-named-snapshot.md) | 1 | A private store starts with the job's data, if the job resumes from a snapshot saved by hand |
