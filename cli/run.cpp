@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/shape_options.h"
 #include "config/launch_variables.h"
+#include "directory/restart_notes.h"
 #include "runtime/presence.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
@@ -41,6 +42,13 @@ std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directo
   return records;
 }
 
+// For a run that has left no record: whether a store's may have been removed.
+bool may_have_had_store(const std::filesystem::path& directory, uint32_t size) {
+  return !is_directory(directory) ||
+         !core::LauncherMarks(directory).directories_elsewhere(size).empty() ||
+         (core::has_any_notes(directory) && !core::Directory(directory).read_job());
+}
+
 // Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
 // fail it, if the store went on to close. A rank that crashed or reported an error does.
 class ExitCode {
@@ -58,7 +66,8 @@ class ExitCode {
     if (first_failure_ != 0) return first_failure_;
     if (!any_finished_) return first_kill_;
     const std::vector<core::JobRecord> records = records_of_job(directory, earlier_launch, size);
-    if (first_kill_ != 0 && (records.empty() || !records.front().finished)) {
+    if (first_kill_ != 0 &&
+        (records.empty() ? may_have_had_store(directory, size) : !records.front().finished)) {
       tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
       return first_kill_;
     }

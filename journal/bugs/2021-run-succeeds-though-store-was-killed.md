@@ -13,4 +13,4 @@ Promise: docs/command.md, "Killed ranks count only if none finished": a drained 
 
 **Test.** The case exits with 1 at 1a94ae0c. With the fix it exits with 0, with and without `--control`.
 
-**Cost.** `run` of a program that opens no store fails if any rank was killed.
+**Cost.** `run` fails if a rank was killed and the program has removed the record. A first form also failed programs that open no store, which `harness.Run.OutlivesAKilledRankButReportsAFailedOne` caught.
