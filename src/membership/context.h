@@ -10,6 +10,7 @@
 #include "flow/congestion.h"
 #include "flow/host.h"
 #include "flow/lateness.h"
+#include "flow/memory_account.h"
 #include "flow/precedence.h"
 #include "flow/settings.h"
 #include "flow/silence_clock.h"
@@ -37,6 +38,7 @@ struct Context {
   mutable SmallCallDelay small_call_delay;
   Duration least_round_trip{};  // As the host last gave it.
   mutable Precedence precedence;
+  mutable MemoryAccount memory;
   bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
   bool has_open_writes = false;

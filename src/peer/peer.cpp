@@ -452,10 +452,7 @@ const ViewPtr& Peer::shared_view() const { return parts_->context.view; }
 bool Peer::has_open_writes() const { return parts_->has_open_writes(); }
 Intake Peer::intake() const { return parts_->intake(); }
 Stats Peer::stats() const { return parts_->stats(); }
-uint64_t Peer::free_budget() const {
-  const uint64_t budget = parts_->context.settings.memory_budget;
-  return budget - std::min(budget, parts_->ranges.memory_bytes());
-}
+MemoryAccount& Peer::memory() const { return parts_->context.memory; }
 std::vector<Rank> Peer::neighbours() const { return parts_->router.neighbours(); }
 const Keeper& Peer::keeper() const { return parts_->coding.keeper; }
 const Replica* Peer::replica(RangeId range) const { return parts_->ranges.replica(range); }

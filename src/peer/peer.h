@@ -50,8 +50,8 @@ class Peer {
   [[nodiscard]] const View& view() const;
   [[nodiscard]] const ViewPtr& shared_view() const;
   [[nodiscard]] Stats stats() const;
-  // What this rank's copies leave of its memory budget.
-  [[nodiscard]] uint64_t free_budget() const;
+  [[nodiscard]] MemoryAccount& memory() const;
+  [[nodiscard]] uint64_t free_budget() const { return memory().free(); }
   // Whether a write that was sent has yet to be answered or settled.
   [[nodiscard]] bool has_open_writes() const;
   [[nodiscard]] Intake intake() const;

@@ -31,6 +31,11 @@ Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                 [this] { return freeing_bytes(); },
                 [this] { return largest_value(); }} {
   repair_.last_exit.on_view(*context.view, context.now);
+  context.memory.set_data([this] {
+    const uint64_t live = memory_bytes();
+    return MemoryAccount::Data{services_.obtainable(services_.context.settings.memory_budget, live),
+                               live};
+  });
   coding.set_room([this](bool with_repair_room) {
     return with_repair_room ? services_.room_for_repair() : services_.room().later;
   });
