@@ -9,10 +9,9 @@ void FailedPuts::on_begun(CallId id, Call& call) {
   if (value.bytes().size() <= kMostLoggedBytes) return;
   constexpr size_t kMostKept = 256;  // The repeat of an older one begins afresh.
   failed_.resize(kMostKept);
-  Try own{std::hash<std::string>()(call.key), value.checksum(), value.digest()};
+  Try own{value.checksum(), value.digest()};
   for (Try& earlier : failed_) {
-    if (!earlier.hash || earlier.key_hash != own.key_hash || earlier.checksum != own.checksum)
-      continue;
+    if (!earlier.hash || earlier.checksum != own.checksum) continue;
     if (!own.hash) own.hash = secret_hash_of({value.bytes()});
     if (own.hash != earlier.hash) continue;
     own = std::exchange(earlier, {});

@@ -19,9 +19,7 @@ class FailedPuts {
 
  private:
   struct Try {
-    // These two only find a candidate.
-    size_t key_hash = 0;
-    uint32_t checksum = 0;
+    uint32_t checksum = 0;  // It only finds a candidate.
     uint64_t digest = 0;
     std::optional<SecretHash> hash;
   };

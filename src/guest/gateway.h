@@ -6,7 +6,10 @@
 
 #include "guest/answer_parts.h"
 #include "guest/guest_link.h"
+#include "guest/guest_presence.h"
+#include "guest/guest_room.h"
 #include "guest/guest_write_ids.h"
+#include "guest/kept_results.h"
 #include "membership/view/view.h"
 #include "runtime/loop.h"
 
@@ -18,8 +21,8 @@ namespace holdfast::core {
 // here until there is room for that, which all guests share. A call for a range that does not serve
 // waits here too, and takes none of that room.
 //
-// A write is begun or repeated only while its guest is known to be alive. Otherwise it could land
-// long after the guest's death, over what the guest's restart has written.
+// A write is begun only while its guest is known to run, and is settled at its range once the guest
+// has gone. Otherwise it could land long afterwards, over what the guest's restart has written.
 // A restarted member's calls wait until a view has its life, which shuts out its predecessors.
 class Gateway {
  public:
@@ -52,10 +55,25 @@ class Gateway {
     bool is_held = false;
     bool is_fetching = false;
   };
+  struct Made {
+    uint64_t number = 0;
+    Op op = Op::kGet;
+    uint64_t reserved = 0;
+    bool waits = false;
+    bool is_repeated = false;
+    Value block;  // A write's.
+  };
   struct Client {
-    Client(const Reactor& reactor, ConnectionPtr own)
-        : connection(std::move(own)), link(reactor, *connection, GuestLink::End::kGateway) {}
+    Client(const Reactor& reactor, ConnectionPtr own, uint64_t own_serial)
+        : serial(own_serial),
+          connection(std::move(own)),
+          link(reactor, *connection, GuestLink::End::kGateway) {}
 
+    [[nodiscard]] bool has_calls() const {
+      return !waits.empty() || !writes.empty() || !asked.empty() || !moving.empty();
+    }
+
+    uint64_t serial;
     ConnectionPtr connection;
     GuestLink link;
     uint64_t name = 0;  // See Op::kGuest.
@@ -64,7 +82,11 @@ class Gateway {
     Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
     std::optional<GuestLife> life;
-    Time alive_at;  // When it sent its newest write or echo.
+    bool has_moved = false;
+    bool is_probed = false;  // See review_silence.
+    GuestPresence presence;
+    KeptResults results;
+    absl::btree_set<uint64_t> parked;  // Writes in `asked` that wait for word that it runs.
     // These four are by the guest's numbers.
     absl::flat_hash_map<uint64_t, CallId> waits;
     absl::flat_hash_map<uint64_t, CallId> writes;    // Those with retry_for.
@@ -82,36 +104,49 @@ class Gateway {
 
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
+  void review_presence(const ClientPtr& guest);
+  void review_silence();
+  void stop_writes(Client& guest);
+  void note_transfers(const ClientPtr& guest);
+  Time advance_transfers();
+  void dismiss_a_stopped_guest();
+  void hold(Client& guest, uint64_t number, uint64_t bytes);
+  void release(Client& guest, uint64_t number);
+  void free_room(uint64_t serial, uint64_t bytes);
+  void renew_grant(const ClientPtr& guest);
+  void review_guests();
+  static bool has_closed_for_good(const Client& guest);
+  void release_results(Client& guest);
+  void take_grant_from(Client& guest);
+  void dismiss(ClientPtr guest);
+
+  // In gateway_calls.cpp.
   void on_call(const ClientPtr& guest, GuestCall&& request);
   void take_in(const ClientPtr& guest, GuestCall&& request);
   void turn_down(const ClientPtr& guest, const GuestCall& request, Status status);
-  bool accept_write(const ClientPtr& guest, const GuestCall& request);
-  void review_writers();
-  void stop_writes(Client& guest);
-  void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
-  [[nodiscard]] bool is_down(const GuestCall& request) const;
   [[nodiscard]] bool may_lack_key(const Call& call) const;
   void stop_holding(Client& guest, Asked& asked);
+  [[nodiscard]] bool is_down(const GuestCall& request) const;
   Asked take(Client& guest, uint64_t number);
   void refuse(const ClientPtr& guest, uint64_t number, Status status);
   bool review_held();
-  void note_transfers(const ClientPtr& guest);
-  void on_done(Client& guest, uint64_t number);
-  bool make_room();
+  void await_room(const ClientPtr& guest, uint64_t number);
+  bool review_waiting();
   void admit(const ClientPtr& guest, uint64_t number);
+  void on_value(const ClientPtr& guest, uint64_t number, const Value& value, bool has_arrived);
+  void on_done(Client& guest, uint64_t number);
+  void park(Client& guest, Asked&& asked, uint64_t reserved);
+  void submit_parked(const ClientPtr& guest);
   void submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved);
+
+  // In gateway_answers.cpp.
+  void on_outcome(const ClientPtr& guest, const Made& made, OfferedParts* parts, Outcome&& outcome);
   [[nodiscard]] bool has_room_for(const Client& guest, uint64_t bytes, uint64_t reserved) const;
   void pass_part(const ClientPtr& guest, uint64_t number, OfferedParts& parts,
                  const AnswerPart& part, uint64_t reserved);
   bool finish_parts(const ClientPtr& guest, uint64_t number, OfferedParts& parts, Outcome& outcome);
   void pass_value(const ClientPtr& guest, GuestOutcome&& reply, uint64_t reserved);
   void answer(const ClientPtr& guest, const Packet& packet);
-  void hold(Client& guest, uint64_t number, uint64_t bytes);
-  void release(Client& guest, uint64_t number);
-  void renew_grant(const ClientPtr& guest);
-  void review_guests();
-  void take_grant_from(Client& guest);
-  void dismiss(ClientPtr guest);
 
   Machine& machine_;
   const Reactor& reactor_;
@@ -123,15 +158,18 @@ class Gateway {
   Epoch guests_reviewed_in_;
   std::deque<uint64_t> vanished_;  // The names of guests whose connections ended, oldest first.
   std::list<ClientPtr> guests_;
-  std::deque<Waiting> waiting_;
+  uint64_t last_serial_ = 0;
+  std::vector<Waiting> waiting_;       // For room, oldest first.
   std::multimap<Time, Waiting> held_;  // By deadline.
   uint64_t held_bytes_ = 0;
   Epoch held_in_;
   std::vector<std::weak_ptr<Client>> transferring_;
   Time due_ = kNever;
-  Time writers_due_ = kNever;
+  Time silence_due_ = kNever;
+  Time waiting_due_ = kNever;
   std::vector<CallId> abandoned_;  // Waits and writes.
-  uint64_t large_bytes_ = 0;       // Moving, or reserved for a call that has been made.
+  std::vector<Call> releases_;     // See KeptResults.
+  GuestRoom room_;                 // Taken by values that move, and by calls that have been made.
 };
 
 }  // namespace holdfast::core

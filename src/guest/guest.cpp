@@ -238,6 +238,7 @@ void Guest::on_packet(Packet&& packet) {
     on_echo(*echo);
   } else if (const auto* clock = std::get_if<GatewayClock>(&packet)) {
     gateway_ahead_ = clock->now - reactor_.now().time_since_epoch();
+    gateway_->send(*clock);
   } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
     writes_.take(*grant);
     grant_asked_ = false;

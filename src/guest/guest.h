@@ -93,6 +93,7 @@ class Guest final : public Machine {
   [[nodiscard]] Duration gateway_time() const {
     return reactor_.now().time_since_epoch() + gateway_ahead_;
   }
+  static bool is_long_wait(const Call& call);
   GuestLine& line(bool is_large) { return is_large ? large_ : small_; }
   void serve(GuestLine& served);
   [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
@@ -104,22 +105,23 @@ class Guest final : public Machine {
   void add_terms(GuestCall& request, const Pending& pending) const;
   void send_echo(Window::Cost cost = {});
   void on_held(CallId id);
-  [[nodiscard]] bool must_wait_on(const Pending& pending, const Outcome& outcome) const;
-  void on_answer(GuestOutcome&& answer);
   void give_up_overdue();
   Time give_up_early();
-  void pull_answer(CallId id, const BlockHandle& handle);
-  void pull_part(const GuestPart& part);
-  void review_parts(CallId id, BlockReceiver::Arrival arrival);
-  void on_pulled(CallId id, const Value& value, BlockReceiver::Arrival arrival);
-  void resume_write(CallId id, Status status);
-  bool tries_again(CallId id, const Outcome& outcome);
-  void send_again(CallId id);
   void recall_calls();
   [[nodiscard]] bool may_have_happened(CallId id) const;
   void land(Pending& pending);
   void give_up(CallId id);
   void finish(CallId id, Outcome&& outcome);
+
+  // In guest_answers.cpp.
+  [[nodiscard]] bool must_wait_on(const Pending& pending, const Outcome& outcome) const;
+  void on_answer(GuestOutcome&& answer);
+  bool tries_again(CallId id, const Outcome& outcome);
+  void send_again(CallId id);
+  void pull_answer(CallId id, const BlockHandle& handle);
+  void pull_part(const GuestPart& part);
+  void review_parts(CallId id, BlockReceiver::Arrival arrival);
+  void on_pulled(CallId id, const Value& value, BlockReceiver::Arrival arrival);
 
   Reactor reactor_;
   BackgroundTasks background_;

@@ -26,6 +26,9 @@ class GuestLink final : private TransferHost {
   bool fetch(const BlockHandle& handle, BlockReceiver::Claim claim);
   void decline(const BlockHandle& handle) { send(peer_, Release{handle.block, handle.series, 1}); }
   void review(BlockId id) { receiver_.review(id); }
+  // These two are about the pieces of failed calls.
+  [[nodiscard]] uint64_t kept_bytes() const { return receiver_.kept_bytes(); }
+  void give_up_kept() { receiver_.give_up_kept(); }
 
   [[nodiscard]] Duration round_trip() const { return std::min(round_trip_, kMostQueueDelay); }
   [[nodiscard]] std::shared_ptr<BaseDelays> make_bases() const override {

@@ -29,7 +29,8 @@ Authorship GuestWrites::name_next() {
   open_.insert(id);
   const Authorship author{id, open_.begin()->number, granted_in_};
   next_ = {id.origin, id.number + 1};
-  if (next_->number % WriteIdGrant::kWrites == 0) drop_grant();
+  // The last number is the gateway's; see KeptResults.
+  if ((next_->number + 1) % WriteIdGrant::kWrites == 0) drop_grant();
   return author;
 }
 

@@ -465,9 +465,9 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
     checks_.on_ended(pending.call.key.size());
     leave_line(pending);
   }
-  if (!pending.is_own_settle()) {
+  if (!pending.is_reported) {
     report(pending, std::move(outcome));
-  } else if (outcome.status != Status::kUnknown) {
+  } else if (outcome.status != Status::kUnknown && !pending.call.author) {
     tickets_.resolve(number, outcome);
   }
 }

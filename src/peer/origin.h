@@ -100,6 +100,7 @@ class Origin : private CallGate::Caller {
     bool awaits_range = false;  // That was down when the call was made.
     bool had_setback = false;   // In its last attempt.
     bool is_cancelled = false;  // The write cannot happen under its present number.
+    bool is_reported = false;   // As kUnknown. The write has become its own settle.
     bool is_direct = false;     // A large value of that attempt takes no hop.
     bool went_round = false;    // In that attempt, as LinkDetours asked.
     uint32_t detours = 0;       // Each takes another first hop.
@@ -131,7 +132,6 @@ class Origin : private CallGate::Caller {
     }
     [[nodiscard]] bool is_walking() const { return way == Way::kWalk && state == State::kOut; }
     [[nodiscard]] WalkPolicy::Get as_get() const { return {range, call.key, key_kind}; }
-    [[nodiscard]] bool is_own_settle() const { return call.op == Op::kSettle && !call.author; }
   };
 
   static constexpr bool goes_to_rank(Op op) {

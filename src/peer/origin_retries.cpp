@@ -320,12 +320,15 @@ void Origin::expire(uint64_t number, Pending& pending) {
         has_recent_word(pending, context_.now) ? Status::kTimeout : Status::kUnavailable;
     return finish(number, {replaced ? Status::kClosed : status});
   }
-  if (pending.call.author) return finish(number, {Status::kUnknown});  // The guest settles it.
-  report(pending, {.status = Status::kUnknown, .ticket = tickets_.issue(number)});
+  // A guest has its own tickets. But it may have died, and only a settle stops the write wherever a
+  // copy of it still is.
+  const std::optional<Authorship> author = pending.call.author;
+  report(pending, {.status = Status::kUnknown, .ticket = author ? 0 : tickets_.issue(number)});
   if (pending.state == State::kQueued) gate_.withdraw(demand_of(number, pending));
   numbers_.erase(pending.id);
   pending.has_left.reset();
-  pending.call = {Op::kSettle};
+  pending.call = {.op = Op::kSettle, .author = author};
+  pending.is_reported = true;
   if (replaced) return finish(number, {Status::kUnknown});
   pending.deadline = kNever;
   // The write's own answer settles it as well.

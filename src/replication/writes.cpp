@@ -98,10 +98,24 @@ bool Writes::admit(Request& request) {
     // Nobody waits for this copy, but each hop keeps its room at the range until it is answered.
     context.count("write_stale");
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
+  } else if (has_lost_its_gateway(request)) {
+    context.count("write_of_lost_gateway");
+    if (request.is_block()) {
+      request.cancel();  // Only an entry makes the followers drop it.
+      return true;
+    }
+    services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
   } else {
     return true;
   }
   return false;
+}
+
+// A gateway settles the writes of a guest that has died. One that the job has suspended since may
+// not have been able to, so it must send the write again, which it does only for a live guest.
+bool Writes::has_lost_its_gateway(const Request& request) const {
+  return request.guest && request.op != Op::kSettle &&
+         request.epoch < services_.context.view->state(request.path.origin.rank).since;
 }
 
 bool Writes::is_new(const Request& request) const {

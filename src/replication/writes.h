@@ -43,6 +43,7 @@ class Writes {
 
   // Whether the write's result depends on a key that this rank, as a filler, does not have.
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
+  [[nodiscard]] bool has_lost_its_gateway(const Request& request) const;
   [[nodiscard]] bool predates_reset(const Request& request) const;
   [[nodiscard]] KeyState state_of(std::string_view key, Op op) const;
   [[nodiscard]] KeyState state_of(const Request& request) const {

@@ -68,6 +68,8 @@ class BlockReceiver {
       : host_(host), sender_(sender), windows_(host, sharers, lateness), random_(seed) {}
 
   void set_room_to_keep(std::function<uint64_t()> room) { kept_.set_room(std::move(room)); }
+  [[nodiscard]] uint64_t kept_bytes() const { return kept_.bytes(); }
+  void give_up_kept() { kept_.give_up(); }
 
   void fetch(const BlockHandle& handle, Claim claim);
   // Whether some of that value is here or on its way, also from an earlier try.

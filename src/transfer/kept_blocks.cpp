@@ -148,6 +148,12 @@ void KeptBlocks::trim() {
   trim(/*answers=*/true, room - std::min(room, of_writes), kKeptAnswersInAnyCase);
 }
 
+uint64_t KeptBlocks::bytes() const {
+  uint64_t all = 0;
+  for (const auto& [key, entry] : entries_) all += entry.pieces.value().size();
+  return all;
+}
+
 Time KeptBlocks::tick() {
   if (entries_.empty() && watched_.empty() && awaited_.empty()) return kNever;
   const Time now = host_.now();

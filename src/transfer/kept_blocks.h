@@ -51,6 +51,9 @@ class KeptBlocks {
   const Try* find(const BlockHandle& handle);
   PartialValue take(const BlockHandle& handle);
 
+  [[nodiscard]] uint64_t bytes() const;
+  void give_up() { trim(/*answers=*/false, 0, 0); }  // The pieces of all writes.
+
   Time tick();
 
  private:

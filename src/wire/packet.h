@@ -45,14 +45,13 @@ struct GuestOutcome {
   std::optional<BlockHandle> value;  // In place of a large one.
   uint64_t withheld_bytes = 0;       // The gateway had no room for a value of this size. Ask again.
   uint64_t digest_of_parts = 0;      // Unless it is 0, the call's GuestParts make up the value.
-  // The gateway has stopped this write, as the guest might have died. The guest sends it again, or
-  // settles it if the outcome is kUnknown.
+  // The gateway has stopped this write, as the guest might have died. The guest settles it.
   bool is_stopped = false;
   HOLDFAST_FIELDS(number, outcome, value, withheld_bytes, digest_of_parts, is_stopped)
 };
 
-// The gateway's time. A guest dates its writes and echoes by it, so the gateway can tell when the
-// guest was last alive, however long they lay in a socket or were on their way.
+// The gateway's time. A guest dates its writes and echoes by it, and sends this packet back.
+// Both show that it runs; see guest/guest_presence.h.
 struct GatewayClock {
   Duration now{};
   HOLDFAST_FIELDS(now)

@@ -8,8 +8,9 @@ namespace {
 TEST(FailedPuts, OnlyTheSameBytesGetTheDigestOfAFailedTry) {
   const auto [first, second] = colliding_values(2 * kMostLoggedBytes);
   FailedPuts puts;
+  int keys = 0;
   const auto digest_of_put = [&](const std::string& bytes, Status status) {
-    Call call{Op::kPut, "key", Value::copy_of(bytes)};
+    Call call{Op::kPut, std::to_string(++keys), Value::copy_of(bytes)};
     puts.on_begun(1, call);
     call.value.note_offered();
     puts.on_ended(1, status);

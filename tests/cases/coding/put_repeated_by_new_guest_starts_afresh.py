@@ -5,7 +5,6 @@ tries share one attachment.
 """
 
 # Needs: root.
-# Expected to fail: bug 2451.
 
 import random
 

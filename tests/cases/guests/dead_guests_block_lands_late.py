@@ -5,12 +5,12 @@ Its restart reads the old value, and saves a new one with OK. With --control it 
 """
 
 # Needs: root.
-# Expected to fail: bug 2463.
 
 import time
 
 from job import opened
-from lab import CONTROL, MiB, run, say
+from lab import CONTROL, MiB, run
+from stranded_put import restart_beside_block
 
 
 def scenario(lab):
@@ -23,19 +23,7 @@ def scenario(lab):
         guest.start("put", key, b"step 2".ljust(8 * MiB))
     time.sleep(1)
     guest.kill()
-    time.sleep(4)
-
-    assert restart("get", key)[0] == b"step 1"
-    assert isinstance(restart("put", key, b"step 9"), int)
-    say("step 9 is acknowledged")
-    end = time.monotonic() + 20
-    while (value := restart("store.get_range(key, 0, 6).value", key=key)) == b"step 9":
-        if time.monotonic() > end:
-            return None
-        time.sleep(0.2)
-    assert value == b"step 2", value
-    say(value)
-    return f"step 9 was acknowledged last, but the key now has {value}"
+    return restart_beside_block(restart, key)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,6 @@ Twelve guests of one rank had 10,000 waits each. Half a minute later the rank st
 With --control the guests are killed on a host that stays on.
 """
 
-# Expected to fail: bug 2307.
 # Needs: root.
 
 import os

@@ -5,7 +5,6 @@ some, most end in an error after all of `retry_for`. With --control they put one
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2461.
 
 import os
 from concurrent.futures import ThreadPoolExecutor

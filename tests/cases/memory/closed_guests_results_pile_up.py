@@ -5,8 +5,6 @@ Short-lived guests each overwrite the same 3,000 tiny keys, and close. Each rank
 With --control the same writes come from four guests that stay.
 """
 
-# Expected to fail: bug 2303.
-
 import time
 
 from job import opened

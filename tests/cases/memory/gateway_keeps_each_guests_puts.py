@@ -6,16 +6,11 @@ so the store holds only 64 MiB. No node fails, and every put ends OK.
 Promise: docs/settings.md and the list at the end of holdfast.h. Beyond its budget a rank uses about
 200 MiB, a tenth of its data, and 2 MiB for each guest. The pieces of failed puts take 16 MiB or one
 value.
-Cause (read; the control shows that it grows with the writing guests): each GuestLink has its own
-BlockReceiver, and so its own KeptBlocks with kKeptBytesInAnyCase (src/transfer/kept_blocks.cpp).
-KeptBlocks::review_watched keeps each value that the gateway did not itself store and whose put took
-over 0.4 s, even if that put succeeded. Gateway::large_bytes_ counts none of it.
 With --control as many guests attach, but the same threads make their puts through one of them.
 Needs: root, tc and 4 GiB of memory.
 """
 
 # Needs: root.
-# Expected to fail: bug 2098.
 
 import os
 from concurrent.futures import ThreadPoolExecutor

@@ -8,15 +8,11 @@ process is that has used up its share of processor time. (One long pause costs t
 
 Promise: the manual (a slow link delays only its own calls) and docs/concepts.md (guests make the
 same calls).
-Cause (read): Gateway::make_room in src/guest/gateway.cpp. All guests share one room for values of
-32 KiB and more, a fifteenth of the budget. One guest may take all of it, and keeps it for as long
-as it is heard from. Gateway::advance serves the waiting calls in one line.
 With --control the monitor is neither slowed down nor stopped, and repeats its call all the time.
 Needs: root and tc.
 """
 
 # Needs: root.
-# Expected to fail: bug 2099.
 
 import collections
 import os

@@ -1,4 +1,4 @@
-"""A guest dies or falls silent in a put while its node is cut off, and restarts elsewhere."""
+"""A guest dies or falls silent in a put that is held up, and restarts elsewhere."""
 
 import time
 
@@ -30,3 +30,18 @@ def restart_beside_put(lab, is_silent):
         if not isinstance(end := guest.answer(), int):
             return f"the guest was only paused, but its put ended with {end}"
     return value != b"step 9" and f"step 9 was acknowledged last, but the key now has {value}"
+
+
+def restart_beside_block(restart, key):
+    time.sleep(4)
+    assert restart("get", key)[0] == b"step 1"
+    assert isinstance(restart("put", key, b"step 9"), int)
+    say("step 9 is acknowledged")
+    end = time.monotonic() + 20
+    while (value := restart("store.get_range(key, 0, 6).value", key=key)) == b"step 9":
+        if time.monotonic() > end:
+            return None
+        time.sleep(0.2)
+    assert value == b"step 2", value
+    say(value)
+    return f"step 9 was acknowledged last, but the key now has {value}"
