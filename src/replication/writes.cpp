@@ -114,7 +114,7 @@ bool Writes::admit(Request& request) {
 // A gateway settles the writes of a guest that has died. One that the job has suspended since may
 // not have been able to, so it must send the write again, which it does only for a live guest.
 bool Writes::has_lost_its_gateway(const Request& request) const {
-  return request.guest && request.op != Op::kSettle &&
+  return request.guest && !is_rewrite(*request.guest) && request.op != Op::kSettle &&
          request.epoch < services_.context.view->state(request.path.origin.rank).since;
 }
 
