@@ -48,7 +48,7 @@ uint64_t kib_after(std::string_view label, std::string_view text) {
   return take_number(text) << 10;
 }
 
-uint64_t left_of(uint64_t limit, uint64_t used) {
+uint64_t rest_of(uint64_t limit, uint64_t used) {
   return limit == RLIM_INFINITY ? limit : limit - std::min(limit, used);
 }
 
@@ -74,7 +74,7 @@ void share_heaps_if_short() {
   const int file = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
   std::string_view usage = read_afresh(file, text);
   if (file >= 0) close(file);
-  share_heaps_if_few(left_of(addresses.rlim_cur, take_number(usage) * BlockPool::page_bytes()));
+  share_heaps_if_few(rest_of(addresses.rlim_cur, take_number(usage) * BlockPool::page_bytes()));
 }
 
 MemoryGauge::MemoryGauge(const std::filesystem::path& root)
@@ -93,9 +93,9 @@ void MemoryGauge::review(Time now) {
                          &BlockPool::shared(BlockPool::Use::kSparse)};
   if (!reserve::is_whole()) {
     for (BlockPool* pool : pools) pool->release_spare();
-    reserve::refill(left_of(mappable_bytes(), reserve::is_critical() ? 0 : kApplicationBytes));
+    reserve::refill(rest_of(mappable_bytes(), reserve::is_critical() ? 0 : kApplicationBytes));
   }
-  spare_bytes_ = left_of(mappable_bytes(), kApplicationBytes);
+  spare_bytes_ = rest_of(mappable_bytes(), kApplicationBytes);
   for (BlockPool* pool : pools) pool->set_frugal(spare_bytes_ != UINT64_MAX);
   if (spare_bytes_ == UINT64_MAX) return;
   for (const BlockPool* pool : pools) spare_bytes_ += pool->free_bytes();
@@ -112,14 +112,14 @@ uint64_t MemoryGauge::mappable_bytes() const {
     std::string_view usage = read_afresh(usage_.get(), text);
     std::array<uint64_t, 6> bytes{};  // The first is all that is mapped, and the last is data.
     for (uint64_t& field : bytes) field = take_number(usage) * BlockPool::page_bytes();
-    left = left_of(addresses.rlim_cur, bytes.front());
+    left = rest_of(addresses.rlim_cur, bytes.front());
     share_heaps_if_few(left);
-    left = std::min(left, left_of(data.rlim_cur, bytes.back()));
+    left = std::min(left, rest_of(data.rlim_cur, bytes.back()));
   }
   if (commitment_) {
     const std::string_view info = read_afresh(commitment_.get(), text);
     left =
-        std::min(left, left_of(kib_after("CommitLimit:", info), kib_after("Committed_AS:", info)));
+        std::min(left, rest_of(kib_after("CommitLimit:", info), kib_after("Committed_AS:", info)));
   }
   return left;
 }
