@@ -9,7 +9,7 @@ namespace holdfast::core {
 namespace {
 
 // The room also changes with the store, and a guest that has some may stop.
-constexpr Duration kRoomReviewPeriod = milliseconds(20);
+constexpr Duration kGuestRoomReviewPeriod = milliseconds(20);
 
 bool changes_data(const Call& call) { return call.author && call.op != Op::kSettle; }
 
@@ -183,7 +183,7 @@ bool Gateway::review_waiting() {
       admit(guest, number);
       has_work = true;
     } else {
-      waiting_due_ = std::min({waiting_due_, asked.deadline, now + kRoomReviewPeriod});
+      waiting_due_ = std::min({waiting_due_, asked.deadline, now + kGuestRoomReviewPeriod});
       waiting_.push_back(std::move(each));
     }
   }
