@@ -275,7 +275,15 @@ void Process::charge(uint32_t channel, size_t bytes) {
 }
 
 void Process::send(Member to, const Address& address, Envelope&& envelope) {
-  for (Observer* observer : cluster_.observers()) observer->on_send(*this, to, envelope);
+  const auto show = [&](Member receiver, const Envelope& sent) {
+    for (Observer* observer : cluster_.observers()) observer->on_send(*this, receiver, sent);
+  };
+  // The checkers judge a message on a detour as they would without it.
+  const auto* forwarded = std::get_if<Forwarded>(&envelope.message);
+  const std::optional<Message> own = forwarded != nullptr && forwarded->from == self_
+                                         ? repacked<Message>(forwarded->message)
+                                         : std::nullopt;
+  own ? show(forwarded->to, {forwarded->epoch, *own}) : show(to, envelope);
   const size_t bytes = encoded_size(envelope) + sizeof(FrameHeader);
   if (cluster_.model().through_codec) {
     std::optional<Envelope> decoded = decode<Envelope>(encode(envelope));

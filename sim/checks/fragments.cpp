@@ -185,7 +185,7 @@ void FragmentRules::on_send(const Process& from, Member /*to*/, const Envelope& 
     if (dropped_.size() > before && envelope.epoch <= cluster_.view().epoch())
       check_range(drop->range);
   } else if (const auto* answer = std::get_if<NeedAnswer>(std::get_if<CodingMessage>(&message))) {
-    if (answer->need == KeeperNeed::kNone)
+    if (answer->need == KeeperNeed::kNone && !answer->query.is_for_dispute)
       let_go_.emplace(answer->query.term.range, answer->query.keeper);
   } else if (const auto* offer = std::get_if<Offer>(std::get_if<TransferMessage>(&message))) {
     if (const auto* put = std::get_if<Request>(&offer->carrier);

@@ -69,9 +69,13 @@ void Injector::drop_large_packets(const Ranks& from, const Ranks& to, Span lengt
 }
 
 void Injector::reject(const Ranks& victims, Span length) {
-  std::vector walls{between(victims, all_but(victims)), between(all_but(victims), victims)};
+  reject(victims, all_but(victims), length);
+}
+
+void Injector::reject(const Ranks& one, const Ranks& other, Span length) {
+  std::vector walls{between(one, other), between(other, one)};
   for (Obstacle& wall : walls) wall.rejects = true;
-  begin("reject the connections of", victims, length, block(std::move(walls)));
+  begin("reject the connections of", one, length, block(std::move(walls)));
 }
 
 void Injector::lose_packets(const Ranks& victims, double share, Span length) {

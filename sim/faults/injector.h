@@ -39,6 +39,7 @@ class Injector {
   void drop_large_packets(const Ranks& from, const Ranks& to, Span length);
   // A partition by a firewall that rejects connections, which makes live ranks look dead.
   void reject(const Ranks& victims, Span length);
+  void reject(const Ranks& one, const Ranks& other, Span length);  // Only between those.
   // A share of what the victims and the others send each other.
   void lose_packets(const Ranks& victims, double share, Span length);
   // The same, one way only.

@@ -47,36 +47,70 @@ KeeperNeed NeedPolls::need_for(Member keeper) {
   return most;
 }
 
+bool NeedPolls::is_vital(NodeId node) {
+  const Context& context = parts_.context;
+  const View& view = *context.view;
+  if (!view.codes_blocks()) return false;
+  bool is_needed = false;
+  for (const Rank rank : view.layout().ranks_of(node)) {
+    const auto [entry, is_new] = dispute_polls_.try_emplace(view.member(rank));
+    Poll& poll = entry->second;
+    if (is_new || poll.since != view.epoch()) {
+      poll = {.since = view.epoch(), .ask_at = context.now};
+      for (const RangeId range : ranges_to_ask(entry->first)) {
+        poll.answers[range] = KeeperNeed::kUnknown;
+      }
+      parts_.has_news = true;
+    }
+    poll.wanted_until = context.now + kUnwantedPollLife;
+    is_needed = is_needed || std::ranges::any_of(poll.answers, [](const auto& each) {
+                  return each.second == KeeperNeed::kForReads;
+                });
+  }
+  return is_needed;
+}
+
 // No head that is ordered later counts on the keeper, so a range that needs none of its fragments
 // is not asked again.
 void NeedPolls::on(const NeedAnswer& answer) {
-  const auto poll = polls_.find(answer.query.keeper);
-  if (poll == polls_.end() || poll->second.since != answer.query.since) return;
+  auto& polls = answer.query.is_for_dispute ? dispute_polls_ : polls_;
+  const auto poll = polls.find(answer.query.keeper);
+  if (poll == polls.end() || poll->second.since != answer.query.since) return;
   const auto known = poll->second.answers.find(answer.query.term.range);
   if (known != poll->second.answers.end() && known->second != KeeperNeed::kNone) {
     known->second = answer.need;
   }
 }
 
-Time NeedPolls::tick() {
+Time NeedPolls::ask(std::map<Member, Poll>& polls, bool is_for_dispute) {
   const Context& context = parts_.context;
   const View& view = *context.view;
-  std::erase_if(polls_, [&](const auto& each) {
-    return context.now >= each.second.wanted_until || !is_valid(each.first, each.second.since);
+  std::erase_if(polls, [&](const auto& each) {
+    const auto& [keeper, poll] = each;
+    return context.now >= poll.wanted_until ||
+           !(is_for_dispute ? poll.since == view.epoch() : is_valid(keeper, poll.since));
   });
   Time next = kNever;
-  for (auto& [keeper, poll] : polls_) {
+  for (auto& [keeper, poll] : polls) {
     if (context.now >= poll.ask_at) {
       poll.ask_at = context.now + kNeedPollPeriod;
       for (const auto& [range, need] : poll.answers) {
         const std::optional<Member> primary = view.primary(range);
-        if (need == KeeperNeed::kNone || !primary) continue;
-        parts_.send(*primary, NeedQuery{{range, view.range(range).generation}, keeper, poll.since});
+        const bool is_open =
+            is_for_dispute ? need == KeeperNeed::kUnknown : need != KeeperNeed::kNone;
+        if (!is_open || !primary) continue;
+        const Term term{range, view.range(range).generation};
+        parts_.send(*primary, NeedQuery{term, keeper, poll.since, std::nullopt, is_for_dispute});
       }
     }
     next = std::min(next, poll.ask_at);
   }
   return next;
+}
+
+Time NeedPolls::tick() {
+  const Time next = ask(polls_, /*is_for_dispute=*/false);
+  return std::min(next, ask(dispute_polls_, /*is_for_dispute=*/true));
 }
 
 }  // namespace holdfast::core

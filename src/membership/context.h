@@ -8,6 +8,7 @@
 #include "flow/bulk_rest.h"
 #include "flow/call_meter.h"
 #include "flow/congestion.h"
+#include "flow/detours.h"
 #include "flow/host.h"
 #include "flow/lateness.h"
 #include "flow/memory_account.h"
@@ -39,6 +40,7 @@ struct Context {
   Duration least_round_trip{};  // As the host last gave it.
   mutable Precedence precedence;
   mutable MemoryAccount memory;
+  mutable Detours detours;
   bool stranded = false;     // A recovery has abandoned this rank's view.
   bool told_of_end = false;  // A neighbour, a roll call or the job's record says that it has ended.
   bool has_open_writes = false;
@@ -49,6 +51,7 @@ struct Context {
   mutable CallMeter meter{stats, now, self.rank.value};
   // As NeedPolls::need_for. The rank is flushed whenever the answer may have changed.
   std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };
+  std::function<bool(NodeId)> is_vital = [](NodeId) { return false; };  // As NeedPolls::is_vital.
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {
@@ -78,6 +81,11 @@ struct Context {
     return host.link_to(view->member(rank)) == LinkState::kOpen;
   }
 
+  // By its own link or by a detour.
+  [[nodiscard]] Time last_heard(Member peer) const {
+    return std::max(host.last_heard(peer), detours.last_heard(peer));
+  }
+
   [[nodiscard]] Remoteness remoteness_of(Rank rank) const {
     if (view->state(rank).address.ip == view->state(self.rank).address.ip) {
       return Remoteness::kSameMachine;
@@ -94,8 +102,17 @@ struct Context {
   }
   static constexpr uint32_t kDomainPaths = 31;
 
-  // Drops a message for a replaced incarnation, whose address is gone from the view.
+  // Takes the way round a bad link, if the message has one: see wire/ways_round.h.
   void send(Member to, Message&& message) const {
+    if (!detours.links.empty()) [[unlikely]] {
+      return send_past_bad_links(to, std::move(message));
+    }
+    send_directly(to, std::move(message));
+  }
+  void send_past_bad_links(Member to, Message&& message) const;
+  void send_by(Member hop, Member to, Forwardable&& message) const;  // Directly if `hop` is `to`.
+  // Drops a message for a replaced incarnation, whose address is gone from the view.
+  void send_directly(Member to, Message&& message) const {
     if (!view->is_current(to) || to == self) return;
     ++stats.messages_sent;
     host.send(to, view->state(to.rank).address, {view->epoch(), std::move(message)});

@@ -431,6 +431,12 @@ void Membership::on_heard(Member from, Epoch epoch, uint32_t packets) {
   }
   roles.suspicions_.on_heard(from);
   roles.co_watcher_.on_heard(from);
+  on_heard_by_hop(from, epoch);
+}
+
+void Membership::on_heard_by_hop(Member from, Epoch epoch) {
+  Roles& roles = *roles_;
+  if (roles.context_.view->has_abandoned(epoch)) return;
   roles.closer_.on_heard(from);
   roles.recoveries_.on_heard(from);
   if (roles.sightings_.on_heard(from)) roles.changed_ = true;

@@ -20,6 +20,8 @@ class Membership {
   // Called for every message that arrives, before it is handled. Fetches a newer view. A message
   // from a view that this rank's has abandoned must then go to nothing but on_message.
   void on_heard(Member from, Epoch epoch, uint32_t packets = 1);
+  // The same for one that a hop has forwarded, which says nothing of the link to `from`.
+  void on_heard_by_hop(Member from, Epoch epoch);
   void on_message(Member from, Epoch epoch, MembershipMessage&& message);
   void on_link_lost(Member peer, LinkLoss loss);
   // Op::kJoin and all later ones.

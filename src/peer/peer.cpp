@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "peer/block_arrivals.h"
+#include "peer/link_checks.h"
 #include "peer/origin.h"
 #include "peer/relay.h"
 #include "peer/surveyor.h"
@@ -29,6 +30,11 @@ uint32_t packets_of(const Message& message) {
   return 1 + (piece != nullptr ? piece->bytes.size() / kPacketBytes : 0);
 }
 
+bool crosses_eras(const Message& message) {
+  return std::holds_alternative<MembershipMessage>(message) ||
+         std::holds_alternative<Forwarded>(message) || std::holds_alternative<LinkProbe>(message);
+}
+
 }  // namespace
 
 class Peer::Parts final : private RouterHost {
@@ -46,6 +52,7 @@ class Peer::Parts final : private RouterHost {
         origin_(context, router, sender, seed),
         relay_(context, router, replier, sender, origin_) {
     context.need_for_keeper = [this](Member keeper) { return coding.polls.need_for(keeper); };
+    context.is_vital = [this](NodeId node) { return coding.polls.is_vital(node); };
     post_era();
   }
 
@@ -78,10 +85,7 @@ class Peer::Parts final : private RouterHost {
     if (!is_rank(from.rank)) return;
     membership.on_heard(from, envelope.epoch, packets_of(envelope.message));
     origin_.own_silence().on_heard(context.now);
-    if (auto* request = std::get_if<Request>(&envelope.message)) {
-      request->note_arrival(context.now);
-    }
-    dispatch(from, std::move(envelope));
+    take(from, std::move(envelope));
   }
 
   void link_lost(Member peer, LinkLoss loss) {
@@ -89,16 +93,10 @@ class Peer::Parts final : private RouterHost {
     membership.on_link_lost(peer, loss);
     // A full queue is reported again and again, and each time the same pieces would queue up anew.
     if (loss != LinkLoss::kSmallQueueFull) {
-      sender.on_link_lost(peer);
-      receiver.on_link_lost(peer);
+      link_checks_.on_link_lost(peer);
+      repeat_pieces(peer);
     }
-    ranges.on_link_lost(peer);
-    relay_.on_link_lost(peer);
-    replier.on_link_lost(peer);
-    origin_.on_link_lost(peer);
-    if (loss == LinkLoss::kBroken && context.view->is_current(peer)) {
-      origin_.on_link_broken(peer.rank);
-    }
+    repeat_messages(peer);
   }
 
   Time flush() {
@@ -107,13 +105,14 @@ class Peer::Parts final : private RouterHost {
     do {
       deliver_own();
       view_changed_ = false;
-      next = std::min({router.tick(), coding.tick(), arrivals_.tick(), relay_.tick(),
-                       origin_.tick(), walker_.tick(), context.stranded ? kNever : ranges.flush(),
-                       sender.tick(), surveyor_.tick()});
+      next =
+          std::min({link_checks_.tick(), router.tick(), coding.tick(), arrivals_.tick(),
+                    relay_.tick(), origin_.tick(), walker_.tick(),
+                    context.stranded ? kNever : ranges.flush(), sender.tick(), surveyor_.tick()});
       context.has_open_writes = origin_.has_open_writes();
       // Last, since the ranges may have just asked it for something.
       next = std::min(next, membership.tick());
-    } while (view_changed_ || coding.has_news() || has_own_messages());
+    } while (view_changed_ || coding.has_news() || link_checks_.has_news() || has_own_messages());
     while (!parked_.empty() && context.now >= parked_.front().expires) parked_.pop_front();
     return due_ = parked_.empty() ? next : std::min(next, parked_.front().expires);
   }
@@ -156,6 +155,17 @@ class Peer::Parts final : private RouterHost {
 
   [[nodiscard]] bool is_rank(Rank rank) const { return rank.value < context.layout().size(); }
 
+  void repeat_pieces(Member peer) {
+    sender.on_link_lost(peer);
+    receiver.on_link_lost(peer);
+  }
+  void repeat_messages(Member peer) {
+    ranges.on_link_lost(peer);
+    relay_.on_link_lost(peer);
+    replier.on_link_lost(peer);
+    origin_.on_link_lost(peer);
+  }
+
   // A stranded rank answers no round, so its board shows an era that no rank has.
   void post_era() {
     Board* board = context.host.own_board();
@@ -167,6 +177,7 @@ class Peer::Parts final : private RouterHost {
     post_era();
     view_changed_ = true;
     context.precedence.on_view(context.now);
+    link_checks_.on_view(news);
     const auto is_down = [&](Member peer) {
       return std::ranges::count(news.down, peer.rank) > 0 || !context.view->is_current(peer);
     };
@@ -200,11 +211,18 @@ class Peer::Parts final : private RouterHost {
     parked_.push_back({from, {epoch, std::move(message)}, context.now + kParkedLife});
   }
 
+  void take(Member from, Envelope&& envelope) {
+    if (auto* request = std::get_if<Request>(&envelope.message)) {
+      request->note_arrival(context.now);
+    }
+    dispatch(from, std::move(envelope));
+  }
+
   void dispatch(Member from, Envelope&& envelope) {
     const View& view = *context.view;
     if (envelope.epoch.era != view.epoch().era || context.stranded) [[unlikely]] {
       // Generations and incarnations mean nothing between views of which one may be abandoned.
-      if (!std::holds_alternative<MembershipMessage>(envelope.message)) {
+      if (!crosses_eras(envelope.message)) {
         if (context.stranded || view.has_abandoned(envelope.epoch)) return;
         if (envelope.epoch > view.epoch()) {
           return park(from, envelope.epoch, std::move(envelope.message));
@@ -215,6 +233,26 @@ class Peer::Parts final : private RouterHost {
                envelope.message);
   }
 
+  void handle(Member from, Epoch /*epoch*/, LinkProbe&& probe) {
+    link_checks_.on(from, from, std::move(probe));
+  }
+  void handle(Member hop, Epoch /*epoch*/, Forwarded&& forwarded) {
+    const Member from = forwarded.from;
+    if (!is_rank(from.rank) || !is_rank(forwarded.to.rank)) return;
+    if (forwarded.to != context.self) {
+      if (hop == from) link_checks_.pass_on(std::move(forwarded));
+      return;
+    }
+    membership.on_heard_by_hop(from, forwarded.epoch);
+    if (auto* probe = std::get_if<LinkProbe>(&forwarded.message)) {
+      link_checks_.on(from, hop, std::move(*probe));
+    } else if (const auto* taken = std::get_if<DetourTaken>(&forwarded.message)) {
+      link_checks_.on(from, hop, *taken);
+    } else if (auto message = repacked<Message>(std::move(forwarded.message))) {
+      context.detours.note(from, context.now).heard = context.now;
+      take(from, {forwarded.epoch, std::move(*message)});
+    }
+  }
   void handle(Member from, Epoch epoch, MembershipMessage&& message) {
     membership.on_message(from, epoch, std::move(message));
   }
@@ -398,6 +436,10 @@ class Peer::Parts final : private RouterHost {
     });
   }
 
+  LinkChecks link_checks_{context, router, [this](Member peer) {
+                            repeat_pieces(peer);
+                            repeat_messages(peer);
+                          }};
   Origin origin_;
   Relay relay_;
   Surveyor surveyor_{context, router, replier, [this] { return stats(); }};

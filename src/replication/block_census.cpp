@@ -16,6 +16,12 @@ constexpr Duration kRestPerHeadCounted = std::chrono::microseconds(100);
 }  // namespace
 
 void BlockCensus::on(Member from, const NeedQuery& query) {
+  if (query.is_for_dispute) {
+    if (!last_ || last_->epoch < query.since) return;
+    const bool is_vital = last_->vital.contains(query.keeper);
+    return services_.coding.send(
+        from, NeedAnswer{query, is_vital ? KeeperNeed::kForReads : KeeperNeed::kNone});
+  }
   const auto [entry, is_new] = questions_.try_emplace({from, query.keeper});
   if (!is_new && entry->second.query.since >= query.since) return;
   entry->second = {query, services_.context.view->serves(range_) ? pipeline_.want_round() : 0};
@@ -87,6 +93,13 @@ void BlockCensus::count(const Head& head, Fingerprint row, Count& count) const {
   for (const Head::Fragment& fragment : head.rows) {
     KeeperNeed& most = count.needs[fragment.keeper];
     most = std::max(most, need);
+  }
+  const RowSet present = stripes_.rows_within_reach(head);
+  const RowSet confirmed = stripes_.confirmed(head);
+  for (uint32_t each = 0; each < head.rows.size(); ++each) {
+    if (confirmed.has(each) && present.size() < head.data_rows + (present.has(each) ? 1 : 0)) {
+      count.vital.insert(head.rows[each].keeper);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "replication/stripes.h"
 
@@ -35,6 +36,7 @@ class BlockCensus {
     StripeName next;
     Sequence committed = 0;
     std::map<std::string, Version> lost;  // Kept up to date by every commit.
+    std::set<Member> vital;               // Some block is out of reach unless they are up.
   };
   struct Question {
     NeedQuery query;

@@ -24,7 +24,7 @@ class RankTransferHost final : public TransferHost {
                                                         : NodeId{};
   }
   [[nodiscard]] Time last_heard(Member sender) const override {
-    return context_.host.last_heard(sender);
+    return context_.last_heard(sender);
   }
   [[nodiscard]] bool has_urgent_copies() const override {
     return context_.view->has_urgent_copies();

@@ -430,6 +430,26 @@ void Repair::on_link_lost(Member peer) {
   }
 }
 
+bool Repair::leaver_awaits_slow_ranks() {
+  const View& view = *services_.context.view;
+  return std::ranges::any_of(choose_list(/*skips_slow=*/true),
+                             [&](Member who) { return view.is_leaving(who.rank); });
+}
+
+// Its blocks would arrive, but rounds take no detour. So as a follower it would get one end of the
+// link suspended.
+void Repair::avoid_if_on_detour(Member learner) {
+  const Context& context = services_.context;
+  if (!context.detours.leads_to(learner) || is_in_force(slow_, learner.rank)) return;
+  slow_[learner.rank] = context.now + kSkipRank;
+  if (leaver_awaits_slow_ranks()) {
+    slow_.erase(learner.rank);
+    return;
+  }
+  context.detours.try_link_again(learner);
+  plan_at_ = context.now;
+}
+
 // Slowness is no reason to accuse a learner: the range can do without it.
 Time Repair::drop_if_slow(const Copy& copy) {
   const Context& context = services_.context;
@@ -451,8 +471,11 @@ Time Repair::drop_if_slow(const Copy& copy) {
     slow_[learner.rank] = context.now + kSkipRank;
     // Only this rank can make the copy that the range waits for, and its own links may be at fault.
     const bool range_waits =
-        !context.view->serves(term_.range) || context.view->is_filling(term_.range);
-    if (range_waits && stuck_at != kNever) services_.membership.complain(learner);
+        !context.view->serves(term_.range) || context.view->is_filling(term_.range) || state().thin;
+    if (stuck_at != kNever && (range_waits || leaver_awaits_slow_ranks())) {
+      services_.membership.complain(learner);
+      services_.membership.doubt_path(learner, /*is_block=*/false);
+    }
   }
   stop(learner);
   return plan_at_ = context.now;
@@ -486,6 +509,7 @@ Time Repair::tick() {
   }
   Time next = kNever;
   for (auto copy = copies_.begin(); !asked_ && copy != copies_.end();) {
+    avoid_if_on_detour(copy->learner());
     next = std::min(next, drop_if_slow(*copy++));
   }
   if (context.now >= plan_at_) {

@@ -68,6 +68,8 @@ class Repair {
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
   [[nodiscard]] bool put_on_record();
+  bool leaver_awaits_slow_ranks();
+  void avoid_if_on_detour(Member learner);
   Time drop_if_slow(const Copy& copy);  // Returns when to look again.
   void note_full(const Copy& copy);
   void stop(Member learner);

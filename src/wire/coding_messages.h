@@ -144,7 +144,10 @@ struct NeedQuery {
   Member keeper;
   Epoch since;
   std::optional<NeedRelay> relay;
-  HOLDFAST_FIELDS(term, keeper, since, relay)
+  // It asks only whether some block would be out of reach if the keeper were not up. The answer,
+  // kForReads or kNone, may soon be out of date, so no fragment is given up on it.
+  bool is_for_dispute = false;
+  HOLDFAST_FIELDS(term, keeper, since, relay, is_for_dispute)
 };
 
 struct NeedAnswer {

@@ -146,7 +146,10 @@ struct Complaint {
   PathFault fault = PathFault::kCut;
   Member accuser;
   Epoch epoch;
-  HOLDFAST_FIELDS(suspect, fault, accuser, epoch)
+  // Some block could not be read from the other keepers that are up, which the view cannot show.
+  bool suspect_is_vital = false;
+  bool accuser_is_vital = false;
+  HOLDFAST_FIELDS(suspect, fault, accuser, epoch, suspect_is_vital, accuser_is_vital)
 };
 
 // A suspended rank asks to be counted as up again.

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "wire/coding_messages.h"
+#include "wire/detour_messages.h"
 #include "wire/membership_messages.h"
 #include "wire/replication_messages.h"
 #include "wire/request_messages.h"
@@ -12,9 +13,9 @@
 
 namespace holdfast::core {
 
-using Message =
-    std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
-                 CopyPage, RoutingMessage, MembershipMessage, TransferMessage, CodingMessage, Walk>;
+using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
+                             CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage,
+                             CodingMessage, Walk, LinkProbe, Forwarded>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {
@@ -51,28 +52,30 @@ inline bool is_short(const CopyPage& page) {
   return bytes <= most_bytes;
 }
 
+template <class T>
+bool is_bulk(const T& /*message*/) {
+  return std::is_same_v<T, Stage>;
+}
+inline bool is_bulk(const TransferMessage& /*message*/) { return true; }
+inline bool is_bulk(const Request& request) { return request.value.large(); }
+inline bool is_bulk(const Reply& reply) { return reply.outcome.value.large(); }
+inline bool is_bulk(const CopyPage& page) { return !is_short(page); }
+inline bool is_bulk(const LinkProbe& probe) { return probe.padding.size() > 0; }
+inline bool is_bulk(const MembershipMessage& control) {
+  const auto* probe = std::get_if<SpeedProbe>(&control);
+  const bool is_padded = probe != nullptr && probe->padding.size() > 0;
+  return is_padded || std::holds_alternative<FullProbe>(control);
+}
+inline bool is_bulk(const CodingMessage& coding) {
+  const auto* cut = std::get_if<FragmentExcerpt>(&coding);
+  return cut != nullptr ? cut->is_bulk : !is_between_primary_and_keeper(coding);
+}
+inline bool is_bulk(const Forwarded& forwarded) {
+  return std::visit([](const auto& held) { return is_bulk(held); }, forwarded.message);
+}
+
 inline Lane lane_of(const Message& message) {
-  if (const auto* request = std::get_if<Request>(&message)) {
-    return request->value.large() ? Lane::kBulk : Lane::kSmall;
-  }
-  if (const auto* reply = std::get_if<Reply>(&message)) {
-    return reply->outcome.value.large() ? Lane::kBulk : Lane::kSmall;
-  }
-  if (const auto* control = std::get_if<MembershipMessage>(&message)) {
-    const auto* probe = std::get_if<SpeedProbe>(control);
-    const bool is_padded = probe != nullptr && probe->padding.size() > 0;
-    return is_padded || std::holds_alternative<FullProbe>(*control) ? Lane::kBulk : Lane::kSmall;
-  }
-  if (const auto* page = std::get_if<CopyPage>(&message)) {
-    return is_short(*page) ? Lane::kSmall : Lane::kBulk;
-  }
-  if (const auto* coding = std::get_if<CodingMessage>(&message)) {
-    if (const auto* cut = std::get_if<FragmentExcerpt>(coding); cut != nullptr && !cut->is_bulk)
-      return Lane::kSmall;
-    return is_between_primary_and_keeper(*coding) ? Lane::kSmall : Lane::kBulk;
-  }
-  const bool bulk =
-      std::holds_alternative<Stage>(message) || std::holds_alternative<TransferMessage>(message);
+  const bool bulk = std::visit([](const auto& held) { return is_bulk(held); }, message);
   return bulk ? Lane::kBulk : Lane::kSmall;
 }
 

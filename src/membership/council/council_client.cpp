@@ -56,7 +56,11 @@ void CouncilClient::accuse(Member suspect, bool dead, bool whole_node) {
 
 void CouncilClient::complain(Member suspect, PathFault fault) {
   const View& view = *context_.view;
-  const Requests complaint{.complaints = {{suspect, fault, context_.self, view.epoch()}}};
+  const auto is_vital = [&](Member end) {
+    return !slows_whole_node(fault) && context_.is_vital(view.layout().node_of(end.rank));
+  };
+  const Requests complaint{.complaints = {{suspect, fault, context_.self, view.epoch(),
+                                           is_vital(suspect), is_vital(context_.self)}}};
   request(Requests(complaint));
   if (!slows_whole_node(fault)) return;
   // The first seats may be on slow nodes too, which the others pass over only once they know.

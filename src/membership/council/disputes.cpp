@@ -46,6 +46,10 @@ class Disputes {
         ranges_on_[node_of(holder)].push_back(range);
       if (!view.range(range).reserves.empty()) with_reserves_.push_back(range);
     }
+    for (const Complaint& each : complaints) {
+      if (each.suspect_is_vital) vital_.insert(node_of(each.suspect));
+      if (each.accuser_is_vital) vital_.insert(node_of(each.accuser));
+    }
     drop_settled();
   }
 
@@ -137,11 +141,15 @@ class Disputes {
            std::ranges::any_of(open_, calls_it_slow);
   }
 
+  [[nodiscard]] bool is_needed_more(NodeId node, NodeId other) const {
+    return vital_.contains(node) && !vital_.contains(other);
+  }
+
   // A sound node is spared if its one cut can be ended at a troubled one.
   [[nodiscard]] bool is_spared(NodeId node, const std::map<NodeId, Rank>& peers) const {
     const NodeId peer = peers.begin()->first;
     return peers.size() == 1 && out_because_of(node).empty() && !is_troubled(node) &&
-           is_troubled(peer) && harm_of({peer}) != Harm::kOutage;
+           is_troubled(peer) && !is_needed_more(peer, node) && harm_of({peer}) != Harm::kOutage;
   }
 
   void suspend(NodeId node, BadPath path) {
@@ -311,6 +319,7 @@ class Disputes {
                            back->second.size() == 1 && back->second.contains(node);
       if (is_pair ? !up_[first.accuser.rank.value] : accusers.size() < kNodesToCallSlow) continue;
       if (is_on_the_side_that_stays(node, accusers)) continue;
+      if (is_pair && is_needed_more(node, back->first)) continue;
       if (can_do_without(node, first.fault, reports) && can_lose_another_slow_node()) {
         suspend(node, {first.accuser.rank, is_pair ? PathFault::kLargeCut : first.fault});
       } else {
@@ -324,14 +333,17 @@ class Disputes {
   // Takes the node that ends the most cuts, where a stall counts as one and a half against it.
   // Complaints may come one at a time, so the cuts that keep others out count too. In a
   // tie it keeps to a domain that has lost ranks already, and then believes the accuser.
+  // A node that blocks need goes only if no other can: it still serves its fragments, and they can
+  // be rewritten only once the cut holds up no range.
   bool settle_a_cut_node() {
-    std::optional<std::tuple<int64_t, size_t, bool, NodeId, Rank>> best;
+    std::optional<std::tuple<bool, int64_t, size_t, bool, NodeId, Rank>> best;
     for (const auto& [node, peers] : cuts()) {
       const Harm harm = harm_of({node});
       if (harm == Harm::kOutage || is_spared(node, peers)) continue;
       const bool is_suspect = std::ranges::any_of(
           open_, [&, node = node](const Complaint& each) { return node_of(each.suspect) == node; });
-      const std::tuple choice(2 * (std::ssize(peers) + std::ssize(out_because_of(node))) -
+      const std::tuple choice(!vital_.contains(node),
+                              2 * (std::ssize(peers) + std::ssize(out_because_of(node))) -
                                   (harm == Harm::kStall ? 3 : 0),
                               ranks_down_in(domain_of(node)), is_suspect, node,
                               peers.begin()->second);
@@ -356,6 +368,7 @@ class Disputes {
   std::vector<bool> up_;  // By rank, once `change_` is applied.
   std::map<NodeId, std::vector<RangeId>> ranges_on_;
   std::vector<RangeId> with_reserves_;
+  Nodes vital_;
   std::map<NodeId, Nodes> out_because_of_;
 };
 

@@ -12,6 +12,8 @@ constexpr Duration kSlowestRepeat = milliseconds(320);
 constexpr Duration kYield = milliseconds(10);
 // A recovery needs every survivor's vote. Beyond this many, it has others canvass them.
 constexpr size_t kMaxAskedAtOnce = 128;
+// It has less time than TCP takes to find a link cut.
+constexpr uint32_t kAsksBeforeDoubt = 2;
 
 }  // namespace
 
@@ -77,6 +79,7 @@ void Proposer::ask() {
       if (electorate_.excluded.empty()) {
         context_.send(voter, std::move(message));
       } else {
+        if (repeats_ > kAsksBeforeDoubt) context_.detours.doubt(voter, context_.now);
         send_to_voter(context_, voter, std::move(message));
       }
     }
@@ -105,6 +108,7 @@ void Proposer::canvass(Block block, const Canvass& question) {
   if (missing.empty()) return;
   const std::vector<Rank>& helpers = voted.empty() ? missing : voted;
   const Member helper = context_.view->member(helpers[(repeats_ - 1) % helpers.size()]);
+  if (repeats_ > kAsksBeforeDoubt) context_.detours.doubt(helper, context_.now);
   send_to_voter(context_, helper, Canvass{question.ballot, question.accept, std::move(missing)});
 }
 

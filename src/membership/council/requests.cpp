@@ -43,6 +43,10 @@ bool is_moot(const Accusation& accusation, const View& view) {
   const auto up_since_before = [&](Member who) {
     return view.is_up(who) && view.state(who.rank).since <= accusation.epoch;
   };
+  // A leaver's last step, which it may take while it is suspended.
+  if (const Member who = accusation.accuser; accusation.dead && who == accusation.suspect) {
+    return view.is_dead(who) || view.state(who.rank).since > accusation.epoch;
+  }
   // The losing side of a partition accuses the winners, and its petitions arrive on healing. So an
   // accusation counts only if its accuser has been up ever since.
   if (!up_since_before(accusation.accuser) || view.is_dead(accusation.suspect)) return true;

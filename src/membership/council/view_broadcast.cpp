@@ -194,6 +194,10 @@ void ViewBroadcast::fetch_from_stranger(Member source, const Address& address) {
 }
 
 void ViewBroadcast::send_at(Member to, const Address& address, MembershipMessage&& message) {
+  const View& view = *context_.view;
+  if (view.is_current(to) && view.state(to.rank).address == address) {
+    return context_.send(to, std::move(message));
+  }
   ++context_.stats.messages_sent;
   context_.host.send(to, address, {context_.view->epoch(), std::move(message)});
 }

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxTests = 4;
 constexpr uint32_t kBreaksForgiven = 2;
-constexpr size_t kFullProbeBytes = size_t{12} << 10;  // More than any Ethernet's largest packet.
 constexpr Duration kPrompt = kMostQueueDelay;
 // The suspect may take so many times as long as the control, plus one timeout of TCP's. A new
 // connection and a probe's first packets take it several round trips besides.
@@ -286,6 +285,8 @@ Time PathTests::on_late(Test& test) {
       context_.send(test.control.who, AskPathTest{suspect});
     }
   }
+  // So that a complaint can say which end the blocks need.
+  for (const Member end : {suspect, context_.self}) context_.is_vital(node_of(end));
   if (const Time due = verdict_at(test); now < due) return std::min(due, probe_again(test));
   if (lost_nothing_small(test.suspect) && test.suspect.answers < kAnswersToComplain) {
     return probe_again(test);

@@ -73,6 +73,20 @@ Readmission::Need Readmission::need() const {
                                                                                : Need::kNone;
 }
 
+// Whether blocks need this node, and not the other end of the link that keeps it out. It then
+// returns, and the next dispute goes the other way. If that did not, it waits before it tries
+// again.
+bool Readmission::blocks_need_it_more() const {
+  const Layout& layout = context_.layout();
+  std::optional<BadPath> path = context_.view->state(context_.self.rank).bad_path;
+  if (!path && proof_) path = proof_->obstacle();
+  if (!path || !is_between_two(path->fault) || path->peer.value >= layout.size()) return false;
+  // In this order, so that each range's answer about the other end comes first.
+  const bool is_other_vital = context_.is_vital(layout.node_of(path->peer));
+  return context_.is_vital(layout.node_of(context_.self.rank)) && !is_other_vital &&
+         context_.now >= returned_at_ + kLongProbation;
+}
+
 // A slow node may fall silent before it is found slow. Its queue or its relapse then gives it away.
 bool Readmission::doubts_speed() const {
   const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
@@ -94,6 +108,7 @@ Time Readmission::proof_begins() const { return probation_ends_ - kTimeForProof;
 
 Time Readmission::tick() {
   if (!waiting_) return kNever;
+  if (blocks_need_it_more()) need_ = Need::kIrreplaceable;
   const bool is_on_probation = need_ == Need::kNone && context_.now < probation_ends_;
   if (is_on_probation && context_.now < proof_begins()) {
     const Time next = seeks_cause_ ? seek_cause() : kNever;

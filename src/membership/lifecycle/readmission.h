@@ -36,6 +36,7 @@ class Readmission {
   enum class Need : uint8_t { kNone, kListed, kIrreplaceable };
 
   [[nodiscard]] Need need() const;
+  [[nodiscard]] bool blocks_need_it_more() const;
   [[nodiscard]] Duration next_probation() const;
   [[nodiscard]] bool doubts_speed() const;
   [[nodiscard]] Time proof_begins() const;

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "wire/ways_round.h"
+
+namespace holdfast::core {
+
+// The links of this rank that are in doubt or bad, and the hop that leads round each bad one.
+// Sending only reads it and says which are in use. LinkChecks does the rest, so a link that nobody
+// uses costs nothing.
+struct Detours {
+  struct Link {
+    std::optional<Member> hop;
+    uint32_t losses = 0;
+    uint32_t failed_checks = 0;  // In a row. Neither way worked.
+    uint32_t bad_verdicts = 0;
+    Time check_at = Time::min();
+    Time try_direct_at = Time::min();
+    Time heard = Time::min();  // By any hop.
+    Time forget_at;
+    bool is_wanted = false;
+  };
+
+  // The hop that the message is to take, if any.
+  std::optional<Member> hop_for(Member to, const Message& message, Time now) {
+    const auto found = links.find(to);
+    if (found == links.end() || way_round(message) != WayRound::kDetour) return std::nullopt;
+    Link& link = found->second;
+    // One loss may be an accident, and is not worth the dial that a check could cost.
+    const uint32_t forgiven = lane_of(message) == Lane::kSmall ? 1 : 0;
+    if (now >= link.check_at && (link.hop || link.losses > forgiven) &&
+        !std::exchange(link.is_wanted, true)) {
+      wanted.push_back(to);
+    }
+    return link.hop;
+  }
+
+  [[nodiscard]] bool leads_to(Member peer) const {
+    const auto found = links.find(peer);
+    return found != links.end() && found->second.hop;
+  }
+  [[nodiscard]] Time last_heard(Member peer) const {
+    const auto found = links.find(peer);
+    return found == links.end() ? Time::min() : found->second.heard;
+  }
+
+  Link& note(Member peer, Time now) {
+    constexpr Duration kMemory = std::chrono::seconds(600);
+    Link& link = links[peer];
+    link.forget_at = now + kMemory;
+    return link;
+  }
+  // An answer is overdue, and its asker cannot wait for TCP to give the connection up.
+  void doubt(Member peer, Time now) { note(peer, now).losses += 2; }
+  void try_link_again(Member peer) {
+    links.at(peer).try_direct_at = Time::min();
+    wanted.push_back(peer);
+  }
+
+  absl::btree_map<Member, Link> links;
+  std::vector<Member> wanted;  // They have been used while a check was due.
+};
+
+}  // namespace holdfast::core

@@ -1,0 +1,217 @@
+#include "peer/link_checks.h"
+
+#include "membership/detector/rate_trial.h"
+#include "wire/encoder.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr size_t kMostLinkChecks = 8;
+constexpr size_t kHopsProbed = 3;
+// For a dial and a full-sized probe. TCP may resend a packet once in that time.
+constexpr Duration kTimeForLink = milliseconds(300);
+constexpr int kRoundTripsForLink = 8;
+constexpr Duration kDetourCheckPeriod = seconds(2);
+constexpr Duration kLongestCheckPause = seconds(8);
+// A link that passes probes may still fail under load, so each relapse keeps it unused for longer.
+constexpr Duration kShortestDetour = seconds(8);
+constexpr Duration kLongestDetour = seconds(128);
+constexpr Duration kForgetLinksPeriod = seconds(60);
+
+struct RefusalFinder : Measurer {
+  bool found = false;
+  void payload(const Value& value) { found = found || value.is_refused(); }
+};
+
+}  // namespace
+
+void LinkChecks::pass_on(Forwarded&& forwarded) const {
+  RefusalFinder refusals;
+  put(refusals, forwarded);
+  if (refusals.found) return context_.count("forwarded_without_memory");
+  const Member to = forwarded.to;
+  context_.send(to, std::move(forwarded));
+}
+
+// The view may be old, and call most of the dead up. So the first is the one that was heard last.
+Members LinkChecks::hops_to(Member peer) const {
+  const Layout& layout = context_.layout();
+  Members hops;
+  for (const Rank rank : router_.neighbours()) {
+    const NodeId node = layout.node_of(rank);
+    if (node != layout.node_of(peer.rank) && node != layout.node_of(context_.self.rank)) {
+      hops.push_back(context_.view->member(rank));
+    }
+  }
+  if (hops.empty()) return hops;
+  std::ranges::shuffle(hops, context_.random);
+  // Every other try is left to chance, or a quick hop that drops large packets would always win.
+  const bool is_by_chance = detours_.links.at(peer).failed_checks % 2 == 1;
+  if (!is_by_chance) {
+    const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
+    std::swap(hops.front(), *std::ranges::max_element(hops, {}, heard));
+  }
+  std::stable_partition(hops.begin(), hops.end(),
+                        [&](Member hop) { return is_by_chance || context_.is_linked(hop.rank); });
+  hops.resize(is_by_chance ? 1 : std::min(hops.size(), kHopsProbed));
+  return hops;
+}
+
+void LinkChecks::probe(Member peer, Member hop, size_t bytes) const {
+  LinkProbe probe{stamp_of(context_.now), false, bytes > 0 ? probe_padding(bytes) : Value{}};
+  if (!probe.padding.is_refused()) context_.send_by(hop, peer, std::move(probe));
+}
+
+void LinkChecks::begin(Member peer) {
+  const auto found = detours_.links.find(peer);
+  if (found == detours_.links.end()) return;
+  Detours::Link& link = found->second;
+  link.is_wanted = false;
+  link.check_at = context_.now + kSetbackPause;
+  if (checks_.size() == kMostLinkChecks || checks_.contains(peer)) return;
+  context_.count("link_checked");
+  Check& check = checks_[peer] = {.began = context_.now};
+  if (link.hop) {
+    check.hop = *link.hop;
+    check.tries_link = context_.now >= link.try_direct_at;
+    return check.tries_link ? try_link(peer, check, {}) : try_hop(peer, check);
+  }
+  check.due = context_.now + kTimeForLink + slack_for(kRoundTripsForLink, context_.slack());
+  for (const Member hop : hops_to(peer)) probe(peer, hop, 0);
+}
+
+void LinkChecks::try_link(Member peer, Check& check, Duration round_trip) {
+  check.step = Step::kTriesLink;
+  check.due =
+      context_.now + kTimeForLink + kRoundTripsForLink * std::max(round_trip, context_.slack());
+  probe(peer, peer, kFullProbeBytes);
+}
+
+void LinkChecks::try_hop(Member peer, Check& check) {
+  check.step = Step::kTriesHop;
+  check.due = context_.now + 2 * context_.backstop();
+  probe(peer, check.hop, kFullProbeBytes);
+}
+
+void LinkChecks::on(Member from, Member hop, LinkProbe&& probe) {
+  if (probe.padding.is_refused()) return;
+  if (!std::exchange(probe.is_answer, true)) return context_.send_by(hop, from, std::move(probe));
+  const auto found = checks_.find(from);
+  const Time sent = time_of(probe.stamp);
+  if (found == checks_.end() || sent < found->second.began) return;
+  Check& check = found->second;
+  if (hop == from) {
+    checks_.erase(found);
+    set_hop(from, std::nullopt);
+    Detours::Link& link = detours_.links.at(from);
+    link.losses = link.failed_checks = 0;
+    link.check_at = context_.now + kDetourCheckPeriod;
+  } else if (check.step == Step::kSeeksHop) {
+    check.hop = hop;
+    try_link(from, check, context_.now - sent);
+  } else if (check.step == Step::kTriesHop && probe.padding.size() > 0) {
+    // Where the hop was slow, a queue at either end may be all that holds up the other answer.
+    check.step = Step::kHopPassed;
+    check.due = context_.now + 2 * (context_.now - sent);
+  }
+}
+
+// Only the end whose bytes are stuck sees a link fail. The other may just wait for them.
+void LinkChecks::on(Member from, Member hop, const DetourTaken& /*taken*/) {
+  if (context_.view->is_current(from) && !detours_.note(from, context_.now).hop) {
+    take_hop(from, hop);
+  }
+}
+
+void LinkChecks::set_hop(Member peer, std::optional<Member> hop) {
+  if (std::exchange(detours_.note(peer, context_.now).hop, hop) != hop) rerouted_.push_back(peer);
+}
+
+void LinkChecks::take_hop(Member peer, Member hop) {
+  if (!context_.view->is_up(hop)) return;
+  context_.count("detour_taken");
+  set_hop(peer, hop);
+  Detours::Link& link = detours_.links.at(peer);
+  link.failed_checks = 0;
+  link.check_at = context_.now + kDetourCheckPeriod;
+  link.try_direct_at = context_.now + doubled(kShortestDetour, link.bad_verdicts++, kLongestDetour);
+}
+
+// Returns whether the check is over.
+bool LinkChecks::advance(Member peer, Check& check) {
+  if (check.step == Step::kTriesLink) {
+    try_hop(peer, check);
+    return false;
+  }
+  Detours::Link& link = detours_.note(peer, context_.now);
+  if (check.step != Step::kHopPassed) {
+    link.check_at = context_.now + doubled(kSetbackPause, link.failed_checks++, kLongestCheckPause);
+    if (link.hop == check.hop) {
+      detours_.doubt(peer, context_.now);
+      set_hop(peer, std::nullopt);
+    }
+  } else if (check.tries_link) {
+    take_hop(peer, check.hop);
+    context_.send_by(check.hop, peer, DetourTaken{});
+  } else {
+    link.check_at = context_.now + kDetourCheckPeriod;
+  }
+  return true;
+}
+
+void LinkChecks::on_link_lost(Member peer) {
+  if (!context_.view->is_current(peer) || context_.view->is_gone(peer)) return;
+  ++detours_.note(peer, context_.now).losses;
+  // A connection that the other end gave up long ago breaks at its first use, and loses the probe.
+  for (auto& [other, check] : checks_) {
+    const bool is_lost = other == peer ? check.tries_link && check.step != Step::kSeeksHop
+                                       : check.hop == peer && check.step == Step::kTriesHop;
+    if (is_lost && check.repeats++ < 2) probe(other, peer, kFullProbeBytes);
+  }
+  for (auto& [other, link] : detours_.links) {
+    if (link.hop == peer) link.check_at = link.try_direct_at = Time::min();
+  }
+}
+
+void LinkChecks::on_view(const ViewNews& news) {
+  const View& view = *context_.view;
+  const auto is_back = [&](Member who) { return std::ranges::count(news.up, who.rank) > 0; };
+  absl::erase_if(detours_.links, [&](const auto& each) { return view.is_gone(each.first); });
+  std::erase_if(checks_, [&](const auto& each) { return view.is_gone(each.first); });
+  for (auto& [peer, link] : detours_.links) {
+    if (link.hop && !view.is_up(*link.hop)) {
+      detours_.doubt(peer, context_.now);
+      set_hop(peer, std::nullopt);
+      checks_.erase(peer);
+      link.check_at = Time::min();
+    } else if (is_back(peer) || is_back(context_.self)) {
+      // The absence of that end explains the losses.
+      link.losses = link.failed_checks = 0;
+      link.check_at = link.try_direct_at = Time::min();
+    }
+  }
+}
+
+Time LinkChecks::tick() {
+  const Time now = context_.now;
+  if (detours_.links.empty() && !has_news()) return kNever;
+  for (const Member peer : std::exchange(detours_.wanted, {})) begin(peer);
+  Time next = kNever;
+  for (auto each = checks_.begin(); each != checks_.end();) {
+    if (now >= each->second.due && advance(each->first, each->second)) {
+      each = checks_.erase(each);
+    } else {
+      next = std::min(next, each++->second.due);
+    }
+  }
+  for (const Member peer : std::exchange(rerouted_, {})) on_rerouted_(peer);
+  if (now >= forget_at_) {
+    forget_at_ = now + kForgetLinksPeriod;
+    absl::erase_if(detours_.links, [&](const auto& each) {
+      return now >= each.second.forget_at && !each.second.hop && !checks_.contains(each.first);
+    });
+  }
+  return next;
+}
+
+}  // namespace holdfast::core

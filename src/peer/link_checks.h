@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "kademlia/router.h"
+#include "membership/context.h"
+#include "membership/view/view_news.h"
+
+namespace holdfast::core {
+
+// Finds the way round a link that is cut, resets its connections or drops large packets, and keeps
+// Context::detours true. A link is checked when it is used after a loss, and again and again while
+// its detour is in use:
+//
+//   1. Small probes by a few hops show whether the peer runs, and who reaches it.
+//   2. A full-sized probe takes the link itself. Its answer, at any step, clears the link.
+//   3. Another goes by the hop. If only that is answered, both ends take the hop.
+//
+// See journal/detours.md.
+class LinkChecks {
+ public:
+  // Messages that took the old way to the peer may have been lost.
+  using OnRerouted = std::function<void(Member peer)>;
+
+  LinkChecks(const Context& context, const Router& router, OnRerouted on_rerouted)
+      : context_(context), router_(router), on_rerouted_(std::move(on_rerouted)) {}
+
+  void pass_on(Forwarded&& forwarded) const;  // As the hop.
+  // `hop` is `from` if the probe came directly.
+  void on(Member from, Member hop, LinkProbe&& probe);
+  void on(Member from, Member hop, const DetourTaken& taken);
+  void on_link_lost(Member peer);
+  void on_view(const ViewNews& news);
+  Time tick();
+  [[nodiscard]] bool has_news() const { return !detours_.wanted.empty() || !rerouted_.empty(); }
+
+ private:
+  enum class Step : uint8_t { kSeeksHop, kTriesLink, kTriesHop, kHopPassed };
+  struct Check {
+    Time began;
+    Step step = Step::kSeeksHop;
+    Time due;
+    Member hop;
+    bool tries_link = true;
+    uint32_t repeats = 0;
+  };
+
+  [[nodiscard]] Members hops_to(Member peer) const;
+  void begin(Member peer);
+  void probe(Member peer, Member hop, size_t bytes) const;
+  void try_link(Member peer, Check& check, Duration round_trip);
+  void try_hop(Member peer, Check& check);
+  bool advance(Member peer, Check& check);
+  void take_hop(Member peer, Member hop);
+  void set_hop(Member peer, std::optional<Member> hop);
+
+  const Context& context_;
+  const Router& router_;
+  OnRerouted on_rerouted_;
+  Detours& detours_ = context_.detours;
+  std::map<Member, Check> checks_;
+  std::vector<Member> rerouted_;
+  Time forget_at_;
+};
+
+}  // namespace holdfast::core

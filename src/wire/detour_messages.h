@@ -1,0 +1,37 @@
+#pragma once
+
+#include <variant>
+
+#include "wire/coding_messages.h"
+#include "wire/membership_messages.h"
+#include "wire/transfer_messages.h"
+
+// The way round a bad link. See peer/link_checks.h.
+namespace holdfast::core {
+
+// Its answer is as large, and goes back the way that it came.
+struct LinkProbe {
+  uint64_t stamp = 0;
+  bool is_answer = false;
+  Value padding;
+  HOLDFAST_FIELDS(stamp, is_answer, padding)
+};
+
+// The sender has just found its link to the receiver bad, and the way that this took good.
+struct DetourTaken {
+  HOLDFAST_FIELDS()
+};
+
+using Forwardable = std::variant<LinkProbe, DetourTaken, Request, Reply, MembershipMessage,
+                                 TransferMessage, CodingMessage>;
+
+// Goes from one end of a bad link to a hop, and from there to the other end.
+struct Forwarded {
+  Member from;
+  Member to;
+  Epoch epoch;  // Of `from`.
+  Forwardable message;
+  HOLDFAST_FIELDS(from, to, epoch, message)
+};
+
+}  // namespace holdfast::core
