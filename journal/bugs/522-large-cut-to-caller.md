@@ -20,4 +20,6 @@ In the script 1 of 116 or 117 puts then failed in each of five runs, against 6 o
 
 [Bug 662](662-cut-to-busy-caller.md) widened this to the small connection, and to all calls.
 
+[Detours](../detours.md) have since replaced it.
+
 **Cost.** Calls still fail in the first 4 s, and one or two each time that the link is tried again. After the link is mended, or after two resets of only the bulk connection, calls take a needless hop until that time is over.

@@ -9,15 +9,10 @@ no earlier crash; `close` of a job that saves itself then did not return in 100 
 
 Promise: docs/guarantees.md (a job outlives a domain unaided), CHANGELOG.md, and docs/recovery.md (a
 cut link's end is suspended, or it is routed around).
-Cause (read): the choice of an end in src/membership/council/disputes.cpp weighs the harm to ranges, not to fragments.
-Fragments travel only on direct links, and CodedReads::complain_if_blocked (Gather::unreached_keepers) complains only
-of keepers that are up, so the choice is never revised.
-Only a reader that gathers for itself succeeds, and CodedReads::answer allows that to few. Whole copies are not affected.
 The control cuts no link.
 """
 
 # Needs: root.
-# Expected to fail: bug 2086.
 
 import random
 import time

@@ -6,14 +6,11 @@ long as the cut lasts.
 
 Promise: docs/recovery.md (a suspended rank's own calls work), docs/recovery.md (bad links are
 routed around).
-Cause (read, not traced): the first detour of LinkDetours in peer/link_detours.h ends after 16 s, and
-only Origin::on_link_broken renews it. That seems not to happen once the link no longer opens at all.
 --control cuts no link, and reads from the same primary.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2093.
 
 import time
 

@@ -7,15 +7,10 @@ be killed for memory. `status` says safe all the while.
 
 Promise: docs/settings.md (only the repair of an unavailable range exceeds the budget; buffers add
 about 200 MiB), and docs/recovery.md (a cut link's end is suspended, or the link is routed around).
-Cause (read; the growth is shown): Drop and Inventory go only by the direct link (CodingParts::send in
-src/coding/parts.h, from Stripes::drop_unneeded and Keeper::send), and nobody complains of their loss.
-Keeper::fits in src/coding/keeper.cpp gives each overwrite credit for the fragment that it will replace,
-so one of the same size always fits, however far the keeper is past its budget.
 The control cuts no link.
 """
 
 # Needs: root.
-# Expected to fail: bug 2084.
 
 import os
 import time

@@ -5,15 +5,11 @@ no range, so neither is suspended. No block needs the node, and `status` says SA
 
 Promise: docs/command.md (a drain moves every copy off, and returns), docs/recovery.md (other bad
 links are routed around).
-Cause (read): NeedPolls::tick in coding/need_polls.cpp asks each primary whether it still needs the
-keeper only over the direct link, and takes no answer for KeeperNeed::kUnknown. Closer::on_view and
-Closer::hurry_hand_over wait for that answer for ever, and nobody complains of the link.
 --control cuts no link.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2088.
 
 import time
 

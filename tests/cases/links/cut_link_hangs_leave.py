@@ -6,14 +6,11 @@ as an exit with an error does, and that does not go after its 5 s either.
 
 Promise: holdfast.h (a leaver hands its copies over; an error exit goes after 5 s), docs/recovery.md
 (other bad links are routed around).
-Cause (read): as in cut_link_hangs_drain. NeedPolls::tick in coding/need_polls.cpp uses only the
-direct link, and Closer::on_view and Closer::hurry_hand_over wait for its answer for ever.
 --control cuts no link.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2089.
 
 import sys
 import time

@@ -7,13 +7,10 @@ quarter of all keys. Nothing is left to erase, nobody is suspended, and `status`
 
 Promise: docs/recovery.md (a cut link's end is suspended, or the link is routed around), and
 docs/api.md (erasing cures Full).
-Cause (read): Drop and Inventory go only by the direct link (CodingParts::send in src/coding/parts.h), as in
-cut_link_fills_keeper. A fix of that case which only bounds the keeper's memory leaves this one.
 The control cuts no link.
 """
 
 # Needs: root.
-# Expected to fail: bug 2085.
 
 import os
 import time

@@ -6,13 +6,10 @@ written again, to the same keepers, and then lacks the same two. Nobody is suspe
 
 Promise: docs/recovery.md (a cut link's end is suspended, or the link is routed around), and
 docs/guarantees.md (no storm of re-replication).
-Cause (read): Rewrites::need_of in src/replication/rewrites_needs.cpp wants a block with two unconfirmed rows
-rewritten. CodedWrites::code chooses the same keepers, and Rewrites::end counts any new stripe as a success.
 The control cuts one link.
 """
 
 # Needs: root.
-# Expected to fail: bug 2094.
 
 import os
 import time

@@ -3,15 +3,11 @@
 three. Nobody is suspended, nothing is logged, and `status` says SAFE. Gets of 10 or 400 KB work.
 
 Promise: docs/recovery.md (other bad links are routed around); bug 522 was to have ended this.
-Cause (read, not traced): Origin::on_link_broken in peer/origin_retries.cpp learns of a bad link only
-when the reader's own connection breaks. A value of this size is sent without a pull, so only the
-primary has bytes that are stuck, and LinkDetours never hears of it.
 --control cuts the same link wholly; the gets then go round it.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2091.
 
 import time
 

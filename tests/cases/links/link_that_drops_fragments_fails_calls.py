@@ -7,14 +7,10 @@ every block has three fragments to spare. With whole copies, those ranks are not
 
 Promise: docs/recovery.md (a link that drops large packets and holds up calls has an end suspended
 within 10 s; others are routed around).
-Cause (read, not shown): only followers are accused of such a link (Pipeline, Staging). CodedReads::complain_if_blocked
-names only keepers whose fetch has failed, and small packets get through. Gather::doubt and ExcerptGathers::pass_over
-forget a bad keeper after 2 and 10 s, so it is tried again and again. Why such a try takes the call's whole time was not traced.
 The control spoils no link.
 """
 
 # Needs: root.
-# Expected to fail: bug 2092.
 
 import os
 import random

@@ -5,15 +5,11 @@ left. Its process cannot end until the link is mended, or the whole job closes.
 
 Promise: holdfast.h (a leaver hands its copies over and stops), docs/recovery.md (a suspended rank's
 own calls work).
-Cause (read): the last step of Closer::on_view in membership/lifecycle/closer.cpp is that the leaver
-accuses itself. is_moot in membership/council/requests.cpp drops every accusation whose accuser is
-suspended, and Readmission lets the rank back only once it reaches the other end of the cut.
 --control cuts no link.
 Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2090.
 
 import time
 
