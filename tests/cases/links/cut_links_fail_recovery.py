@@ -26,8 +26,7 @@ def scenario(job):
     time.sleep(2)
     nodes = [f"n{rank}" for rank in dead]
     code, said = Job.tool(job, "recover", "--accept-old-values", "--dead", *nodes)
-    print(said)
-    return job.status()["ranks"]["up"] > len(LEFT) and f"recover gave {code}: {said}"
+    return "declared dead" not in said and f"recover gave {code}: {said}"
 
 
 if __name__ == "__main__":

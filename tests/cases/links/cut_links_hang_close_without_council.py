@@ -10,15 +10,19 @@ Promise: docs/recovery.md (bad links are routed around; a job closes once all ha
 
 import itertools
 
-from cuts import spoil
-from job import together
-from lab import CONTROL, run
+from job import Job, together
+from network import Host
+from place import CONTROL
 
 
 def scenario(job):
-    ranks = job.launch(9, domains=3, wired=True)
-    for one, other in [] if CONTROL else itertools.combinations((0, 3, 6), 2):
-        spoil(job, one, other)
+    # All are on one host, as only its kernel can prove that a process has ended.
+    host = Host()
+    host.ip(*(f"addr add 10.9.0.{rank + 1} dev lo" for rank in range(9)))
+    ranks = job.launch(9, lambda rank: {"address": f"10.9.0.{rank + 1}", "before": host.enter})
+    for one, other in [] if CONTROL else itertools.permutations((0, 3, 6), 2):
+        rule = f"ip saddr 10.9.0.{one + 1} ip daddr 10.9.0.{other + 1} drop"
+        host.nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}\n")
     left = [ranks[rank] for rank in (0, 3, 6, 8)]
     for rank in ranks:
         if rank not in left:
@@ -29,4 +33,4 @@ def scenario(job):
 
 
 if __name__ == "__main__":
-    run(scenario)
+    Job.play(scenario)
