@@ -309,20 +309,14 @@ void Origin::send(uint64_t number, Pending& pending) {
   hand_on(std::move(request), pending);
 }
 
-bool Origin::goes_round(const Pending& pending) const {
-  return link_detours_.has(pending.target, context_.now) && !goes_to_rank(pending.call.op);
-}
-
 bool Origin::doubts_link_to_target(const Pending& pending) const {
-  if (goes_round(pending)) return true;
   if (pending.detours == 0) return false;
-  return context_.host.last_heard(context_.view->member(pending.target)) < context_.now - kHoldUp;
+  return context_.last_heard(context_.view->member(pending.target)) < context_.now - kHoldUp;
 }
 
 void Origin::hand_on(Request&& request, Pending& pending) {
   const bool is_own = pending.target == context_.self.rank;
-  pending.went_round = goes_round(pending);
-  const bool needs_hop = request.path.by_hops || pending.went_round;
+  const bool needs_hop = request.path.by_hops;
   pending.first_hop = is_own || (pending.is_block() && pending.detours == 0 && !needs_hop)
                           ? pending.target
                           : router_.first_hop(pending.target, pending.detours);
@@ -334,8 +328,6 @@ void Origin::hand_on(Request&& request, Pending& pending) {
     pending.first_hop =
         heard_hop(context_, router_, pending.target, pending.detours).value_or(pending.first_hop);
   }
-  pending.is_direct =
-      pending.first_hop == pending.target || (!is_write(request.op) && !request.path.by_hops);
   if (is_own) {
     if (pending.is_block()) *pending.has_left = true;
     own.push_back(std::move(request));
@@ -430,9 +422,6 @@ void Origin::on(Reply&& reply) {
 
   repeats_.on_answer();
   note_for_walks(pending, reply);
-  if (pending.moved_large_value_directly(outcome)) {
-    link_detours_.forget(pending.target);
-  }
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);
   } else if (!pending.is_held()) {

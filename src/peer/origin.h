@@ -8,7 +8,6 @@
 
 #include "membership/membership.h"
 #include "peer/call_gate.h"
-#include "peer/link_detours.h"
 #include "peer/own_silence.h"
 #include "peer/refusals.h"
 #include "peer/repeat_budget.h"
@@ -48,7 +47,6 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] bool is_lasting_wait(uint64_t number) const;  // It has heard "not yet".
   void on_view(const ViewNews& news);
   void on_link_lost(Member peer);
-  void on_link_broken(Rank peer);  // As well, unless it was refused or only full.
   Time tick();
 
   void add_to(Stats& stats) const;
@@ -101,8 +99,6 @@ class Origin : private CallGate::Caller {
     bool had_setback = false;   // In its last attempt.
     bool is_cancelled = false;  // The write cannot happen under its present number.
     bool is_reported = false;   // As kUnknown. The write has become its own settle.
-    bool is_direct = false;     // A large value of that attempt takes no hop.
-    bool went_round = false;    // In that attempt, as LinkDetours asked.
     uint32_t detours = 0;       // Each takes another first hop.
     uint32_t answer_bytes = 0;  // If an answer was beyond its credit.
     uint32_t attempts = 0;      // Of a write, under its present number.
@@ -118,10 +114,6 @@ class Origin : private CallGate::Caller {
              (goes_ahead ? kCallDeadline : Duration{});
     }
     [[nodiscard]] bool is_block() const { return has_left != nullptr; }
-    [[nodiscard]] bool moved_large_value_directly(const Outcome& outcome) const {
-      return is_direct && outcome.status == Status::kOk &&
-             (is_write(call.op) ? call.value : outcome.value).large();
-    }
     [[nodiscard]] bool has_grace() const {
       return is_write(call.op) && is_user_call(call.op) && deadline == began + kCallDeadline;
     }
@@ -158,7 +150,6 @@ class Origin : private CallGate::Caller {
   void note_attempt(Pending& pending);
   void on_refused(uint64_t number, Pending& pending);
   void on_held(Pending& pending);
-  [[nodiscard]] bool goes_round(const Pending& pending) const;
   [[nodiscard]] bool doubts_link_to_target(const Pending& pending) const;
   void finish(uint64_t number, Outcome&& outcome);
   void report(const Pending& pending, Outcome&& outcome);
@@ -206,7 +197,6 @@ class Origin : private CallGate::Caller {
   CallGate gate_;
   Refusals refusals_;
   RepeatBudget repeats_;
-  LinkDetours link_detours_;
   OwnSilence own_silence_;
   WaitChecks checks_;
   WaitLinks wait_links_{context_};

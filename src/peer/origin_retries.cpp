@@ -154,7 +154,6 @@ bool Origin::is_kept_by_primary(const Pending& pending) const {
 void Origin::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   if (std::ranges::count(news.up, context_.self.rank) > 0) gate_.start_afresh();
-  link_detours_.on_view(news);
   own_silence_.on_view(context_, news);
   if (!context_.closed()) end_lost_calls();
   review_walks(news);
@@ -198,20 +197,6 @@ void Origin::on_link_lost(Member peer) {
   }
   std::ranges::sort(lost);
   for (const uint64_t number : lost) note_setback(sent_.at(number));
-}
-
-// A reset of all connections is no reason for a detour: it spares neither lane, and no call has
-// been waiting for it.
-void Origin::on_link_broken(Rank peer) {
-  if (own_silence_.explains_setbacks(context_.now)) return;
-  const auto was_held_up = [&](const auto& each) {
-    const Pending& pending = each.second;
-    return pending.first_hop == peer && pending.target == peer && !pending.is_held() &&
-           pending.state != State::kQueued && context_.now >= pending.sent + kHoldUp / 2;
-  };
-  if (context_.is_linked(peer) || std::ranges::any_of(sent_, was_held_up)) {
-    link_detours_.on_broken(peer, context_.now);
-  }
 }
 
 // An outcome also waits behind all the calls that end with it. The margin narrows slowly, as those
@@ -274,7 +259,6 @@ void Origin::run_due() {
       continue;
     }
     if (defers_repeat(pending)) continue;
-    if (pending.went_round) link_detours_.forget(pending.target);
     // A block that is only slow stays on its direct link, where its pieces are kept.
     const bool is_in_doubt = pending.had_setback || !pending.is_block();
     if (is_in_doubt && pending.target != context_.self.rank) ++pending.detours;

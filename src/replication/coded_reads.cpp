@@ -114,8 +114,8 @@ bool CodedReads::try_to_finish(Pending& pending) {
   return true;
 }
 
-// Fragments travel only on direct links. So a keeper that blocks a read is treated as a follower
-// that blocks a write: if the link to it is cut, one of its ends is suspended.
+// A keeper that blocks a read is treated as a follower that blocks a write: if the link to it is
+// cut, one of its ends is suspended.
 void CodedReads::complain_if_blocked(Pending& pending) {
   const Time now = services_.context.now;
   if (now < pending.complain_at) return;

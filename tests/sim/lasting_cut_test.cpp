@@ -100,15 +100,21 @@ class CutJob : public CodedScript {
   }
 
   int sent_since(std::string_view kind) { return kinds_.sent[kind]; }  // Since bytes_sent_in began.
+  [[nodiscard]] std::optional<Rank> last_hop() const { return kinds_.last_hop; }
 
   Departures departures{cluster};
 
  private:
   struct Kinds : sim::Observer {
-    void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+    void on_send(const Process& from, Member /*to*/, const Envelope& envelope) override {
       ++sent[kind_of(envelope.message)];
+      const auto* forwarded = std::get_if<Forwarded>(&envelope.message);
+      if (forwarded != nullptr && std::holds_alternative<Request>(forwarded->message)) {
+        last_hop = from.rank();
+      }
     }
     std::map<std::string_view, int> sent;
+    std::optional<Rank> last_hop;
   } kinds_;
   std::map<std::string, Value> values_;
 };
@@ -197,6 +203,23 @@ TEST_P(LastingCut, OneEndRecoversTheJobAtItsFirstTry) {
     job.pass(1s);
     EXPECT_EQ(job.finish(job.start(one, Op::kRecover, encode(recovery))).status, Status::kOk);
   });
+}
+
+TEST_P(LastingCut, TheDetourOutlivesItsHopAndEndsWithTheFault) {
+  CutJob job(job_for_cuts(16, 4));
+  const Rank caller = job.client();
+  job.spoil(GetParam(), caller, job.primary());
+  job.learn_from({caller});
+  ASSERT_TRUE(job.last_hop());
+  job.faults.apply(FaultKind::kPowerLoss, {job.last_hop().value_or(Rank{})}, kForGood);
+  job.learn_from({caller});
+  EXPECT_EQ(job.failures_of({caller}), 0);
+  job.faults.heal();
+  job.pass(130s);
+  job.learn_from({caller});
+  job.bytes_sent_in(1s);
+  EXPECT_EQ(job.failures_of({caller}), 0);
+  EXPECT_EQ(job.sent_since("Forwarded"), 0);
 }
 
 // Nine nodes in three domains, one of which has been restarted and so lacks its fragments. Once a
