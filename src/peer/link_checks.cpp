@@ -18,8 +18,12 @@ constexpr Duration kShortestDetour = seconds(8);
 constexpr Duration kLongestDetour = seconds(128);
 constexpr Duration kForgetLinksPeriod = seconds(60);
 
-struct RefusalFinder : Measurer {
+// A sink for the encoder.
+struct RefusalFinder {
   bool found = false;
+
+  static void varint(uint64_t /*number*/) {}
+  static void raw(std::string_view /*bytes*/) {}
   void payload(const Value& value) { found = found || value.is_refused(); }
 };
 
