@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "kademlia/capacity.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -55,11 +54,7 @@ uint64_t share_after_restart(const MemoryShare& at_launch, std::span<const Memor
                                ratio(at_launch.ranks_on_machine, ranks_on_machine));
 }
 
-uint64_t default_memory_budget(uint64_t share) {
-  // This much takes the largest value, an overwrite of it, and repair.
-  constexpr uint64_t kUsualLeast = 4 * kMaxValueBytes;
-  return std::max({share / 4, std::min(kUsualLeast, share / kOverdraft), kLeastMemory});
-}
+uint64_t default_memory_budget(uint64_t share) { return std::max(share / 4, kLeastMemory); }
 
 std::vector<uint64_t> memory_budgets(std::span<const Registration> ranks,
                                      std::span<const MemoryShare> shares) {

@@ -4,8 +4,6 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kGatherTrimPeriod = milliseconds(10);
-// Kept gathers take this part of the free room. However full the store is, one may be kept.
-constexpr uint64_t kRoomPerGatheredByte = 4;
 // Each has up to 16 rows in the receiver's line, which is searched for every piece.
 constexpr int kMostGathersAtOnce = 16;
 
@@ -53,29 +51,27 @@ bool Gathers::is_worth_keeping(Entry& entry) const {
          (entry.used >= entry.began + kHoldUp && now < entry.used + kResumeWithin);
 }
 
-uint64_t Gathers::limit() const {
-  return parts_.room(/*with_repair_room=*/false) / kRoomPerGatheredByte;
-}
-
 void Gathers::trim() {
   const Time now = parts_.context.now;
   trim_at_ = now + kGatherTrimPeriod;
   std::erase_if(doubted_, [&](const auto& each) { return now >= each.second; });
-  kept_bytes_ = 0;
+  uint64_t bytes = 0;
   for (auto entry = kept_.begin(); entry != kept_.end();) {
     const bool stays = is_worth_keeping(entry->second);
-    if (stays) kept_bytes_ += entry->second.gather->head().size;
+    if (stays) bytes += entry->second.gather->head().size;
     entry = stays ? std::next(entry) : kept_.erase(entry);
   }
-  const uint64_t most = limit();
-  if (kept_bytes_ <= most) return;
+  charge_.set(bytes);
+  const uint64_t most = charge_.limit();
+  if (bytes <= most) return;
   std::vector<std::pair<Time, StripeName>> by_use;
   by_use.reserve(kept_.size());
   for (const auto& [name, entry] : kept_) by_use.emplace_back(entry.used, name);
   std::ranges::sort(by_use);
-  for (auto oldest = by_use.begin(); kept_bytes_ > most && kept_.size() > 1; ++oldest) {
-    kept_bytes_ -= kept_.extract(oldest->second).mapped().gather->head().size;
+  for (auto oldest = by_use.begin(); bytes > most && kept_.size() > 1; ++oldest) {
+    bytes -= kept_.extract(oldest->second).mapped().gather->head().size;
   }
+  charge_.set(bytes);
 }
 
 // A gather gives up its place after a while, as it may be waiting for keepers that are down.
@@ -108,6 +104,7 @@ void Gathers::start_waiting() {
 }
 
 Time Gathers::tick() {
+  if (kept_.empty()) charge_.set(0);
   if (wanted_.empty() && kept_.empty() && line_.empty()) return kNever;
   const Time now = parts_.context.now;
   Time next = now + kHeartbeatPeriod;  // Owners drop their gathers without a word.

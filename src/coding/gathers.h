@@ -18,7 +18,9 @@ class Gathers {
   // Whether the block is here, or on its way.
   [[nodiscard]] bool has(StripeName name) const;
   // Whether another block could be kept without pushing one out.
-  [[nodiscard]] bool has_room_for(uint64_t bytes) const { return kept_bytes_ + bytes <= limit(); }
+  [[nodiscard]] bool has_room_for(uint64_t bytes) const {
+    return charge_.bytes() + bytes <= charge_.limit();
+  }
   void forget(StripeName name);  // No call will want it again.
 
   void on_denied(Member from, FragmentName name);
@@ -36,7 +38,6 @@ class Gathers {
   using Entries = std::map<StripeName, Entry>;
 
   [[nodiscard]] bool is_worth_keeping(Entry& entry) const;
-  [[nodiscard]] uint64_t limit() const;
   void trim();
   void start_waiting();
 
@@ -48,7 +49,8 @@ class Gathers {
   std::deque<std::pair<StripeName, Time>> line_;  // The same, with their deadlines.
   Triage triage_;
   Entries kept_;
-  uint64_t kept_bytes_ = 0;  // At the last trim.
+  // For those, at the last trim. However full the store is, one may be kept.
+  MemoryAccount::Charge charge_{parts_.context.memory, MemoryAccount::Use::kCached};
   Time trim_at_;
 };
 

@@ -57,13 +57,16 @@ void Keeper::on(Member from, Keep&& keep) {
   arrival.coder = from;
   if (is_new) {
     arrival.keep = std::move(keep);
-    arrival.review_at = context.now + kAwaitRoom;
+    arrival.came = context.now;
   } else if (keep.bytes.size() > 0) {
     arrival.keep.bytes = std::move(keep.bytes);
   }
-  if (arrival.has_room || fits(arrival.keep)) return take(entry);
+  if (arrival.has_room) return take(entry);
+  const bool has_space = fits(arrival.keep);
+  if (has_space && !must_wait(arrival)) return take(entry);
   context.count("fragment_awaited_room");
-  parts_.send(from, Kept{name, KeepResult::kWaiting});
+  parts_.send(from, Kept{name, has_space ? KeepResult::kWaiting : KeepResult::kSeemsFull});
+  arrival.report_at = context.now + kWaitingReportPeriod;
   review_at_ = context.now;
 }
 
@@ -78,8 +81,19 @@ bool Keeper::fits(const Keep& keep) const {
   return terms.may_use_repair_room && bytes + spared <= parts_.room(/*with_repair_room=*/true);
 }
 
+// For bytes that are not live to be freed. Beyond the budget an overwrite's credit holds only once
+// its primary has answered, as by then all that earlier ones have replaced is dropped or held.
+bool Keeper::must_wait(const Arrival& arrival) const {
+  const MemoryAccount& memory = parts_.context.memory;
+  if (memory.holds_too_much()) return true;
+  const auto shelf = shelves_.find(arrival.keep.terms.range);
+  if (shelf == shelves_.end() || shelf->second.replaced_bytes == 0) return false;
+  const bool has_answered = arrival.room_asked != 0 && shelf->second.answered >= arrival.room_asked;
+  return !has_answered && replaced_bytes_ > memory.room_to_hold();
+}
+
 void Keeper::take(Arrivals::iterator arrival) {
-  auto& [coder, keep, review_at, has_room, room_asked] = arrival->second;
+  auto& [coder, keep, came, report_at, has_room, room_asked] = arrival->second;
   const StripeName name = arrival->first;
   if (!std::exchange(has_room, true)) {
     bytes_ += memory_of_fragment(keep.size);
@@ -90,7 +104,7 @@ void Keeper::take(Arrivals::iterator arrival) {
   if (keep.bytes.size() == keep.size) {
     return on_pulled(name, keep.bytes, BlockReceiver::Arrival::kWhole);
   }
-  review_at = review_at_ = parts_.context.now;
+  report_at = review_at_ = parts_.context.now;
   // It has no deadline, and ends when its coder no longer has it. After a late block the receiver
   // would take the oldest first, and so all keepers would wait for the same coder's link.
   using enum BlockReceiver::Priority;
@@ -137,22 +151,35 @@ void Keeper::end(Arrivals::iterator arrival, std::optional<KeepResult> result) {
 
 void Keeper::review(Arrivals::iterator arrival) {
   const Time now = parts_.context.now;
-  auto& [coder, keep, review_at, has_room, room_asked] = arrival->second;
+  auto& [coder, keep, came, report_at, has_room, room_asked] = arrival->second;
   if (!has_room) {
-    if (fits(keep)) return take(arrival);
-    if (now >= review_at || have_all_answered(room_asked)) return end(arrival, KeepResult::kFull);
-    if (room_asked == 0 && now >= may_ask_at_) ask_for_room();
+    if (fits(keep)) {
+      if (!must_wait(arrival->second)) return take(arrival);
+    } else if (!is_unsure() && (now >= came + kAwaitRoom || have_all_answered(room_asked))) {
+      return end(arrival, KeepResult::kFull);
+    }
+    if (now >= came + kExpectedBack) return end(arrival, std::nullopt);
+    if (now >= may_ask_at_ && (room_asked == 0 || now >= report_at)) ask_for_room();
     review_at_ = std::min(review_at_, now + kRoomReviewPeriod);
-    return;
   }
   // The coder hears of a fragment that waits for its turn here, but not of one that is stuck.
-  if (now >= review_at) {
-    review_at = now + kWaitingReportPeriod;
+  if (now >= report_at) {
+    report_at = now + kWaitingReportPeriod;
     if (!parts_.receiver.awaited_for(block_of(keep.name))) {
       parts_.send(coder, Kept{keep.name, KeepResult::kWaiting});
     }
   }
-  review_at_ = std::min(review_at_, review_at);
+  review_at_ = std::min(review_at_, report_at);
+}
+
+// The rank's other writes wait for held fragments too.
+Time Keeper::review_held() {
+  if (held_.bytes() == 0 || !parts_.context.memory.holds_too_much()) {
+    held_too_much_ = false;
+    return kNever;
+  }
+  if (parts_.context.now >= may_ask_at_) ask_for_room();
+  return may_ask_at_;
 }
 
 Time Keeper::tick() {
@@ -172,7 +199,8 @@ Time Keeper::tick() {
       list_at_ = std::min({list_at_, shelf.list_at, shelf.list_all_at});
     }
   }
-  return std::min(review_at_, list_at_);
+  const Time ask_at = review_held();
+  return std::min({review_at_, list_at_, ask_at});
 }
 
 }  // namespace holdfast::core

@@ -19,7 +19,8 @@ class Keeper {
     Value bytes;
     RangeId range;
     Epoch made_in;
-    uint8_t row = 0;  // Or kRenouncedRow, with no bytes.
+    uint8_t row = 0;       // Or kRenouncedRow, with no bytes.
+    bool is_held = false;  // As in Drop.
   };
   using Fragments = absl::btree_map<StripeName, Stored>;
 
@@ -28,8 +29,12 @@ class Keeper {
   [[nodiscard]] const Fragments& fragments() const { return fragments_; }
   [[nodiscard]] const Value* find(FragmentName name) const;
   [[nodiscard]] bool has_any_of(RangeId range) const;
-  // What the fragments will take once the writes under way have replaced older ones.
-  [[nodiscard]] uint64_t memory_bytes() const { return bytes_ - std::min(bytes_, replaced_bytes_); }
+  // What the live fragments will take once the writes under way have replaced older ones.
+  [[nodiscard]] uint64_t memory_bytes() const {
+    return left_of(bytes_, replaced_bytes_ + held_.bytes());
+  }
+  // Whether Drops may have been missed, so that some of those are not live at all.
+  [[nodiscard]] bool is_unsure() const { return parts_.context.now < unsure_until_; }
   // Of the fragments that other ranks' puts have lately sent here, or are still sending.
   [[nodiscard]] uint64_t bytes_put_by_others() const;
 
@@ -54,12 +59,15 @@ class Keeper {
     uint64_t answered = 0;     // The highest number so far.
     Time list_at = kNever;
     Time list_all_at = kNever;
+    Time unsure_until = Time::min();  // Or until the primary has judged all of them anew.
+    bool must_list_all = false;       // That listing has yet to begin.
   };
   // A fragment that waits for room, or is being pulled.
   struct Arrival {
     Member coder;
     Keep keep;
-    Time review_at;
+    Time came;
+    Time report_at;
     bool has_room = false;
     uint64_t room_asked = 0;  // The number of the Inventories that asked for it.
   };
@@ -67,16 +75,21 @@ class Keeper {
 
   [[nodiscard]] uint64_t bytes_put_by_other(const Arrival& arrival) const;
   [[nodiscard]] bool fits(const Keep& keep) const;
+  [[nodiscard]] bool must_wait(const Arrival& arrival) const;
   void take(Arrivals::iterator arrival);
   void on_pulled(StripeName name, const Value& bytes, BlockReceiver::Arrival how);
   void store(const Keep& keep, const Value& bytes);
   void end(Arrivals::iterator arrival, std::optional<KeepResult> result);
   void review(Arrivals::iterator arrival);
+  Time review_held();
   void ask_for_room();
   [[nodiscard]] bool have_all_answered(uint64_t number) const;
 
   Shelf& shelf_of(RangeId range);
   void expect_less_freed(Shelf& shelf, uint64_t bytes);
+  void set_held(Stored& fragment, bool is_held);
+  void note_held(Shelf& shelf, StripeName name);
+  void on_page_answered(Shelf& shelf, const Drop& drop);
   void list_or_renounce(RangeId range, StripeName name);
   void list_all_soon(Shelf& shelf);
   void list(RangeId range, Shelf& shelf);
@@ -88,7 +101,10 @@ class Keeper {
   Arrivals arrivals_;
   uint64_t bytes_ = 0;           // With the arrivals that have room.
   uint64_t replaced_bytes_ = 0;  // Of all shelves.
-  RecentBytes put_by_others_;    // Without the arrivals.
+  MemoryAccount::Charge held_{parts_.context.memory, MemoryAccount::Use::kHeld};
+  bool held_too_much_ = false;       // Ever since the last request for room.
+  Time unsure_until_ = Time::min();  // The latest of the shelves'.
+  RecentBytes put_by_others_;        // Without the arrivals.
   uint64_t last_inventory_ = 0;
   Epoch up_since_;
   Time may_ask_at_ = Time::min();

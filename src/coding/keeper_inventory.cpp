@@ -46,6 +46,21 @@ void Keeper::expect_less_freed(Shelf& shelf, uint64_t bytes) {
   replaced_bytes_ -= bytes;
 }
 
+void Keeper::set_held(Stored& fragment, bool is_held) {
+  if (std::exchange(fragment.is_held, is_held) == is_held) return;
+  const uint64_t bytes = memory_of_fragment(fragment.bytes.size());
+  held_.set(is_held ? held_.bytes() + bytes : held_.bytes() - bytes);
+}
+
+// It is listed until it is dropped, as a cut outlives the generation that watches its stripes.
+void Keeper::note_held(Shelf& shelf, StripeName name) {
+  if (shelf.stored.erase(name) == 0 && !shelf.doubtful.contains(name)) return;
+  Stored& fragment = fragments_.at(name);
+  shelf_of(fragment.range).doubtful.insert(name);
+  if (!fragment.is_held) expect_less_freed(shelf, memory_of_fragment(fragment.bytes.size()));
+  set_held(fragment, true);
+}
+
 // A put may leave a keeper out, and its coder may deliver that row at any later time. A block that
 // was called lost must not come back by that. The note is swept as a fragment is.
 void Keeper::list_or_renounce(RangeId range, StripeName name) {
@@ -55,6 +70,7 @@ void Keeper::list_or_renounce(RangeId range, StripeName name) {
   const auto [entry, is_new] = fragments_.try_emplace(name, note);
   if (is_new) context.count("fragment_renounced");
   if (Stored& stored = entry->second; !stored.bytes.intact()) {
+    set_held(stored, false);
     bytes_ -= memory_of_fragment(std::exchange(stored.bytes, {}).size());
     stored.row = kRenouncedRow;
   }
@@ -75,14 +91,28 @@ void Keeper::on(const Drop& drop) {
   Shelf& shelf = found->second;
   for (const StripeName name : drop.names) {
     if (shelf.stored.erase(name) + shelf.doubtful.erase(name) == 0) continue;
-    const uint64_t bytes = memory_of_fragment(fragments_.extract(name).mapped().bytes.size());
+    Stored fragment = std::move(fragments_.extract(name).mapped());
+    const uint64_t bytes = memory_of_fragment(fragment.bytes.size());
     bytes_ -= bytes;
-    expect_less_freed(shelf, bytes);
+    if (!fragment.is_held) expect_less_freed(shelf, bytes);
+    set_held(fragment, false);
   }
+  for (const StripeName name : drop.held) note_held(shelf, name);
   shelf.answered = std::max(shelf.answered, drop.inventory);
-  if (drop.inventory == 0 || drop.inventory != shelf.page_number) return;
+  if (drop.inventory != 0 && drop.inventory == shelf.page_number) on_page_answered(shelf, drop);
+}
+
+void Keeper::on_page_answered(Shelf& shelf, const Drop& drop) {
   for (const StripeName name : drop.stored) {
-    if (shelf.doubtful.erase(name) > 0) shelf.stored.insert(name);
+    if (shelf.doubtful.erase(name) == 0) continue;
+    shelf.stored.insert(name);
+    set_held(fragments_.at(name), false);
+  }
+  if (is_unsure() && drop.knows_all && !shelf.next_page && !shelf.must_list_all) {
+    shelf.unsure_until = unsure_until_ = Time::min();
+    for (const auto& [range, each] : shelves_) {
+      unsure_until_ = std::max(unsure_until_, each.unsure_until);
+    }
   }
   shelf.page_from = shelf.next_page.value_or(StripeName{});
   if (shelf.next_page) shelf.list_at = parts_.context.now + kInventoryPageGap;
@@ -92,7 +122,13 @@ void Keeper::on(const Drop& drop) {
 void Keeper::list_all_soon(Shelf& shelf) {
   const Context& context = parts_.context;
   const Duration spread(context.random() % kInventoryDelay.count());
-  shelf.list_all_at = std::min(shelf.list_all_at, context.now + kInventoryDelay + spread);
+  const bool is_full = parts_.room(/*with_repair_room=*/false) < 2 * kMostLoggedBytes;
+  const Duration delay = is_full ? kRoomRequestGap : kInventoryDelay + spread;
+  shelf.list_all_at = std::min(shelf.list_all_at, context.now + delay);
+  if (!shelf.stored.empty() || !shelf.doubtful.empty()) {
+    shelf.must_list_all = true;
+    shelf.unsure_until = unsure_until_ = context.now + kPromisedBound;
+  }
   list_at_ = std::min(list_at_, shelf.list_all_at);
 }
 
@@ -119,6 +155,7 @@ void Keeper::list(RangeId range, Shelf& shelf) {
     shelf.list_all_at = context.now + kWholeInventoryPeriod;
     if (shelf.stored.size() > shelf.doubtful.size()) shelf.stored.swap(shelf.doubtful);
     shelf.doubtful.merge(shelf.stored);
+    if (std::exchange(shelf.must_list_all, false)) shelf.page_from = {};
   }
   expect_less_freed(shelf, shelf.replaced_bytes);
   shelf.list_at = shelf.doubtful.empty() ? kNever : context.now + kInventoryDelay;
@@ -148,7 +185,12 @@ void Keeper::send(RangeId range, Inventory&& inventory) {
 void Keeper::ask_for_room() {
   may_ask_at_ = parts_.context.now + kRoomRequestGap;
   const uint64_t number = ++last_inventory_;
-  for (const auto& [range, shelf] : shelves_) send(range, {.number = number, .lacks_room = true});
+  const bool holds_too_much = held_.bytes() > 0 && parts_.context.memory.holds_too_much();
+  const bool still_does = std::exchange(held_too_much_, holds_too_much) && holds_too_much;
+  for (auto& [range, shelf] : shelves_) {
+    if (shelf.must_list_all) list_at_ = shelf.list_all_at = parts_.context.now;
+    send(range, {.number = number, .lacks_room = true, .holds_too_much = still_does});
+  }
   for (auto& [name, arrival] : arrivals_) {
     if (arrival.room_asked == 0) arrival.room_asked = number;
   }

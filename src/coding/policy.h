@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/block_pool.h"
 #include "kademlia/codes.h"
+#include "kademlia/price.h"
 #include "membership/context.h"
 
 // The rules and figures that primaries, coders and keepers share.
@@ -22,11 +22,6 @@ bool run_steps(auto& coder, int64_t& work) {
 inline constexpr Duration kWaitingReportPeriod = kHoldUp;
 // A block that many read stays whole at its primary for so long after its last read.
 inline constexpr Duration kHotBlockLife = seconds(10);
-
-constexpr uint64_t memory_of_fragment(uint64_t size) {
-  constexpr uint64_t kOverheadBytes = 192;
-  return size == 0 ? 0 : kOverheadBytes + round_up(size, BlockPool::kGranuleBytes);
-}
 
 // How a new block of the range is coded. Nothing if it is kept in whole copies.
 inline std::optional<CodeChoice> code_in(const View& view, RangeId range) {

@@ -72,12 +72,21 @@ void Scatter::note_word(Row& row) {
   row.send_at = context.now + context.backstop();
 }
 
+// The block that was saved may have lacked that keeper too.
+void Scatter::on_full(uint32_t row) {
+  with_room_.remove(row);
+  if (!task_.terms.is_restored || !is_safe(*parts_.context.view, task_.head, with_room_)) {
+    end(ScatterResult::kFull);
+  }
+}
+
 void Scatter::on(Member from, const Kept& kept) {
   if (!is_from_keeper(from, kept.name.row) || task_.head.sure.has(kept.name.row)) return;
   Row& row = rows_[kept.name.row];
   due_ = parts_.context.now;
   note_word(row);
-  if (kept.result == KeepResult::kFull) end(ScatterResult::kFull);
+  if (kept.result == KeepResult::kSeemsFull) seem_full_.add(kept.name.row);
+  if (kept.result == KeepResult::kFull) on_full(kept.name.row);
   if (kept.result != KeepResult::kKept) return;
   task_.head.sure.add(kept.name.row);
   row.fragment = {};
@@ -140,7 +149,7 @@ Time Scatter::judge() {
   const auto kept_or_heard_within = [&](Duration patience) {
     return head.rows_where([&](uint32_t row) {
       if (head.sure.has(row)) return true;
-      if (!counts_in(*context.view, keeper_of(row))) return false;
+      if (!with_room_.has(row) || !counts_in(*context.view, keeper_of(row))) return false;
       if (context.now >= rows_[row].quiet_from && sender_.owes(name_of(row))) note_word(rows_[row]);
       const Time silent_at = rows_[row].quiet_from + patience + slack;
       if (context.now < silent_at) next = std::min(next, silent_at);
@@ -155,7 +164,9 @@ Time Scatter::judge() {
     return next;
   }
   safe_since_ = std::min(safe_since_, context.now);
-  const bool lacks_one = head.sure.size() + 1 == head.rows.size();
+  // A store that left out its fullest keeper would grow past what its snapshot can be restored to.
+  const bool lacks_one =
+      head.sure.size() + 1 == head.rows.size() && (seem_full_.bits & ~head.sure.bits) == 0;
   const Time until = (lacks_one ? last_kept_ + kAwaitLastKeeper : safe_since_ + kAwaitSlowKeepers) +
                      2 * context.lateness.when_busy(context.now);
   if (kept_or_heard_within(kAwaitSilentKeeper) != head.sure && context.now < until) {

@@ -63,6 +63,7 @@ class Scatter {
   }
   void encode(int64_t& work);
   void note_word(Row& row);
+  void on_full(uint32_t row);
   Time send(uint32_t number);
   Time judge();
   void end(ScatterResult result);
@@ -73,6 +74,8 @@ class Scatter {
   std::optional<FragmentEncoder> encoder_;
   std::vector<Row> rows_;  // None until the block has been coded.
   std::optional<ScatterResult> result_;
+  RowSet seem_full_;  // By their keepers' word.
+  RowSet with_room_ = RowSet::all();
   ScatterPace pace_;
   Time last_kept_;
   Time safe_since_ = kNever;

@@ -13,6 +13,7 @@
 #include "kademlia/capacity.h"
 #include "kademlia/codes.h"
 #include "kademlia/placement.h"
+#include "kademlia/price.h"
 
 namespace holdfast::core {
 namespace {
@@ -34,9 +35,10 @@ std::vector<std::vector<RangeId>> ranges_by_holder(const Layout& layout) {
 // What each rank stores, in units of one range's keys and values.
 class RankLoads {
  public:
-  RankLoads(const Layout& layout, double coded_share)
+  RankLoads(const Layout& layout, double coded_share, uint64_t block_bytes = kMaxValueBytes)
       : layout_(layout),
         coded_share_(coded_share),
+        block_bytes_(block_bytes),
         held_(ranges_by_holder(layout)),
         data_rows_(layout.size()),
         at_launch_(layout.size()) {
@@ -56,9 +58,9 @@ class RankLoads {
   // Of all the codes met so far. It is 1 if some crew kept whole copies.
   [[nodiscard]] uint32_t fewest_data_rows() const { return fewest_data_rows_; }
 
-  // The most on any rank whose load changes. `lost` is sorted, and is a node or a domain. A loss
-  // displaces no other holder, so only the lost ranks' ranges and crews are placed again.
-  double fullest_without(std::span<const Rank> lost) {
+  // The most on any rank whose load changes. `lost` is sorted, and is nodes or the domain `down`. A
+  // loss displaces no other holder, so only the lost ranks' ranges and crews are placed again.
+  double fullest_without(std::span<const Rank> lost, std::optional<DomainId> down = {}) {
     const auto is_left = [&](Rank rank) { return !std::ranges::binary_search(lost, rank); };
     std::map<Rank, double> gains;
     const auto add = [&](Rank rank, double load) { gains[rank] += load; };
@@ -75,8 +77,6 @@ class RankLoads {
       if ((before == 1) == (after == 1)) continue;
       for (const Rank rank : layout_.crew_of({first.value})) moved[{rank.value}] = after;
     }
-    std::optional<DomainId> down = layout_.domain_of(lost.front());
-    if (lost.size() == layout_.ranks_of(layout_.node_of(lost.front())).size()) down.reset();
     for (const auto& [range, data_rows] : moved) {
       for (const Rank rank : place(layout_, range, is_left, down)) {
         add(rank, copied_share(data_rows));
@@ -104,17 +104,56 @@ class RankLoads {
     fewest_data_rows_ = std::min(fewest_data_rows_, data_rows);
     if (!choice) return data_rows;
     const auto ranges = static_cast<double>(layout_.crew_of(range).size());
-    for (const Rank keeper : choice->keepers) add(keeper, coded_share_ * ranges / data_rows);
+    const double part =
+        static_cast<double>(price_of(block_bytes_, layout_.copies(), choice->code).on_each) /
+        static_cast<double>(block_bytes_);
+    for (const Rank keeper : choice->keepers) add(keeper, coded_share_ * ranges * part);
     return data_rows;
   }
 
   const Layout& layout_;
   const double coded_share_;
+  const uint64_t block_bytes_;
   const std::vector<std::vector<RangeId>> held_;
   std::vector<uint32_t> data_rows_;  // By range, at launch.
   std::vector<double> at_launch_;
   uint32_t fewest_data_rows_ = kMostDataRows;
 };
+
+// The most on any rank after the loss of a domain, or of one or two nodes. A large job has too many
+// pairs to try, so there one of the two is among the nodes whose loss alone is worst.
+double fullest_after_a_loss(const Layout& layout, RankLoads& loads) {
+  constexpr uint32_t kRanksLostInPairs = 1 << 14;
+  std::vector<std::vector<Rank>> nodes(layout.node_count());
+  std::vector<std::vector<Rank>> domains(layout.domain_count());
+  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
+    nodes[layout.node_of(rank).value].push_back(rank);
+    domains[layout.domain_of(rank).value].push_back(rank);
+  }
+  if (nodes.size() == 1) return 0;
+  double most = 0;
+  for (const std::vector<Rank>& lost : domains) {
+    if (domains.size() == 1 || lost == nodes[layout.node_of(lost.front()).value]) continue;
+    most = std::max(most, loads.fullest_without(lost, layout.domain_of(lost.front())));
+  }
+  std::vector<std::pair<double, size_t>> worst;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    worst.emplace_back(loads.fullest_without(nodes[node]), node);
+  }
+  std::ranges::sort(worst, std::greater{});
+  most = std::max(most, worst.front().first);
+  if (nodes.size() == 2) return most;
+  const size_t firsts = std::clamp<size_t>(kRanksLostInPairs / layout.size(), 1, nodes.size());
+  for (size_t first = 0; first < firsts; ++first) {
+    for (size_t second = first + 1; second < nodes.size(); ++second) {
+      std::vector<Rank> lost;
+      std::ranges::merge(nodes[worst[first].second], nodes[worst[second].second],
+                         std::back_inserter(lost));
+      most = std::max(most, loads.fullest_without(lost));
+    }
+  }
+  return most;
+}
 
 // The part of their budgets that as many equal nodes fill, if dealt evenly into as many domains.
 double share_filled_if_even(const Layout& layout) {
@@ -149,22 +188,15 @@ MemoryNeeds memory_needs(const Layout& layout, const Contents& contents) {
   constexpr double kChanceOfOverflow = 0.001;
   constexpr uint64_t kSample = 1000;
   if (contents.bytes == 0) return {};
-  RankLoads loads(layout, contents.coded_bytes / contents.bytes);
+  RankLoads loads(
+      layout, contents.coded_bytes / contents.bytes,
+      std::max<uint64_t>(static_cast<uint64_t>(contents.largest_value), kMostLoggedBytes + 1));
   const double range_bytes = contents.bytes / layout.size();
   const std::vector<double>& at_launch = loads.at_launch();
   MemoryNeeds needs;
   needs.mean = range_bytes * std::reduce(at_launch.begin(), at_launch.end()) / layout.size();
-  needs.after_a_loss = needs.fullest = range_bytes * std::ranges::max(at_launch);
-
-  std::vector<std::vector<Rank>> losses(layout.node_count() + layout.domain_count());
-  for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
-    losses[layout.node_of(rank).value].push_back(rank);
-    losses[layout.node_count() + layout.domain_of(rank).value].push_back(rank);
-  }
-  for (const std::vector<Rank>& lost : losses) {
-    if (lost.size() == layout.size()) continue;
-    needs.after_a_loss = std::max(needs.after_a_loss, range_bytes * loads.fullest_without(lost));
-  }
+  needs.fullest = range_bytes * std::ranges::max(at_launch);
+  needs.after_a_loss = std::max(needs.fullest, range_bytes * fullest_after_a_loss(layout, loads));
 
   // Bernstein's inequality, for a sum of independent values or fragments of a bounded size.
   const double largest = std::max(contents.largest_value / loads.fewest_data_rows(),

@@ -17,7 +17,7 @@ struct Contents {
 struct MemoryNeeds {
   double mean = 0;
   double fullest = 0;
-  // On the fullest rank, at launch or after the loss of any one domain or node. Ranges move whole,
+  // On the fullest rank, at launch or after the loss of one domain or two nodes. Ranges move whole,
   // and to the closest ranks, so a few ranks may get twice the copies that they had.
   double after_a_loss = 0;
   // A budget in which that fits. Keys fall into ranges by chance, and the chance that some rank

@@ -63,6 +63,17 @@ std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
                     std::move(keepers)};
 }
 
+std::optional<CodeChoice> leaner_code(const Layout& layout, RangeId range, CodeChoice usual) {
+  const auto of_all = choose_code(layout, range, [](Rank) { return true; });
+  ++usual.code.data;
+  --usual.code.parity;
+  if (!of_all || usual.code.data > of_all->code.data ||
+      !survives_faults(layout, usual.code.data, usual.keepers)) {
+    return std::nullopt;
+  }
+  return usual;
+}
+
 // Where a promised fault leaves no code, ranks need room for whole copies all the same, and that
 // fault has every block rewritten. journal/coding.md has the figures.
 bool codes_blocks(const Layout& layout, uint32_t asked_copies) {

@@ -26,6 +26,11 @@ struct CodeChoice {
 std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
                                       absl::FunctionRef<bool(Rank)> eligible);
 
+// A code for keepers that are short of memory, and fewer than the crew has. It has one more data
+// row than `usual`, and so is as safe and as large as a block that has lost one keeper. Nothing if
+// that would not survive_faults(), or if the whole crew has no such code.
+std::optional<CodeChoice> leaner_code(const Layout& layout, RangeId range, CodeChoice usual);
+
 // Whether a job codes its blocks. One that has asked for a number of copies does not, and nor does
 // one of a shape for which coding does not pay.
 bool codes_blocks(const Layout& layout, uint32_t asked_copies);

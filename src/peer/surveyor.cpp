@@ -21,7 +21,7 @@ SurveyAnswer Surveyor::own_answer(uint32_t most_keys) {
   const uint64_t used = own.sum.memory_bytes;
   own.fullest_ppm = static_cast<uint32_t>(std::min(
       1e9, 1e6 * static_cast<double>(used) / static_cast<double>(own.sum.memory_budget + 1)));
-  own.full_ranks = used > for_user_data(own.sum.memory_budget) / 100 * 99 ? 1 : 0;
+  own.full_ranks = own.sum.live_bytes > for_user_data(own.sum.memory_budget) / 100 * 99 ? 1 : 0;
   SurveyAnswer answer{{std::move(own)}, context_.meter.recent_keys()};
   thin_loads(answer.keys, std::min(most_keys, kMostSurveyedKeys), wide_draw(random_));
   delay_.begin_series();

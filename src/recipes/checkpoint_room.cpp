@@ -36,7 +36,7 @@ std::optional<uint64_t> least_free_memory(Client& client, const Crew& crew) {
       const std::optional<Stats> stats = decode_value<Stats>(outcome.value);
       if (!stats) continue;
       const uint64_t limit = for_user_data(stats->memory_budget);
-      least = std::min(least.value_or(limit), limit - std::min(limit, stats->memory_bytes));
+      least = std::min(least.value_or(limit), limit - std::min(limit, stats->live_bytes));
     }
   }
   return least;
@@ -51,10 +51,16 @@ bool has_room_to_run_ahead(Client& client, const CheckpointRecord& record, uint3
   const uint64_t saves = 1 + std::ranges::count_if(record.steps, &SavedStep::is_unfinished);
   const uint64_t step = std::max(known, (part_bytes + 1024) * record.parts) *
                         (known == 0 && saves > keep + 1 ? kUnknownSizeFactor : 1);
-  // A small step is not spread evenly: one rank may get its largest value, or all of it.
   const CrewPtr crew = client.crew();
-  const uint64_t on_each_rank = std::max(step / std::max(crew->ranks_up(), 1U) * crew->copies(),
-                                         std::min(step, ArrayHead::kMostInlineBytes));
+  // Its parts are priced as this one, or as their mean if that is smaller: small values cost more.
+  const uint64_t value =
+      std::clamp<uint64_t>(std::min(part_bytes, known > 0 ? known / record.parts : part_bytes), 1,
+                           ArrayHead::kChunkBytes);
+  const uint64_t memory = (step + value / 2) / value * crew->price_for(value).total();
+  // A small step is not spread evenly: one rank may get its largest value, or all of it.
+  const uint64_t on_each_rank =
+      std::max(memory / std::max(crew->ranks_up(), 1U),
+               crew->price_for(std::min(step, ArrayHead::kMostInlineBytes)).on_each);
   for (const Time deadline = client.now() + client.patience();; client.sleep(kHeartbeatPeriod)) {
     if (const auto free = least_free_memory(client, *client.crew())) {
       return *free / saves >= on_each_rank;

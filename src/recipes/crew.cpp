@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "kademlia/codes.h"
 #include "membership/view/reset.h"
 
 namespace holdfast::core {
@@ -10,6 +11,7 @@ namespace holdfast::core {
 Crew::Crew(const View& view)
     : epoch_(view.epoch()),
       size_(view.layout().size()),
+      codes_blocks_(view.codes_blocks()),
       ended_well_(view.ended_well()),
       layout_(view.shared_layout()) {
   Generation youngest;
@@ -38,6 +40,17 @@ Crew::Crew(const View& view)
 bool Crew::has_own_losses() const {
   const uint64_t births_at_launch = uint64_t{job_.value} * size_;
   return losses_ > (uint64_t{job_.value} << 40) + births_at_launch;
+}
+
+Price Crew::price_for(uint64_t size) const {
+  if (!codes_blocks_) return price_of(size, copies(), std::nullopt);
+  Price most;
+  for (const RangeId range : layout_->distinct_crews()) {
+    const auto choice = choose_code(*layout_, range, [&](Rank rank) { return is_up(rank); });
+    const auto code = choice ? std::optional(choice->code) : std::nullopt;
+    most = std::ranges::max(most, price_of(size, copies(), code), {}, &Price::total);
+  }
+  return most;
 }
 
 bool Crew::works(Rank rank) const {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "kademlia/price.h"
 #include "membership/view/view.h"
 
 namespace holdfast::core {
@@ -25,6 +26,8 @@ class Crew {
   [[nodiscard]] Generation job() const { return job_; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] uint32_t copies() const { return layout_->copies(); }
+  // Of a value of that size on the ranks that are up, where it is dearest.
+  [[nodiscard]] Price price_for(uint64_t size) const;
   [[nodiscard]] uint32_t ranks_up() const { return size_ - static_cast<uint32_t>(down_.size()); }
   // Whether the rank is up, and has called neither close nor leave.
   [[nodiscard]] bool works(Rank rank) const;
@@ -66,6 +69,7 @@ class Crew {
   Generation job_{UINT32_MAX};
   uint32_t size_;
   uint64_t losses_ = 0;
+  bool codes_blocks_ = false;
   std::vector<Member> ended_well_;  // Drained, or replaced after their close.
   // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.
   std::vector<Rank> down_;

@@ -5,9 +5,10 @@ namespace {
 
 // An origin offers its block again more often than this, for as long as it waits.
 constexpr Duration kOriginSilence = 2 * kSilentBackstops * kResendBackstop;
-// The blocks of failed tries may add up to this part of the free room, and this much more.
-constexpr uint64_t kRoomPerFailedByte = 4;
-constexpr uint64_t kFailedBytesInAnyCase = uint64_t{8} << 20;
+// Their fragments are charged to the keepers, who say when those must go.
+constexpr size_t kMostFailedTries = 1024;
+// With less room than this part of its budget, a rank is short of memory.
+constexpr uint64_t kBudgetPerAmpleRoom = 8;
 
 // A head that describes only the block.
 Head head_for(const CodedWrites::Write& write) {
@@ -25,9 +26,15 @@ const CodeChoice* CodedWrites::code() {
   const View& view = *services_.context.view;
   if (std::exchange(chosen_in_, view.epoch()) != view.epoch()) {
     choice_ = code_in(view, term_.range);
+    lean_choice_ = choice_ ? leaner_code(view.layout(), term_.range, *choice_) : std::nullopt;
     whole_until_ = Time::min();
   }
-  return choice_ && services_.context.now >= whole_until_ ? &*choice_ : nullptr;
+  if (!choice_ || services_.context.now < whole_until_) return nullptr;
+  if (!lean_choice_) return &*choice_;
+  // What fitted before a keeper was lost must fit again, when it is overwritten or restored.
+  const uint64_t ample = services_.context.settings.memory_budget / kBudgetPerAmpleRoom;
+  return view.restoring() || services_.room_beside_live().later < ample ? &*lean_choice_
+                                                                        : &*choice_;
 }
 
 bool CodedWrites::was_too_slow(std::string_view key, uint32_t checksum) const {
@@ -85,6 +92,7 @@ CodedWrites::Stripe CodedWrites::take_failed_try(const std::string& key, const H
   services_.context.count("stripe_resumed");
   Stripe stripe = std::move(found->stripe);
   failed_.erase(found);
+  stripes_.set_aside(stripe.head, false);
   return stripe;
 }
 
@@ -106,7 +114,8 @@ KeepTerms CodedWrites::terms_for(const Pending& pending) const {
   const Head& head = pending.stripe.head;
   KeepTerms terms{.range = term_.range,
                   .made_in = pending.stripe.made_in,
-                  .is_rewrite = is_rewrite(pending.request.write_id())};
+                  .is_rewrite = is_rewrite(pending.request.write_id()),
+                  .is_restored = pending.request.op == Op::kRestore};
   const std::optional<Row> row = replica_.table.find(pending.request.key);
   if (!row) return terms;
   const std::optional<Head> old = row->head();
@@ -150,18 +159,10 @@ void CodedWrites::begin(WriteId id, Pending& pending) {
 // Without a digest, a repeat cannot be told from a write of other bytes.
 void CodedWrites::keep_for_repeat(Pending& pending) {
   if (!pending.stripe.hold || pending.stripe.head.digest == 0) return;
+  stripes_.set_aside(pending.stripe.head, true);
   failed_.push_back(
       {pending.request.key, std::move(pending.stripe), services_.context.now + kExpectedBack});
-  trim_failed_tries();
-}
-
-void CodedWrites::trim_failed_tries() {
-  const uint64_t limit = kFailedBytesInAnyCase + services_.room().now / kRoomPerFailedByte;
-  uint64_t bytes = 0;
-  for (const FailedTry& each : failed_) bytes += each.stripe.head.size;
-  for (; bytes > limit && failed_.size() > 1; failed_.pop_front()) {
-    bytes -= failed_.front().stripe.head.size;
-  }
+  if (failed_.size() > kMostFailedTries) failed_.pop_front();
 }
 
 // Whole copies must not fill a store that has room for coded blocks. Beside other writers, the slow

@@ -36,6 +36,8 @@ class CodedWrites {
 
   // How blocks are coded now. Null if they are stored whole.
   [[nodiscard]] const CodeChoice* code();
+  // The data rows of that code, if memory were not short.
+  [[nodiscard]] uint32_t usual_data_rows() const { return choice_ ? choice_->code.data : 1; }
   [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
   // Whether a try to scatter this block has lately been given up for whole copies.
   [[nodiscard]] bool was_too_slow(std::string_view key, uint32_t checksum) const;
@@ -79,7 +81,6 @@ class CodedWrites {
   [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;
   void begin(WriteId id, Pending& pending);
   void keep_for_repeat(Pending& pending);
-  void trim_failed_tries();
   [[nodiscard]] bool is_better_whole(const Pending& pending) const;
   void turn_to_copies(Pending& pending, std::vector<Request>& ready);
   [[nodiscard]] bool has_lost_its_origin(const Pending& pending) const;
@@ -93,6 +94,7 @@ class CodedWrites {
   Term term_;
   std::optional<Epoch> chosen_in_;
   std::optional<CodeChoice> choice_;
+  std::optional<CodeChoice> lean_choice_;
   Time whole_until_ = Time::min();  // This rank has failed to reach enough keepers.
   std::map<WriteId, Pending> pending_;
   std::deque<FailedTry> failed_;  // Oldest first.

@@ -6,12 +6,15 @@
 #include "flow/timing.h"
 #include "replication/replica.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxCuts = 64;
 constexpr Duration kCutLife = seconds(30);  // After the last word from its asker.
+// A writer that is not stuck in an earlier file has read its first page by then.
+constexpr Duration kAwaitFirstRead = kCallDeadline / 2;
 
 }  // namespace
 
@@ -27,10 +30,11 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
   }
   drop(request.key);
   if (cuts_.size() == kMaxCuts) return {Status::kFull};
-  cuts_.push_back({request.key, request.argument, last, now + kCutLife});
+  const CutTerms terms = decode_value<CutTerms>(request.value).value_or(CutTerms{kCutHold});
+  cuts_.push_back({request.key, request.argument, last, now + kCutLife, now, terms.patience});
   // Cuts that overlap share one hold, so no write waits for more than one.
   owes_turn_ = true;
-  hold_ends_ = std::min(hold_ends_, now + decode_value<Duration>(request.value).value_or(kCutHold));
+  hold_ends_ = std::min(hold_ends_, now + terms.hold);
   return {.version = last};
 }
 
@@ -78,8 +82,7 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
     for (Cut& cut : cuts_) {
       if (cut.stage != Stage::kChecked) {
         cut.stage = Stage::kSpoilt;
-      } else if (row && row->version() <= cut.last && Cursor::at(key) >= cut.first_kept() &&
-                 !cut.of_tail.contains(key)) {
+      } else if (row && cut.would_keep(key, row->version())) {
         cut.replaced.store(key, row->version(), row->value());
       }
     }
@@ -91,7 +94,31 @@ bool Cuts::needs(StripeName name) const {
       cuts_, [&](const Cut& cut) { return cut.replaced.heads().keys().contains(name); });
 }
 
-void Cuts::Cut::forget_read_rows() {
+bool Cuts::Cut::would_keep(std::string_view key, Version version) const {
+  return stage == Stage::kChecked && version <= last && Cursor::at(key) >= first_kept() &&
+         !of_tail.contains(key);
+}
+
+bool Cuts::would_keep(std::string_view key, Version version) const {
+  return std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut.would_keep(key, version); });
+}
+
+uint64_t Cuts::memory_bytes() const {
+  uint64_t bytes = 0;
+  for (const Cut& cut : cuts_) bytes += cut.replaced.size() > 0 ? cut.replaced.memory_bytes() : 0;
+  return bytes;
+}
+
+bool Cuts::give_way(Time now, Time read_at) {
+  const auto is_given_up = [&](Cut& cut) {
+    if (cut.replaced.size() == 0 || cut.forget_read_rows()) return false;
+    return now >= read_at + cut.patience &&
+           now >= cut.taken + std::min(cut.patience, kAwaitFirstRead);
+  };
+  return cuts_.remove_if(is_given_up) > 0;
+}
+
+bool Cuts::Cut::forget_read_rows() {
   forgets_read_rows = true;
   std::vector<std::string> read;
   replaced.walk(Cursor(), [&](uint64_t position, const Row& row) {
@@ -100,6 +127,7 @@ void Cuts::Cut::forget_read_rows() {
     return true;
   });
   for (const std::string& key : read) replaced.erase(key);
+  return !read.empty();
 }
 
 std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cursor from,
@@ -139,11 +167,8 @@ std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cur
 Time Cuts::tick(Time now, bool is_short_of_memory) {
   cuts_.remove_if([&](Cut& cut) {
     if (now >= cut.expires) return true;
-    const size_t rows = cut.replaced.size();
-    if (!is_short_of_memory || rows == 0) return false;
     // If that frees too little, the cut goes at the next tick.
-    cut.forget_read_rows();
-    return cut.replaced.size() == rows;
+    return is_short_of_memory && cut.replaced.size() > 0 && !cut.forget_read_rows();
   });
   // A hold that has just ended needs one more turn for its commits.
   Time next = holds(now) ? hold_ends_ : kNever;

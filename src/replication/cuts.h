@@ -34,6 +34,12 @@ class Cuts {
   void before_commit(const Entry& entry, const Table& table);
   // Whether a cut has a head of this name that the table no longer has.
   [[nodiscard]] bool needs(StripeName name) const;
+  // Whether a cut would keep that row if it were replaced.
+  [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
+  [[nodiscard]] uint64_t memory_bytes() const;
+  // Frees the rows that have been read, and else the cuts whose patience is over. `read_at` is when
+  // this rank last saved a page. Returns whether it gave a cut up.
+  bool give_way(Time now, Time read_at);
   [[nodiscard]] bool is_idle() const { return cuts_.empty() && hold_ends_ == kNever; }
   Time tick(Time now, bool is_short_of_memory);
 
@@ -44,6 +50,8 @@ class Cuts {
     uint64_t attempt = 0;
     Version last = 0;  // Rows above it were stored after the cut.
     Time expires;
+    Time taken;
+    Duration patience{};  // As in CutTerms.
     Stage stage = Stage::kTaken;
     Table replaced;              // The cut's rows that have since been overwritten or erased.
     uint64_t next_position = 0;  // With `next_key`, the furthest row that a reader has asked for.
@@ -54,7 +62,8 @@ class Cuts {
 
     [[nodiscard]] Cursor next() const { return {next_position, next_key}; }
     [[nodiscard]] Cursor first_kept() const { return forgets_read_rows ? next() : Cursor(); }
-    void forget_read_rows();
+    [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
+    bool forget_read_rows();  // Returns whether it had any.
   };
 
   [[nodiscard]] Cut* find(std::string_view name);

@@ -8,8 +8,6 @@
 namespace holdfast::core {
 namespace {
 
-constexpr uint64_t kRoomPerExcerptByte = 4;
-constexpr uint64_t kLeastExcerptRoom = uint64_t{4} << 20;
 // Copying more than this in one step would hold up heartbeats.
 constexpr uint64_t kMostExcerptRoom = uint64_t{32} << 20;
 
@@ -96,9 +94,7 @@ bool ExcerptCutter::should_cut(uint64_t bytes, uint64_t whole_bytes) {
   if (whole_bytes <= kMostUncutBytes || bytes > whole_bytes - whole_bytes / 4) return false;
   if (bytes < kLargeValueBytes) return true;
   forget_delivered();
-  for (const Copy& other : on_their_way_) bytes += other.part.size();
-  const bool has_room = bytes <= std::clamp(services_.room().now / kRoomPerExcerptByte,
-                                            kLeastExcerptRoom, kMostExcerptRoom);
+  const bool has_room = charge_.bytes() + bytes <= std::min(charge_.limit(), kMostExcerptRoom);
   if (!has_room) services_.context.count("excerpt_without_room");
   return has_room;
 }
@@ -106,12 +102,16 @@ bool ExcerptCutter::should_cut(uint64_t bytes, uint64_t whole_bytes) {
 // This rank's own caller may keep its answer for ever, so it gets none of these.
 void ExcerptCutter::note_copy(const Asked& asked, Version version, const Value& part,
                               const ReturnPath& path) {
-  if (part.large() && path.origin != services_.context.self)
-    on_their_way_.push_back({asked, version, part});
+  if (!part.large() || path.origin == services_.context.self) return;
+  on_their_way_.push_back({asked, version, part});
+  charge_.set(charge_.bytes() + part.size());
 }
 
 void ExcerptCutter::forget_delivered() {
   std::erase_if(on_their_way_, [](const Copy& copy) { return !copy.part.is_shared(); });
+  uint64_t bytes = 0;
+  for (const Copy& copy : on_their_way_) bytes += copy.part.size();
+  charge_.set(bytes);
 }
 
 Time ExcerptCutter::tick() {

@@ -46,6 +46,7 @@ class ExcerptCutter {
   const Services& services_;
   Stripes& stripes_;
   std::vector<Copy> on_their_way_;  // Large excerpts, until nothing else refers to them.
+  MemoryAccount::Charge charge_{services_.context.memory, MemoryAccount::Use::kCached};
 };
 
 }  // namespace holdfast::core

@@ -125,6 +125,7 @@ void Primary::cancel_if_unsafe(Request& request) const {
 
 void Primary::on(Member from, const Inventory& inventory) {
   if (inventory.lacks_room) coded_writes_.forget_failed_tries();
+  if (inventory.holds_too_much) reads_.make_cuts_give_way();
   stripes_.on(from, inventory);
 }
 

@@ -37,7 +37,7 @@ Ranges::Ranges(const Context& context, Membership& membership, Replier& replier,
                                live};
   });
   coding.set_room([this](bool with_repair_room) {
-    return with_repair_room ? services_.room_for_repair() : services_.room().later;
+    return with_repair_room ? services_.room_for_repair() : services_.room_beside_live().later;
   });
   add_listed();
 }
@@ -204,7 +204,17 @@ Time Ranges::flush() {
   Time next = discarded.empty() ? kNever : services_.context.now + kFreeingPause;
   for (const auto& range : ranges_) next = std::min(next, range->flush());
   services_.last_chain.is_leaving = false;
+  update_charges();
   return next;
+}
+
+void Ranges::update_charges() {
+  uint64_t bytes = 0;
+  for (const auto& range : ranges_) bytes += range->replica().cuts.memory_bytes();
+  for (const Table& table : repair_.discarded) bytes += table.memory_bytes();
+  held_.set(bytes);
+  MemoryAccount::Charge& replaced = services_.replaced_values;
+  if (replaced.bytes() > 0) replaced.set(services_.blocks.replaced_bytes());
 }
 
 const Replica* Ranges::replica(RangeId id) const {
@@ -242,10 +252,11 @@ uint64_t Ranges::largest_value() const {
 void Ranges::add_to(Stats& stats) const {
   const Keeper& keeper = services_.coding.keeper;
   stats.blocks = {.fragments = keeper.fragments().size(), .fragment_bytes = keeper.memory_bytes()};
-  stats.memory_bytes = memory_bytes();
+  stats.live_bytes = memory_bytes();
+  stats.memory_bytes = stats.live_bytes + services_.context.memory.bytes(MemoryAccount::Use::kHeld);
   stats.memory_budget = std::min(
       stats.memory_budget,
-      std::max(stats.memory_bytes, services_.obtainable(stats.memory_budget, stats.memory_bytes)));
+      std::max(stats.memory_bytes, services_.obtainable(stats.memory_budget, stats.live_bytes)));
   for (const auto& range : ranges_) {
     const Table& table = range->replica().table;
     stats.records += range->replica().records.size() + range->replica().tail().size();

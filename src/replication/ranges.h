@@ -53,9 +53,12 @@ class Ranges {
   [[nodiscard]] uint64_t largest_value() const;
   Range& add(RangeId id);
   void add_listed();
+  void update_charges();
 
   RepairShare repair_;
   Services services_;
+  // For the rows of cuts, and for discarded tables.
+  MemoryAccount::Charge held_{services_.context.memory, MemoryAccount::Use::kHeld};
   std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
 };
 

@@ -10,9 +10,6 @@ namespace {
 constexpr size_t kPageRows = 4096;
 constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr size_t kMaxWaiters = size_t{1} << 20;
-// For the old values that readers are still pulling.
-constexpr uint64_t kRoomPerReplacedByte = 4;
-constexpr uint64_t kLeastReplacedBytes = uint64_t{8} << 20;
 constexpr Duration kSweepInterval = kWaitHold;
 
 Outcome outcome_with(const auto& page, Version version) {
@@ -149,6 +146,7 @@ Outcome Reads::page(const Request& request) {
     return true;
   };
   Version cut = 0;
+  if (exports && !request.key.empty()) services_.cut_read_at = services_.context.now;
   if (!exports || request.key.empty()) {
     replica_.table.walk(from, add);
   } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
@@ -161,13 +159,13 @@ Outcome Reads::page(const Request& request) {
 }
 
 void Reads::note_replaced(const Entry& entry) {
-  const uint64_t limit = services_.room().now / kRoomPerReplacedByte;
   for_each_key(entry, [&](const std::string& key) {
     const std::optional<Row> row = replica_.table.find(key);
     if (row && row->value_size() >= kLargeValueBytes) {
-      services_.blocks.on_replaced(row->value(), std::max(limit, kLeastReplacedBytes));
+      services_.blocks.on_replaced(row->value(), services_.replaced_values.limit());
     }
   });
+  services_.replaced_values.set(services_.blocks.replaced_bytes());
 }
 
 // A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
@@ -195,9 +193,16 @@ void Reads::on_commit(const Entry& entry) {
   if (found->second.empty()) waiters_.erase(found);
 }
 
+void Reads::make_cuts_give_way() {
+  if (replica_.cuts.give_way(services_.context.now, services_.cut_read_at)) {
+    services_.context.count("cut_given_up_for_room");
+  }
+}
+
 Time Reads::tick() {
   const Time due = std::min({coded_.tick(), cutter_.tick(), expire_waiters()});
   if (replica_.cuts.is_idle()) return due;
+  if (services_.context.memory.holds_too_much()) make_cuts_give_way();
   const Time cuts_at = replica_.cuts.tick(services_.context.now, services_.spare_memory().critical);
   return std::min(cuts_at, due);
 }

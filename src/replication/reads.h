@@ -22,6 +22,7 @@ class Reads {
   void answer(Request&& request);
   void on_commit(const Entry& entry);  // Before it is applied.
   void refuse_gathering() { coded_.refuse_all(); }
+  void make_cuts_give_way();  // Their old values have used up some rank's budget.
   Time tick();
 
  private:

@@ -38,7 +38,7 @@ class Rewrites {
     kCritical,    // It has no fragment to spare, or is unsafe without a keeper that is leaving.
     kUnsafe,      // Even if its silent keepers return.
     kImprovable,  // It is safe, but lacks two keepers, or is whole and could be coded.
-    kNarrow,      // It lacks no keeper, but more have become free to share it.
+    kNarrow,      // It lacks no keeper, but more could share it, or it could take less of each.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.
   };
   struct Need {
@@ -61,6 +61,8 @@ class Rewrites {
 
   [[nodiscard]] RowSet hopeful_rows(const Head& head);
   [[nodiscard]] std::optional<Need> need_of(const Row& row);
+  [[nodiscard]] std::optional<Urgency> gain_from(const CodeChoice& choice, const Head& head,
+                                                 uint32_t keepers) const;
   void consider(StripeName name);
   void on_view();
   void scan_heads();

@@ -75,12 +75,25 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   const bool is_below_floor = up.size() + 1 < head->data_rows + kHoldersToServe;
   if (is_below_floor || !survives_faults(view.layout(), *head, hopeful))
     return need(Urgency::kUnsafe, spare_rows);
-  if (choice == nullptr || std::max(head->rows.size(), choice->keepers.size()) <
-                               hopeful.size() + kMissingKeepersWorthARewrite) {
-    return std::nullopt;
+  const std::optional<Urgency> gain =
+      choice != nullptr ? gain_from(*choice, *head, hopeful.size()) : std::nullopt;
+  return gain ? std::optional(need(*gain, spare_rows)) : std::nullopt;
+}
+
+// For a block that is safe on its `keepers`.
+std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, const Head& head,
+                                                     uint32_t keepers) const {
+  // A lean block has lacked one keeper from the start.
+  if (head.rows.size() >= keepers + kMissingKeepersWorthARewrite ||
+      (keepers <= choice.keepers.size() &&
+       head.data_rows >= writes_.usual_data_rows() + kMissingKeepersWorthARewrite)) {
+    return Urgency::kImprovable;
   }
-  const bool lacks_keepers = head->rows.size() >= hopeful.size() + kMissingKeepersWorthARewrite;
-  return need(lacks_keepers ? Urgency::kImprovable : Urgency::kNarrow, spare_rows);
+  if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite ||
+      choice.code.data > head.data_rows) {
+    return Urgency::kNarrow;
+  }
+  return std::nullopt;
 }
 
 void Rewrites::consider(StripeName name) {

@@ -46,7 +46,7 @@ constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
 // How many more bytes of user data a copy may take.
 struct Room {
   uint64_t now = 0;
-  uint64_t later = 0;  // Once its rank has committed all that is in its tails.
+  uint64_t later = 0;  // Once its rank has committed its tails, and freed all that is not live.
 };
 
 class Learner;
@@ -77,6 +77,9 @@ struct Services {
   std::function<uint64_t()> largest_value = [] { return 0; };  // Likewise.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
+  mutable Time cut_read_at = Time::min();  // When a snapshot last read a page of any range here.
+  // For the old values that readers are still pulling.
+  mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 
@@ -92,6 +95,7 @@ struct Services {
   // `budget`, or less if the system would not give this rank's copies that much. An eighth of what
   // it would give is left for the application, and for calls under way.
   [[nodiscard]] uint64_t obtainable(uint64_t budget, uint64_t used) const {
+    used += context.memory.bytes(MemoryAccount::Use::kHeld);
     return std::min(budget, (used / 8 + spare_memory().bytes / 8) * 7);
   }
 
@@ -99,32 +103,47 @@ struct Services {
   [[nodiscard]] uint64_t room_for_repair() const {
     const uint64_t used = memory_bytes();
     const uint64_t limit = obtainable(context.settings.memory_budget, used);
-    return std::max(limit - std::min(limit, used), room().now);
+    return std::max(left_of(limit, used), room_beside_live().now);
   }
 
-  // How much more this rank would store if its crew's blocks were in whole copies, as they may have
-  // to be after a failure.
-  [[nodiscard]] uint64_t bytes_saved_by_coding() const {
-    const uint64_t bytes = coding.keeper.memory_bytes();
-    if (bytes == 0) return 0;
+  // What this rank may store of the job's capacity. Its ranges' blocks count as whole copies, which
+  // they may have to be after a failure. A rank that has no range yet still keeps fragments.
+  [[nodiscard]] uint64_t share_of(uint64_t capacity) const {
     const Layout& layout = context.layout().at_launch();
+    const uint64_t ranges = std::max<uint64_t>(ranges_kept, 1);
+    const uint64_t share = capacity / layout.size() * ranges;
+    const uint64_t fragments = coding.keeper.memory_bytes();
+    if (fragments == 0) return share;
     const auto choice = choose_code(layout, {context.self.rank.value}, [](Rank) { return true; });
-    return choice ? bytes * layout.copies() * choice->code.data / choice->code.rows() - bytes : 0;
+    if (!choice) return share;
+    return left_of(share + fragments, fragments * ranges * choice->code.data / choice->code.rows());
   }
 
+  // A write that finds no room now, but would later, waits.
   [[nodiscard]] Room room() const {
+    Room room = room_beside_live();
+    if (context.memory.bytes(MemoryAccount::Use::kHeld) > 0) {
+      // Held bytes are given up only once no room is left. Until then any one row must get in.
+      const uint64_t left = context.memory.room_to_hold();
+      room.now = left == 0 ? 0
+                           : std::min(room.now,
+                                      std::max<uint64_t>(left, kMaxValueBytes + 2 * kMaxKeyBytes));
+    }
+    if (coding.keeper.is_unsure()) room.later += coding.keeper.memory_bytes();
+    return room;
+  }
+
+  [[nodiscard]] Room room_beside_live() const {
     const uint64_t used = memory_bytes();
     uint64_t limit = for_user_data(obtainable(context.settings.memory_budget, used));
     if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
-      const uint64_t share = capacity / context.layout().size() * ranges_kept;
-      limit = std::min(limit, share - std::min(share, bytes_saved_by_coding()));
+      limit = std::min(limit, share_of(capacity));
     }
     // A full store has overshot the limit a little, and its keys may now fall differently. So a
     // restore may also use the part of the budget that is kept for repair. With large values the
     // overshoot is more: each range's primary may give the same room to one of them.
     if (context.view->restoring()) limit += std::max(limit / 4, ranges_kept * largest_value());
-    return {limit - std::min(limit, used),
-            limit - std::min(limit, used - std::min(used, freeing_bytes()))};
+    return {left_of(limit, used), left_of(limit, left_of(used, freeing_bytes()))};
   }
 };
 

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kDropPeriod = milliseconds(100);
 constexpr uint64_t kMostUndroppedBytes = uint64_t{8} << 20;
 constexpr uint64_t kRoomPerUndroppedByte = 16;
-// Replaced blocks that readers may be gathering take this part of the free room, and one more.
-constexpr uint64_t kRoomPerLentByte = 8;
 
 }  // namespace
 
@@ -37,6 +35,12 @@ Stripes::Hold Stripes::note_rewrite(StripeName name) {
 
 void Stripes::lend(const Head& head) {
   watch(head).lent_until = services_.context.now + kHoldUp + services_.context.slack();
+}
+
+void Stripes::set_aside(const Head& head, bool is_aside) {
+  Watched& watched = watch(head);
+  watched.is_live = !is_aside;
+  watched.keepers_know = false;
 }
 
 std::optional<Stripes::Stored> Stripes::find(StripeName name) const {
@@ -104,7 +108,7 @@ void Stripes::on_commit(const Entry& entry) {
     const std::optional<Row> row = replica_.table.find(key);
     const std::optional<Head> replaced = row ? row->head() : std::nullopt;
     if (!replaced) return;
-    watch(*replaced);
+    watch(*replaced).is_live = false;
     reports_.erase(replaced->name);
     undropped_bytes_ += replaced->size;
     // The caller of an erase may want the room next.
@@ -145,12 +149,16 @@ void Stripes::on(Member from, const Inventory& inventory) {
   if (inventory.lacks_room) drop_unneeded(/*lacks_room=*/true);
   // To a filler, an unknown name may be that of a head which it has yet to get.
   const bool knows_all = has_only_tail() && services_.own_first(term_.range) == kWholeLog;
-  Drop answer{.range = term_.range, .inventory = inventory.number};
+  Drop answer{.range = term_.range, .inventory = inventory.number, .knows_all = knows_all};
   for (const FragmentName name : inventory.names) {
     if (is_in_table(name.stripe)) {
       answer.stored.push_back(name.stripe);
       note_listed(from, name);
-    } else if (knows_all && !watched_.contains(name.stripe) && !replica_.cuts.needs(name.stripe)) {
+    } else if (const auto watched = watched_.find(name.stripe); watched != watched_.end()) {
+      if (!watched->second.is_live) answer.held.push_back(name.stripe);
+    } else if (replica_.cuts.needs(name.stripe)) {
+      answer.held.push_back(name.stripe);
+    } else if (knows_all) {
       services_.context.count("orphan_fragment_dropped");
       answer.names.push_back(name.stripe);
     }
@@ -158,33 +166,41 @@ void Stripes::on(Member from, const Inventory& inventory) {
   services_.coding.send(from, std::move(answer));
 }
 
+// When to look again at a stripe that is not in the table. Not after now, if nothing needs it.
+Time Stripes::needed_until(const Watched& watched, bool lacks_room) const {
+  const Time now = services_.context.now;
+  if (!watched.hold.expired()) return kNever;
+  if (now < watched.lent_until && !lacks_room) return watched.lent_until;
+  return replica_.cuts.needs(watched.head.name) ? now + kHoldUp : now;
+}
+
 // A watched stripe was named by this primary, or was in its table. If it is neither held nor there
 // now, it was never ordered, or a committed entry has replaced it.
 void Stripes::drop_unneeded(bool lacks_room) {
   const Time now = services_.context.now;
-  const uint64_t lent_limit = lacks_room ? 0 : services_.room().now / kRoomPerLentByte + 1;
-  uint64_t lent_bytes = 0;
   std::map<Member, Drop> drops;
   due_ = kNever;
   undropped_bytes_ = 0;
-  std::erase_if(watched_, [&](const auto& each) {
-    const auto& [name, watched] = each;
-    if (!watched.hold.expired()) return false;
-    const bool is_stored = is_in_table(name);
-    if (now < watched.lent_until && (is_stored || lent_bytes < lent_limit)) {
-      lent_bytes += is_stored ? 0 : watched.head.size;
-      due_ = std::min(due_, watched.lent_until);
+  const auto is_done_with = [&](StripeName name, Watched& watched) {
+    if (is_in_table(name)) {
+      if (now < watched.lent_until) due_ = std::min(due_, watched.lent_until);
+      return watched.hold.expired() && now >= watched.lent_until;
+    }
+    const auto tell_keepers = [&](std::vector<StripeName> Drop::*list) {
+      for (const Head::Fragment& row : watched.head.rows) (drops[row.keeper].*list).push_back(name);
+    };
+    if (const Time until = needed_until(watched, lacks_room); now < until) {
+      due_ = std::min(due_, until);
+      if (!watched.is_live && !std::exchange(watched.keepers_know, true)) tell_keepers(&Drop::held);
       return false;
     }
-    if (is_stored) return true;
-    if (replica_.cuts.needs(name)) {
-      due_ = std::min(due_, now + kHoldUp);
-      return false;
-    }
-    for (const Head::Fragment& row : watched.head.rows) drops[row.keeper].names.push_back(name);
+    tell_keepers(&Drop::names);
     services_.coding.gathers.forget(name);
     return true;
-  });
+  };
+  for (auto each = watched_.begin(); each != watched_.end();) {
+    each = is_done_with(each->first, each->second) ? watched_.erase(each) : std::next(each);
+  }
   for (auto& [keeper, drop] : drops) {
     drop.range = term_.range;
     // A keeper that returns lists all that it has.

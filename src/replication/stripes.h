@@ -32,6 +32,8 @@ class Stripes {
   [[nodiscard]] Hold note_rewrite(StripeName name);
   // A reader is about to gather it, so it outlasts an overwrite for a moment if there is room.
   void lend(const Head& head);
+  // Whether a new stripe is held only in case its write is repeated, and so is no live data.
+  void set_aside(const Head& head, bool is_aside);
 
   // The committed row. Nothing if this rank is a filler, and does not know that row to be right.
   [[nodiscard]] std::optional<Stored> find(StripeName name) const;
@@ -62,6 +64,8 @@ class Stripes {
     Head head;
     std::weak_ptr<const void> hold;
     Time lent_until = Time::min();
+    bool is_live = true;        // It is in the table, or a write may be about to put it there.
+    bool keepers_know = false;  // That it is not.
   };
   // What keepers have said in this generation, where it differs from the head.
   struct Reports {
@@ -78,6 +82,7 @@ class Stripes {
   [[nodiscard]] bool is_lost_without(const Head& head, RowSet missing) const;
   [[nodiscard]] bool is_being_rewritten(StripeName name) const;
   void note_listed(Member from, FragmentName name);
+  [[nodiscard]] Time needed_until(const Watched& watched, bool lacks_room) const;
   void drop_unneeded(bool lacks_room);
 
   const Services& services_;

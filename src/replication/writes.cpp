@@ -1,6 +1,7 @@
 #include "replication/writes.h"
 
 #include "base/guard.h"
+#include "kademlia/price.h"
 
 namespace holdfast::core {
 namespace {
@@ -233,6 +234,22 @@ Version Writes::version_of(const Entry& next, const KeyState& current) const {
   return services_.context.view->version_at(generation_, replica_.last() + 1);
 }
 
+// The table has only the block's head, but the write frees its fragments too.
+bool Writes::replaces_dearer_block(const Request& request, const KeyState& current) const {
+  const std::optional<Row> row = replica_.table.find(request.key);
+  const std::optional<Head> old =
+      row && row->version() == current.version ? row->head() : std::nullopt;
+  const uint32_t copies = services_.context.layout().copies();
+  return old && price_of(request.value.size(), copies, std::nullopt).total() <=
+                    price_of(old->size, copies, old->code()).total();
+}
+
+// Whether a cut would keep the old value, and this rank has no room for that.
+bool Writes::awaits_snapshot(const Request& request, const KeyState& current) const {
+  return services_.context.memory.holds_too_much() && current.version != 0 &&
+         !is_rewrite(request.write_id()) && replica_.cuts.would_keep(request.key, current.version);
+}
+
 bool Writes::order(Request& request, bool room_is_fresh) {
   const Sequence sequence = replica_.last() + 1;
   KeyState current = state_of(request);
@@ -260,11 +277,14 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   } else if (stores(entry.effect) && !services_.context.view->stores_values(request.range)) {
     services_.context.count("write_on_thin_list");
     entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
-  } else if (entry.value.is_head() && current.version != 0) {
+  } else if (entry.value.is_head() && (current.version != 0 || request.op == Op::kRestore)) {
     services_.context.count("head_overwrote_key");  // Its keepers have judged the block's growth.
+  } else if (stores(entry.effect) && awaits_snapshot(request, current)) {
+    return false;
   } else if (stores(entry.effect) && entry.value.size() + row_bytes > current.size) {
     const size_t growth = entry.value.size() + row_bytes - current.size;
-    if (const Room room = pipeline_.room(); growth <= room.now) {
+    if (const Room room = pipeline_.room();
+        growth <= room.now || replaces_dearer_block(request, current)) {
       pipeline_.use_room(growth);
     } else if (room_is_fresh && growth > room.later) {
       services_.context.count("write_full");

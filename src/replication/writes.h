@@ -49,6 +49,8 @@ class Writes {
   [[nodiscard]] KeyState state_of(const Request& request) const {
     return state_of(request.key, request.op);
   }
+  [[nodiscard]] bool replaces_dearer_block(const Request& request, const KeyState& current) const;
+  [[nodiscard]] bool awaits_snapshot(const Request& request, const KeyState& current) const;
   void decide_one(const Request& request, Version version, KeyState& current, Entry& entry) const;
   [[nodiscard]] Version version_of(const Entry& next, const KeyState& current) const;
   void decide_erase_all(const Request& request, Version version, Entry& entry) const;

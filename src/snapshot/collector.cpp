@@ -34,7 +34,7 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
       progress_(progress),
       cut_(endpoint, staging, view.ranges.size(), hooks.on_step),
       stall_(patience) {
-  cut_.take(patience);
+  cut_.take(patience, progress.cuts++);
   progress.written.resize(view.ranges.size());
   std::vector<RangeId> unchanged;
   for (RangeId range; range.value < view.ranges.size(); range = range.next()) {

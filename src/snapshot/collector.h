@@ -16,6 +16,7 @@ struct SaveProgress {
   // The finished files, by range. One also serves a later cut at which its range is unchanged.
   std::vector<std::optional<PartReport>> written;
   std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
+  uint32_t cuts = 0;
 };
 
 // Takes a cut, and polls each range's writer until it has written its part of it.

@@ -27,6 +27,12 @@ Duration hold_after(std::span<const Duration> attempts) {
   return quickest <= kCutHold ? kCutHold : std::min(2 * quickest, kCallDeadline - kWayBack);
 }
 
+// The first cut never makes writes wait for memory, as a burst of them may be over by the next.
+// Later ones do, or a store that is overwritten faster than its disk writes could never be saved.
+Duration patience_after(uint32_t cuts_lost) {
+  return cuts_lost == 0 ? Duration{} : doubled(2 * kCallDeadline, cuts_lost - 1, kExpectedBack);
+}
+
 }  // namespace
 
 void refuse_if_closed(const Outcome& outcome) {
@@ -90,9 +96,9 @@ void StoreCut::await_every_range(Duration patience) {
   }
 }
 
-bool StoreCut::attempt(Duration hold) {
+bool StoreCut::attempt(const CutTerms& terms) {
   ++attempt_;
-  const std::vector<Outcome> taken = ask_all(Op::kCut, encode_value(hold));
+  const std::vector<Outcome> taken = ask_all(Op::kCut, encode_value(terms));
   const std::vector<Outcome> checked = ask_all(Op::kCheckCut);
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
@@ -101,12 +107,12 @@ bool StoreCut::attempt(Duration hold) {
   });
 }
 
-void StoreCut::take(Duration patience) {
+void StoreCut::take(Duration patience, uint32_t cuts_lost) {
   std::vector<Duration> failed;
   for (Retrier retrier(patience); !retrier.exhausted();) {
     await_every_range(patience);
     const auto began = Retrier::Clock::now();
-    if (attempt(hold_after(failed))) return;
+    if (attempt({hold_after(failed), patience_after(cuts_lost)})) return;
     const auto took = std::chrono::duration_cast<Duration>(Retrier::Clock::now() - began);
     failed.push_back(took);
     std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRestOfCut));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "runtime/endpoint.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::core {
 
@@ -23,14 +24,15 @@ class StoreCut {
 
   void release(std::span<const RangeId> ranges);  // Lets their primaries drop it.
   void forget() { attempt_ = 0; }                 // Every range has been released.
-  void take(Duration patience);                   // Throws SnapshotError.
-  [[nodiscard]] bool is_lost_by(RangeId range);   // False if its primary does not answer.
+  // Throws SnapshotError. `cuts_lost` is how many this save has taken in vain.
+  void take(Duration patience, uint32_t cuts_lost);
+  [[nodiscard]] bool is_lost_by(RangeId range);  // False if its primary does not answer.
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:
   std::vector<Outcome> ask_all(Op op, const Value& value = {});
   void await_every_range(Duration patience);
-  bool attempt(Duration hold);
+  bool attempt(const CutTerms& terms);
 
   Endpoint& endpoint_;
   std::string name_;

@@ -118,16 +118,19 @@ void BlockSender::on_replaced(const Value& value, uint64_t limit) {
   const auto id = ids_.find(value.bytes().data());
   if (id == ids_.end() || !blocks_.at(id->second).is_shared) return;
   blocks_.at(id->second).is_replaced = true;
-  uint64_t sum = 0;
   uint64_t largest = 0;
   for (const auto& [name, block] : blocks_) {
-    if (!block.is_replaced) continue;
-    sum += block.value.size();
-    largest = std::max<uint64_t>(largest, block.value.size());
+    if (block.is_replaced) largest = std::max<uint64_t>(largest, block.value.size());
   }
-  if (sum - largest <= limit) return;
+  if (replaced_bytes() - largest <= limit) return;
   host_.count("replaced_value_withdrawn");
   withdraw(value);
+}
+
+uint64_t BlockSender::replaced_bytes() const {
+  uint64_t sum = 0;
+  for (const auto& [name, block] : blocks_) sum += block.is_replaced ? block.value.size() : 0;
+  return sum;
 }
 
 void BlockSender::withdraw(const Value& value) {

@@ -39,6 +39,7 @@ class BlockSender {
   // The table has let go of a value. It stays on offer to its readers only if all such values but
   // the largest fit `limit`. Otherwise they ask again, and get the new one.
   void on_replaced(const Value& value, uint64_t limit);
+  [[nodiscard]] uint64_t replaced_bytes() const;
   // Takes back all offers of the value.
   void withdraw(const Value& value);
 

@@ -32,7 +32,8 @@ struct KeepTerms {
   uint32_t replaced_bytes = 0;       // What each keeper frees once the write has committed.
   bool may_use_repair_room = false;  // Beyond the part of the budget that is for user data.
   bool is_rewrite = false;
-  HOLDFAST_FIELDS(range, made_in, replaced_bytes, may_use_repair_room, is_rewrite)
+  bool is_restored = false;
+  HOLDFAST_FIELDS(range, made_in, replaced_bytes, may_use_repair_room, is_rewrite, is_restored)
 };
 
 // Coder to keeper. The coder is the rank that has the whole block: the primary or the origin.
@@ -46,8 +47,9 @@ struct Keep {
   HOLDFAST_FIELDS(name, terms, size, kept, checksum, bytes)
 };
 
-// Another result may follow kWaiting, which only shows that the keeper runs.
-enum class KeepResult : uint8_t { kKept, kWaiting, kFull, kLast = kFull };
+// Another result may follow kWaiting, which only shows that the keeper runs. kSeemsFull is the
+// same, but kFull is likely to follow.
+enum class KeepResult : uint8_t { kKept, kWaiting, kSeemsFull, kFull, kLast = kFull };
 
 struct Kept {
   FragmentName name;
@@ -87,8 +89,9 @@ struct Inventory {
   Term term;
   uint64_t number = 0;
   std::vector<FragmentName> names;
-  bool lacks_room = false;  // So stripes that are kept only in case they are of use should go.
-  HOLDFAST_FIELDS(term, number, names, lacks_room)
+  bool lacks_room = false;      // So stripes that are kept only in case they are of use should go.
+  bool holds_too_much = false;  // Even without those, so cuts should give way.
+  HOLDFAST_FIELDS(term, number, names, lacks_room, holds_too_much)
 };
 
 // Primary to keeper: these stripes will never be needed again. Nothing else frees a fragment.
@@ -99,7 +102,10 @@ struct Drop {
   std::vector<StripeName> stored;  // Those of its stripes whose heads are committed.
   // Blocks that are lost unless the keeper has its row. It lists that, or renounces it for good.
   std::vector<StripeName> missed;
-  HOLDFAST_FIELDS(range, names, inventory, stored, missed)
+  // These are no live data, but a cut, a reader or the repeat of a failed put may need them.
+  std::vector<StripeName> held;
+  bool knows_all = false;  // The primary could judge every name of the inventory.
+  HOLDFAST_FIELDS(range, names, inventory, stored, missed, held, knows_all)
 };
 
 // Primary to keeper: send what the excerpt takes of the block's bytes from `begin` until `end`.

@@ -42,6 +42,7 @@ struct Stats {
   uint64_t keys = 0;          // In all the copies that this rank keeps.
   uint64_t data_bytes = 0;    // Their keys and values.
   uint64_t memory_bytes = 0;  // What counts against the budget.
+  uint64_t live_bytes = 0;    // The part of that which can make the store full.
   uint64_t memory_budget = 0;
   uint64_t primary_keys = 0;  // In the ranges whose primary this rank is.
   uint64_t primary_bytes = 0;
@@ -68,10 +69,10 @@ struct Stats {
   BlockStats blocks;
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, walks, repair_bytes_sent,
-                  repair_bytes_received, latency, keys, data_bytes, memory_bytes, memory_budget,
-                  primary_keys, primary_bytes, learners, records, epoch, full_writes, slow_sent,
-                  slow_unsent, slowest, slowest_range, events, saves, unknown_writes, lost_calls,
-                  read_bytes, written_bytes, latency_sum_us, served, blocks)
+                  repair_bytes_received, latency, keys, data_bytes, memory_bytes, live_bytes,
+                  memory_budget, primary_keys, primary_bytes, learners, records, epoch, full_writes,
+                  slow_sent, slow_unsent, slowest, slowest_range, events, saves, unknown_writes,
+                  lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks)
 };
 
 }  // namespace holdfast::core

@@ -21,8 +21,8 @@ void add_save_news(SaveStats& job, const SaveStats& heard) {
 
 void add_stats(Stats& sum, const Stats& more) {
   for (const auto field : kRisingStats) sum.*field += more.*field;
-  for (const auto field :
-       {&Stats::primary_keys, &Stats::primary_bytes, &Stats::memory_bytes, &Stats::memory_budget}) {
+  for (const auto field : {&Stats::primary_keys, &Stats::primary_bytes, &Stats::memory_bytes,
+                           &Stats::live_bytes, &Stats::memory_budget}) {
     sum.*field += more.*field;
   }
   for (const auto field : {&Stats::learners, &Stats::slow_sent, &Stats::slow_unsent}) {

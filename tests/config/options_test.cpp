@@ -275,9 +275,9 @@ TEST_F(Memory, RanksShareAQuarterOfTheNode) {
   EXPECT_EQ(default_memory_budget(uint64_t{32} << 30), uint64_t{8} << 30);
 }
 
-TEST_F(Memory, TheFloorTakesAtMostHalfOfAShare) {
-  EXPECT_EQ(default_memory_budget(600 << 20), 256 << 20);
-  EXPECT_EQ(default_memory_budget(16 << 20), 8 << 20);
+TEST_F(Memory, ASmallShareGivesAQuarterToo) {
+  EXPECT_EQ(default_memory_budget(600 << 20), 150 << 20);
+  EXPECT_EQ(default_memory_budget(16 << 20), 4 << 20);
 }
 
 TEST_F(Memory, EachLimitIsSharedByTheRanksUnderIt) {
