@@ -12,7 +12,11 @@ namespace holdfast::sim {
 class SystemMemory {
  public:
   // From now on, the process's copies may take this much.
-  void limit(uint64_t bytes, bool critical = false) { limit_ = SpareMemory{bytes, critical}; }
+  void limit(uint64_t bytes, bool critical = false) {
+    limit_ = SpareMemory{bytes, critical};
+    was_limited_ = true;
+  }
+  [[nodiscard]] bool was_limited() const { return was_limited_; }
   void lift() { limit_.reset(); }
 
   // Like the real gauge, it is read once in each waking.
@@ -28,6 +32,7 @@ class SystemMemory {
 
   std::optional<SpareMemory> limit_;
   SpareMemory spare_;
+  bool was_limited_ = false;
 };
 
 }  // namespace holdfast::sim

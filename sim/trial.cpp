@@ -4,10 +4,12 @@
 
 #include "sim/checks/finale.h"
 #include "sim/checks/invariants.h"
+#include "sim/checks/memory_rules.h"
 #include "sim/checks/second_lives.h"
 #include "sim/faults/memory_faults.h"
 #include "sim/faults/nemesis.h"
 #include "sim/faults/overload_faults.h"
+#include "sim/faults/slow_snapshots.h"
 #include "sim/scarce_trial.h"
 
 namespace holdfast::sim {
@@ -33,6 +35,9 @@ class Trial final : Observer {
       memory_faults_.emplace(cluster_, plan_.storm, side_seed);
     if (plan_.overload != Overload::kNone) {
       overloads_.emplace(cluster_, injector_, clients_, plan_, ~side_seed);
+    }
+    if (plan_.time_per_saved_page > Span{}) {
+      snapshots_.emplace(cluster_, plan_.time_per_saved_page, plan_.cut_patience);
     }
     clients_.retry(plan_.retrying_share, plan_.retry_for);
     cluster_.watch(*this);
@@ -94,6 +99,11 @@ class Trial final : Observer {
     departures_.stop_restarts();
     injector_.heal();
     if (memory_faults_) memory_faults_->heal();
+    if (snapshots_) {
+      snapshots_->stop();
+      cluster_.agenda().run_for(plan_.time_per_saved_page);
+      if (snapshots_->saved() > 0) ++result_.rare_paths["(slowly saved)"];
+    }
     if (!overloads_) return;
     // Faster links would clear away any storm, so they stay narrow until the job is usable.
     overloads_->stop();
@@ -186,6 +196,7 @@ class Trial final : Observer {
   Cluster cluster_;
   harness::History history_;
   Invariants invariants_;
+  MemoryRules memory_rules_{cluster_, plan_.job.settings.memory_budget};
   Injector injector_;
   Clients clients_;
   Departures departures_;
@@ -193,6 +204,7 @@ class Trial final : Observer {
   Aftermath aftermath_;
   std::optional<MemoryFaults> memory_faults_;
   std::optional<OverloadFaults> overloads_;
+  std::optional<SlowSnapshots> snapshots_;
   std::optional<Trace> trace_;
   SecondLives lives_{history_, cluster_};
   TrialResult result_;
@@ -227,7 +239,8 @@ void TrialResult::add_counts(Cluster& cluster, const harness::History& history) 
 
 TrialResult run_trial(uint64_t seed, bool overload_alone, std::ostream* trace,
                       const TraceFilter& filter) {
-  if (seed >= kFirstScarceSeed && !overload_alone) return run_scarce_trial(seed, trace, filter);
+  if (seed >= kFirstScarceSeed && seed < kFirstFullSeed && !overload_alone)
+    return run_scarce_trial(seed, trace, filter);
   Trial trial(seed, overload_alone);
   if (trace != nullptr) trial.trace_to(*trace, filter);
   return trial.run();

@@ -17,6 +17,7 @@ constexpr uint64_t kOneCodedSeedIn = 7;
 constexpr uint64_t kLastQuickSeed = 1000;  // The tests run these, and coded ones besides.
 
 bool is_coded_seed(uint64_t seed, bool overload_alone) {
+  if (seed >= kFirstFullSeed) return seed % 3 != 0;
   return seed >= kFirstCodedSeed ||
          (!overload_alone && seed > kLastQuickSeed && seed % kOneCodedSeedIn == 2);
 }
@@ -168,6 +169,15 @@ void draw_combined(Plan& plan, uint64_t seed) {
   plan.fill_strike_latencies = 30;
 }
 
+// The keys would fill about half of the store or more, and are overwritten many times.
+void draw_slow_snapshots(Plan& plan, uint64_t seed) {
+  Dice dice(seed ^ hash_of("snapshots"));
+  plan.time_per_saved_page = dice.magnitude(100ms, 5s);
+  plan.cut_patience = dice.one_of<Duration>({0s, 3s, 30s});
+  plan.workload.keys = dice.one_of({30, 80, 200});
+  plan.workload.hollow = false;  // A page has its values' bytes.
+}
+
 // A request that strikes a minute late would take a rank out of the final checks.
 double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
 
@@ -185,7 +195,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   settings.link_budget = dice.one_of({1, 1, 6, 384});
   settings.repair_delay = dice.one_of<Duration>({1ms, 200ms, 1s, 3s, 30s});
   settings.repair_rate = dice.one_of({1 << 20, 32 << 20});
-  plan.short_of_memory = dice.chance(0.08);
+  plan.short_of_memory = dice.chance(0.08) || seed >= kFirstFullSeed;
   if (plan.short_of_memory) {
     plan.workload.keys = 200;
     plan.workload.skew = 0;
@@ -247,7 +257,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
   plan.job.codes_blocks = is_coded;
   draw_coding(plan, seed);
-  draw_combined(plan, seed);
+  seed >= kFirstFullSeed ? draw_slow_snapshots(plan, seed) : draw_combined(plan, seed);
   return plan;
 }
 

@@ -15,6 +15,8 @@ inline constexpr uint64_t kFirstCodedSeed = 1'000'000'000'000'000;
 inline constexpr uint64_t kFirstCombinedSeed = 2 * kFirstCodedSeed;
 // From this one on, a seed has no Plan, but is a run of sim/scarce_trial.
 inline constexpr uint64_t kFirstScarceSeed = 3 * kFirstCodedSeed;
+// From here on, budgets are small and snapshots are slow. Two seeds in three code their blocks.
+inline constexpr uint64_t kFirstFullSeed = 4 * kFirstCodedSeed;
 
 // The kinds of trouble that the nemesis draws from.
 enum class Trouble : uint8_t {
@@ -53,7 +55,9 @@ struct Plan {
   double calls_per_second = 0;
   double retrying_share = 0;  // Of the calls. Those have `retry_for`.
   Duration retry_for{};
-  double scan_chance = 0;  // And that of a lookup.
+  double scan_chance = 0;      // And that of a lookup.
+  Span time_per_saved_page{};  // No snapshots are saved if it is 0.
+  Duration cut_patience{};
   bool short_of_memory = false;
 
   Span storm{};  // How long faults go on.

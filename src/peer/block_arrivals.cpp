@@ -32,12 +32,10 @@ BlockArrivals::BlockArrivals(const Context& context, BlockReceiver& receiver,
   receiver.set_room_to_keep([this] { return room_to_keep(); });
 }
 
-// Half of the room for data. The other half is for the blocks that are under way.
-uint64_t BlockArrivals::room_to_keep() const {
-  Stats stats{.memory_budget = context_.settings.memory_budget};
-  ranges_.add_to(stats);
-  const uint64_t limit = for_user_data(stats.memory_budget);
-  return (limit - std::min(limit, stats.memory_bytes)) / 2;
+// KeptBlocks adds the least that caches may have.
+uint64_t BlockArrivals::room_to_keep() {
+  kept_.set(receiver_.kept_bytes());
+  return left_of(kept_.limit(), MemoryAccount::kLeastCachedBytes);
 }
 
 // A hop only passes a write's value on.
@@ -82,6 +80,10 @@ Reply BlockArrivals::ending_of(Gathering&& gathering) const {
 }
 
 Time BlockArrivals::tick() {
+  if (kept_.bytes() > 0 && context_.now >= count_kept_at_) {
+    count_kept_at_ = context_.now + kSetbackPause;
+    kept_.set(receiver_.kept_bytes());
+  }
   std::vector<Reply> ended;
   for (auto each = gatherings_.begin(); each != gatherings_.end();) {
     const bool has_ended = each->second.gather->state() != Gather::State::kUnderWay;

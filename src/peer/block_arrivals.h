@@ -41,7 +41,7 @@ class BlockArrivals {
                      const std::shared_ptr<const Carrier>& carrier, Time deadline,
                      const BlockRoom::Ticket& room);
   BlockRoom::Ticket ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
-  [[nodiscard]] uint64_t room_to_keep() const;
+  [[nodiscard]] uint64_t room_to_keep();
   [[nodiscard]] bool is_write_here(const Carrier& carrier) const;
   void report_arriving(const Carrier& carrier) const;
   bool may_carry(const BlockHandle& block);
@@ -56,6 +56,8 @@ class BlockArrivals {
   Origin& origin_;
   Dispatch dispatch_;
   OnReply on_reply_;
+  MemoryAccount::Charge kept_{context_.memory, MemoryAccount::Use::kCached};  // For KeptBlocks.
+  Time count_kept_at_;
   absl::btree_map<BlockId, uint32_t> carried_;  // For readers, with their sizes.
   std::map<uint64_t, Gathering> gatherings_;    // By the number of their call.
 };

@@ -129,7 +129,7 @@ class Client {
   }
 
   Owner self();
-  uint32_t signature();  // Not 0. It tells this client from another that has a copy of its claim.
+  uint32_t signature();  // Odd. It tells this client from another that has a copy of its claim.
   [[nodiscard]] bool is_snapshot() const { return !member() && !is_guest(); }
   // For plain calls on `key` that this process's threads must not make side by side.
   CallMutex& mutex_for(const std::string& key) {

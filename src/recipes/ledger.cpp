@@ -402,7 +402,7 @@ bool Ledger::decide_finish(TaskClaim claim, std::string_view result, FinishTurns
   // The page cannot tell, once the ledger is retired.
   if (!slot.has_had(claim.id)) return record.first_try == kWon && !pages_.was_passed_on(claim.id);
   if (!slot.is_finished() || slot.claim != claim.id) return false;
-  return record.is_untold ? slot.signer() == client_.signature()
+  return record.is_untold ? slot.is_signed_by(client_.signature())
                           : record.fate.status == Status::kOk;
 }
 
@@ -425,7 +425,7 @@ TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, FinishTu
   const auto finish_slot = [&](TaskSlot& slot) {
     if (is_open(slot)) {
       slot = finished;
-    } else if (slot.claim != claim.id || slot.signer() != 0 ||
+    } else if (slot.claim != claim.id || slot.is_signed() ||
                record.first_try == FinishTurns::Record::FirstTry::kLost) {
       return false;
     }

@@ -44,8 +44,18 @@ struct TaskSlot {
   // A finished slot has no lease, and keeps two of Client::signature in its place, or 0. Clients
   // with copies of one claim so store results under different keys, and only one's repeat is true.
   [[nodiscard]] uint64_t result_name() const { return claim ^ lease_ms; }
-  [[nodiscard]] uint64_t signer() const { return renewals; }
-  void sign(uint32_t signature) { renewals = signature; }
+  [[nodiscard]] bool is_signed() const { return renewals != 0; }
+  [[nodiscard]] bool is_signed_by(uint32_t signature) const {
+    TaskSlot own;
+    own.sign(signature);
+    return renewals == own.renewals && owner.fields() == own.owner.fields();
+  }
+  // Seven bits go into each unused number, so that the page does not grow: the store may be full.
+  void sign(uint32_t signature) {
+    const auto part = [&](int index) { return signature >> (7 * index) & 0x7F; };
+    renewals = part(0);
+    owner = {.job = {part(1)}, .member = {{part(2)}, {part(3)}}};
+  }
   HOLDFAST_FIELDS(stage, claim, owner, lease_ms, renewals, result)
 };
 

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "flow/memory_account.h"
+
 namespace holdfast::core {
 namespace {
 
 // These may be kept however full the store is: so many bytes of writes or else one, and two
 // answers.
-constexpr uint64_t kKeptBytesInAnyCase = uint64_t{16} << 20;
+constexpr uint64_t kKeptBytesInAnyCase = MemoryAccount::kLeastCachedBytes;
 constexpr size_t kKeptAnswersInAnyCase = 2;
 constexpr size_t kMostKeptOfAKind = 4096;
 // Writes are kept for long, as their caller may be held back or cut off.

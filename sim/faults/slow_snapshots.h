@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace holdfast::sim {
+
+// Keeps a cut of every range, and reads each as slowly as a bad disk would have it. A range's next
+// cut begins when the last has been read or lost.
+class SlowSnapshots {
+ public:
+  // `patience` is as in CutTerms.
+  SlowSnapshots(Cluster& cluster, Span time_per_page, Duration patience);
+  void stop() { is_stopped_ = true; }
+  [[nodiscard]] uint64_t saved() const { return saved_; }  // Cuts that were read to their end.
+
+ private:
+  struct Save {
+    RangeId range;
+    uint64_t attempt = 0;
+  };
+
+  void ask(Save save, Call call, std::function<void(const Outcome&)> then);
+  void begin(Save save);
+  void read(Save save, uint64_t position, const std::string& key);
+  void release(Save save);
+
+  Cluster& cluster_;
+  Span time_per_page_;
+  Duration patience_;
+  bool is_stopped_ = false;
+  uint64_t saved_ = 0;
+};
+
+}  // namespace holdfast::sim
