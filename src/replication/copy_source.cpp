@@ -136,8 +136,12 @@ void CopySource::add_changes(PageBuilder& builder, const CopyAsk& ask) const {
     }
   }
   builder.page.from = ask.from;
-  if (place >= count && sends_recent_keys_ && replica_.recent) {
-    add_recent_keys(builder, *replica_.recent);
+  if (place >= count && sends_recent_keys_) {
+    if (replica_.thin_log && replica_.thin_log->first <= first_) {
+      add_recent_keys(builder, replica_.thin_log->keys);
+    } else if (replica_.recent) {
+      add_recent_keys(builder, *replica_.recent);
+    }
   }
   builder.page.next = place < count || !builder.page.to.empty() ? place : 0;
 }

@@ -78,6 +78,11 @@ void Range::prepare_replica(const RangeState& state) {
       replica_ = {};
     }
   }
+  if (!state.thin || state.waived || !state.lists(self)) {
+    replica_.thin_log.reset();
+  } else if (!replica_.thin_log) {
+    replica_.thin_log = Replica::ThinLog{replica_.committed() + 1};
+  }
   const Sequence committed = std::min(committed_by_view(state, self), replica_.last());
   while (replica_.committed() < committed) replica_.commit_next();
   if (contains(state.holders, self)) discard_recent_keys();

@@ -231,6 +231,23 @@ Members Repair::with_log_only_members(const Members& list) {
   return filled_to_floor(view, list, candidates);
 }
 
+// Where the log begins that leaving ranks keep without the rows, if this rank can send all that was
+// written since. They may go only once the whole list has it.
+std::optional<Sequence> Repair::first_of_leaving_log() const {
+  const View& view = *services_.context.view;
+  if (!replica_.thin_log || !view.serves(term_.range)) return std::nullopt;
+  const Sequence known_from = replica_.thin_log->first;
+  std::optional<Sequence> earliest;
+  const auto note = [&](Member who, Sequence first) {
+    if (view.is_leaving(who.rank) && view.is_log_only(term_.range, first) && first >= known_from) {
+      earliest = std::min(first, earliest.value_or(first));
+    }
+  };
+  for (const Filler& filler : state().fillers) note(filler.member, filler.first);
+  for (const Reserve& reserve : state().reserves) note(reserve.member, reserve.first);
+  return earliest;
+}
+
 // A range that does not serve cannot be erased from, so no room would ever come free. But an erase
 // that only this rank knows of would spoil the copy of each member that is left out. So while one
 // of those may still run, other ranks keep the log, for which they need no room.
@@ -257,9 +274,15 @@ Repair::Step Repair::step_to_thin() {
     }
   }
   if (!view.meets_floor(list) && !view.lacks_only_the_dead(term_.range)) return {};
-  if (std::ranges::is_permutation(list, state().list())) return {};
-  Members learners = those_that(list, [&](Member who) { return !state().lists(who); });
-  return {std::move(list), std::move(learners), replica_.committed() + 1, /*is_thin=*/true};
+  const std::optional<Sequence> handed_over = first_of_leaving_log();
+  Members learners = those_that(list, [&](Member who) {
+    return !state().lists(who) ||
+           (handed_over && state().first_of(who) > *handed_over &&
+            !is_in_force(starved_, who.rank) && !is_in_force(slow_, who.rank));
+  });
+  if (learners.empty() && std::ranges::is_permutation(list, state().list())) return {};
+  return {std::move(list), std::move(learners), handed_over.value_or(replica_.committed() + 1),
+          /*is_thin=*/true};
 }
 
 Repair::Step Repair::choose_step() {

@@ -60,6 +60,7 @@ class Repair {
   [[nodiscard]] Step choose_step();
   [[nodiscard]] Step step_to(Members list, bool skips_slow);
   [[nodiscard]] Step step_to_recall(bool skips_slow);
+  [[nodiscard]] std::optional<Sequence> first_of_leaving_log() const;
   [[nodiscard]] Step step_to_thin();
   [[nodiscard]] Members with_log_only_members(const Members& list);
   [[nodiscard]] bool may_run(Member who) const;

@@ -74,6 +74,13 @@ class Replica {
   Records records;
   Cuts cuts;                         // Only while this rank is the primary.
   std::optional<RecentKeys> recent;  // Only while the copy is, or may become, a filler's.
+  // Only while the list is thin: the keys written from `first` on. They let a member that keeps
+  // only the log hand its part over.
+  struct ThinLog {
+    Sequence first = 0;
+    RecentKeys keys;
+  };
+  std::optional<ThinLog> thin_log;
 
   // Whether the table is right about `key`, in a copy that has every write from `first` on.
   [[nodiscard]] bool knows(std::string_view key, Sequence first) const {
@@ -90,7 +97,8 @@ class Replica {
   // What the range will take once its tail is committed, at most. Overwrites that are under way
   // must not make a store seem full.
   [[nodiscard]] size_t memory_bytes() const {
-    return table.memory_bytes() + tail_growth_ + (recent ? recent->memory_bytes() : 0);
+    return table.memory_bytes() + tail_growth_ + (recent ? recent->memory_bytes() : 0) +
+           (thin_log ? thin_log->keys.memory_bytes() : 0);
   }
   // How much of that the tail's erases and shorter values will free.
   [[nodiscard]] size_t freeing_bytes() const { return tail_shrinkage_; }
@@ -117,6 +125,10 @@ class Replica {
     if (recent) {
       for_each_key(entry, [&](const std::string& key) { recent->note(key, committed_ + 1); });
     }
+    if (thin_log) {
+      for_each_key(entry,
+                   [&](const std::string& key) { thin_log->keys.note(key, committed_ + 1); });
+    }
     records.add(entry);
     uncount(entry);
     tail_.pop_front();
@@ -140,6 +152,7 @@ class Replica {
     truncate_after(committed_);
     committed_ = sequence;
     records = {};
+    thin_log.reset();
   }
 
  private:
