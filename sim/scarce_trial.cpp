@@ -5,6 +5,7 @@
 #include "replication/replica.h"
 #include "sim/checks/aftermath.h"
 #include "sim/checks/invariants.h"
+#include "sim/checks/memory_rules.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -303,6 +304,7 @@ class ScarceTrial {
   Cluster cluster_;
   harness::History history_;
   Invariants invariants_{cluster_};
+  MemoryRules memory_rules_{cluster_, Settings{}.memory_budget};
   Injector injector_{cluster_, history_, dice_.next()};
   Clients clients_{cluster_, history_, {}, dice_.next()};
   Aftermath aftermath_{cluster_, clients_, dice_.next()};

@@ -33,6 +33,16 @@ TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   }
 }
 
+TEST(Search, FullSeedsStayWithinTheirBudgetsWhileSnapshotsAreSlow) {
+  const SearchResult result =
+      search({.first = kFirstFullSeed, .last = kFirstFullSeed + 49, .jobs = 2});
+  EXPECT_EQ(result.failures, decltype(result.failures){});
+  for (const char* path :
+       {"(slowly saved)", "cut_given_up_for_room", "write_full", "fragment_refused"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
+  }
+}
+
 TEST(Search, AThinListThatLosesItsLogOnlyMembersKeepsItsReservesAndServes) {
   for (const uint64_t seed : {1004310, 1019510, 2093126}) {
     EXPECT_EQ(run_trial(kFirstScarceSeed + seed).violation, "") << seed;

@@ -201,6 +201,11 @@ TEST_F(NoRoom, SilentHoldersKeepTheirCopiesUntilTheUserGivesThemUp) {
   EXPECT_GT(thin, 0U);
   EXPECT_EQ(keys_where(Op::kGet, Status::kOk), keys.size());
   EXPECT_GT(job.count("no_room_while_silent"), 0);
+  const auto on_thin_list = std::ranges::find_if(keys, [&](const std::string& key) {
+    return job.view().range(job.cluster.layout().range_of(key)).thin;
+  });
+  ASSERT_NE(on_thin_list, keys.end());
+  EXPECT_EQ(run({Op::kPut, *on_thin_list, value}), Status::kUnavailable);
   recover();
   job.pass(3s);
   EXPECT_EQ(keys_where(Op::kPut, Status::kOk), keys.size());
