@@ -4,7 +4,6 @@ Two of the eight nodes have eight times the others' memory.
 With --control all have the smaller budget.
 """
 
-# Expected to fail in some runs: bug 2306.
 # Needs: root.
 
 import collections

@@ -3,8 +3,6 @@
 The control does not fill the store.
 """
 
-# Expected to fail: bug 2453.
-
 from job import CONTROL, run
 from place import until
 

@@ -10,7 +10,6 @@ Needs root, ip and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2425.
 
 import time
 

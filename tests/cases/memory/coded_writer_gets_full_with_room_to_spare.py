@@ -11,8 +11,6 @@ the number of whole copies, 4. Coded 10+6 it takes 1.6 times its bytes.
 The control keeps whole copies, with budgets that hold as many steps.
 """
 
-# Expected to fail: bug 2104.
-
 import time
 
 from job import together

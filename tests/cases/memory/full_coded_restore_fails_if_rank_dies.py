@@ -12,8 +12,6 @@ fails the whole restore at the first Full.
 The control kills nobody.
 """
 
-# Expected to fail: bug 2102.
-
 import os
 import time
 

@@ -9,13 +9,12 @@ The control saves no snapshot. It needs a C compiler, for the slow disk.
 
 import os
 
-import compiled
 from lab import CONTROL, MiB, run, say, timed
-from slow_disk import SLOW_DISK
+from slow_disk import slow_writes
 
 NODES, DOMAINS, BUDGET_MIB = 16, 4, 64
-# The manual allows 200 MiB, which would hide any fault at this budget.
-BUFFERS_MIB = 32
+# The manual allows the second, which at this budget would hide what a snapshot keeps.
+BUFFERS_MIB, WORST_BUFFERS_MIB = 24, 200
 
 
 def block(number, turn):
@@ -36,7 +35,7 @@ def overwrite(store, blocks, turn):
 
 
 def count_right(store, blocks, turn):
-    return sum(store.get(f"block/{n}") == block(n, turn) for n in range(blocks))
+    return sum(store.get(f"block/{n}").value == block(n, turn) for n in range(blocks))
 
 
 def overwrite_all(ranks, blocks, turn):
@@ -46,7 +45,7 @@ def overwrite_all(ranks, blocks, turn):
 
 
 def scenario(job):
-    os.environ["LD_PRELOAD"] = compiled.library(job.root + "/slow_disk.so", SLOW_DISK)
+    os.environ["LD_PRELOAD"] = slow_writes(job)
     ranks = job.launch(NODES, domains=DOMAINS, memory=f"{BUDGET_MIB}MiB", retry_for=60)
     del os.environ["LD_PRELOAD"]
     empty = max(rank.mib() for rank in ranks)
@@ -62,6 +61,8 @@ def scenario(job):
         return f"the snapshot of {blocks} blocks gives {saved}"
     peak = max(rank.mib("VmHWM") for rank in ranks)
     say(f"{blocks} blocks were overwritten {turn} times; a rank grew by {peak - empty} MiB")
+    if peak - empty > BUDGET_MIB + BUFFERS_MIB:
+        return f"overwrites made a rank with a budget of {BUDGET_MIB} MiB grow by {peak - empty} MiB"
 
     domain = range(DOMAINS - 1, NODES, DOMAINS)
     for lost in domain, (1, 2):
@@ -76,7 +77,7 @@ def scenario(job):
             job.until_safe(NODES)
     peak = max(peak, *(rank.mib("VmHWM") for rank in ranks[:1] + ranks[3:]))
     say(f"a rank grew by {peak - empty} MiB")
-    if peak - empty > BUDGET_MIB + BUFFERS_MIB:
+    if peak - empty > BUDGET_MIB + WORST_BUFFERS_MIB:
         return f"a rank with a budget of {BUDGET_MIB} MiB grew by {peak - empty} MiB"
 
 

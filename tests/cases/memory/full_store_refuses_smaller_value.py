@@ -10,8 +10,6 @@ counts as growth, and gets no credit for the fragments that it frees.
 The control keeps whole copies.
 """
 
-# Expected to fail: bug 2103.
-
 import os
 
 from lab import CONTROL, MiB, run, say, timed

@@ -12,8 +12,6 @@ not of two nodes, which leave a narrower code than one does.
 The control kills one node.
 """
 
-# Expected to fail: bug 2096.
-
 import os
 import time
 

@@ -12,8 +12,6 @@ With --control the limit is 16G.
 Needs: 16 GiB in the machine, which it does not use.
 """
 
-# Expected to fail: bug 2106.
-
 from job import CONTROL, run
 
 RANKS, LIMIT_MIB = 8, 16384 if CONTROL else 4096

@@ -11,32 +11,13 @@ when the system refuses memory, and not when the budget is used up.
 The control saves no snapshot. It needs a C compiler, for the slow disk.
 """
 
-# Expected to fail: bug 2095.
-
 import os
 import time
 
-import compiled
 from lab import CONTROL, MiB, run, say, timed
+from slow_disk import slow_writes
 
 RANKS, BUDGET_MIB, BLOCKS = 8, 512, 384  # Of 4 MiB, coded 4+4.
-
-# Each rank writes the files of a snapshot at 5 MB/s.
-SLOW_DISK = r"""
-#define _GNU_SOURCE
-#include <stdio.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t write(int file, const void* bytes, size_t size) {
-  char link[40], path[1024] = "";
-  if (size > 65536) {
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) usleep(size / 5);
-  }
-  return syscall(SYS_write, file, bytes, size);
-}
-"""
 
 
 def write_share(store):
@@ -57,7 +38,7 @@ def write_all(job, ranks):
 
 
 def scenario(job):
-    os.environ["LD_PRELOAD"] = compiled.library(job.root + "/slow_disk.so", SLOW_DISK)
+    os.environ["LD_PRELOAD"] = slow_writes(job)
     ranks = job.launch(RANKS, memory=f"{BUDGET_MIB}MiB", retry_for=60)
     del os.environ["LD_PRELOAD"]
     empty = [rank.mib() for rank in ranks]

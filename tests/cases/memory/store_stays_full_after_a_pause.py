@@ -11,8 +11,6 @@ missing or have become free (kMissingKeepersWorthARewrite), even while its keepe
 The control pauses nobody.
 """
 
-# Expected to fail: bug 2097.
-
 import os
 import time
 

@@ -13,8 +13,6 @@ free nothing, and Keeper::review then says kFull. Scatter::on ends the whole sca
 The control pauses nobody.
 """
 
-# Expected to fail: bug 2105.
-
 import os
 import time
 

@@ -3,8 +3,6 @@
 In the control all ranks have the same.
 """
 
-# Expected to fail: bug 2366.
-
 from job import CONTROL, opened, run
 
 SIZE, SMALL_RANK = 9, 5

@@ -1,4 +1,4 @@
-"""A library to preload, which makes the files of snapshots slow to sync."""
+"""Libraries to preload, which make the files of snapshots slow to sync or to write."""
 
 import compiled
 
@@ -16,6 +16,27 @@ int fsync(int file) {
   return syscall(SYS_fsync, file);
 }
 """
+
+SLOW_WRITES = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void* bytes, size_t size) {
+  char link[40], path[1024] = "";
+  if (size > 65536) {
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) usleep(size / 5);
+  }
+  return syscall(SYS_write, file, bytes, size);
+}
+"""
+
+
+def slow_writes(place):
+    """Gives the library with which each rank writes those files at 5 MB/s."""
+    return compiled.library(place.root + "/slow_disk.so", SLOW_WRITES)
 
 
 def on_sync(place, statement):
