@@ -35,10 +35,9 @@ std::vector<std::vector<RangeId>> ranges_by_holder(const Layout& layout) {
 // What each rank stores, in units of one range's keys and values.
 class RankLoads {
  public:
-  RankLoads(const Layout& layout, double coded_share, uint64_t block_bytes = kMaxValueBytes)
+  RankLoads(const Layout& layout, double coded_share)
       : layout_(layout),
         coded_share_(coded_share),
-        block_bytes_(block_bytes),
         held_(ranges_by_holder(layout)),
         data_rows_(layout.size()),
         at_launch_(layout.size()) {
@@ -104,16 +103,15 @@ class RankLoads {
     fewest_data_rows_ = std::min(fewest_data_rows_, data_rows);
     if (!choice) return data_rows;
     const auto ranges = static_cast<double>(layout_.crew_of(range).size());
-    const double part =
-        static_cast<double>(price_of(block_bytes_, layout_.copies(), choice->code).on_each) /
-        static_cast<double>(block_bytes_);
+    const uint64_t block = data_rows * kMostLoggedBytes;  // Its fragments need no padding.
+    const Price price = price_of(block, layout_.copies(), choice->code);
+    const double part = static_cast<double>(price.on_each) / static_cast<double>(block);
     for (const Rank keeper : choice->keepers) add(keeper, coded_share_ * ranges * part);
     return data_rows;
   }
 
   const Layout& layout_;
   const double coded_share_;
-  const uint64_t block_bytes_;
   const std::vector<std::vector<RangeId>> held_;
   std::vector<uint32_t> data_rows_;  // By range, at launch.
   std::vector<double> at_launch_;
@@ -188,9 +186,7 @@ MemoryNeeds memory_needs(const Layout& layout, const Contents& contents) {
   constexpr double kChanceOfOverflow = 0.001;
   constexpr uint64_t kSample = 1000;
   if (contents.bytes == 0) return {};
-  RankLoads loads(
-      layout, contents.coded_bytes / contents.bytes,
-      std::max<uint64_t>(static_cast<uint64_t>(contents.largest_value), kMostLoggedBytes + 1));
+  RankLoads loads(layout, contents.coded_bytes / contents.bytes);
   const double range_bytes = contents.bytes / layout.size();
   const std::vector<double>& at_launch = loads.at_launch();
   MemoryNeeds needs;

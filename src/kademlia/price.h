@@ -12,7 +12,7 @@ constexpr uint64_t memory_of_fragment(uint64_t size) {
   return size == 0 ? 0 : kOverheadBytes + round_up(size, BlockPool::kGranuleBytes);
 }
 
-// The memory that one value takes, without its key and row.
+// The memory that one value takes, without its key and the tables that list it.
 struct Price {
   uint32_t ranks = 0;
   uint64_t on_each = 0;
@@ -23,7 +23,7 @@ struct Price {
 // `code` is that of the keepers that are left, or nothing if they keep whole copies.
 inline Price price_of(uint64_t size, uint32_t copies, std::optional<Code> code) {
   if (!code || size <= kMostLoggedBytes) return {copies, size};
-  return {code->rows(), memory_of_fragment(fragment_size(size, code->data))};
+  return {code->rows(), fragment_size(size, code->data)};
 }
 
 }  // namespace holdfast::core

@@ -159,10 +159,12 @@ Outcome Reads::page(const Request& request) {
 }
 
 void Reads::note_replaced(const Entry& entry) {
+  // These stay until their readers are done, so they leave room for the caches that come later.
+  const uint64_t limit = services_.replaced_values.limit() / 2;
   for_each_key(entry, [&](const std::string& key) {
     const std::optional<Row> row = replica_.table.find(key);
     if (row && row->value_size() >= kLargeValueBytes) {
-      services_.blocks.on_replaced(row->value(), services_.replaced_values.limit());
+      services_.blocks.on_replaced(row->value(), limit);
     }
   });
   services_.replaced_values.set(services_.blocks.replaced_bytes());

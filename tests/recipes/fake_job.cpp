@@ -55,7 +55,7 @@ Outcome FakeJob::apply(const Call& call) {
   if (call.op == Op::kStats) {
     Stats stats{.memory_budget = uint64_t{1} << 50};
     const uint64_t free = std::min<uint64_t>(room - std::min(room, bytes()), uint64_t{1} << 40);
-    stats.memory_bytes = for_user_data(stats.memory_budget) - free * crew->copies() / crew->size();
+    stats.live_bytes = for_user_data(stats.memory_budget) - free * crew->copies() / crew->size();
     return {.value = encode_value(stats)};
   }
   const auto found = table.find(call.key);

@@ -205,7 +205,9 @@ TEST_F(NoRoom, SilentHoldersKeepTheirCopiesUntilTheUserGivesThemUp) {
     return job.view().range(job.cluster.layout().range_of(key)).thin;
   });
   ASSERT_NE(on_thin_list, keys.end());
-  EXPECT_EQ(run({Op::kPut, *on_thin_list, value}), Status::kUnavailable);
+  EXPECT_EQ(run({Op::kErase, *on_thin_list}), Status::kOk);
+  EXPECT_NE(run({Op::kPut, *on_thin_list, value}), Status::kOk);
+  EXPECT_EQ(run({Op::kGet, *on_thin_list}), Status::kNotFound);
   recover();
   job.pass(3s);
   EXPECT_EQ(keys_where(Op::kPut, Status::kOk), keys.size());
