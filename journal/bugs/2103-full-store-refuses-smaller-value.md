@@ -1,6 +1,6 @@
 # A full store refuses to replace a block by a smaller value
 
-Rank: 3. Status: open. Tests: `cases.memory.full_store_refuses_smaller_value`.
+Rank: 3. Status: fixed. Tests: `cases.memory.full_store_refuses_smaller_value`.
 
 **Found by** a model testing memory, at 1a94ae0c.
 
@@ -8,3 +8,9 @@ Rank: 3. Status: open. Tests: `cases.memory.full_store_refuses_smaller_value`.
 Promise: the manual (in a full store, writes that take no more room succeed).
 
 **Cause** (read): Writes::order in src/replication/writes.cpp takes the size of the old value from Writes::state_of, which for a coded block is the size of its head, a few hundred bytes. So the new value counts as growth, and gets no credit for the fragments that it frees. The control keeps whole copies.
+
+**Fix.** A value that replaces a coded block needs no room if `price_of` says that its copies take no more than the block's fragments.
+
+**Test.** The case shows the fault at 1a94ae0c, and passes now, also with `--control`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes
 
-Rank: 3. Status: open. Tests: `cases.coding.restart_makes_uneven_store_full`.
+Rank: 3. Status: fixed. Tests: `cases.coding.restart_makes_uneven_store_full`.
 
 **Found by** a model testing the core, from reading `Services::room`.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.coding.restart_makes_uneven_store_full`.
 
 **Cause.** In a job that is so uneven, `View::capacity` is not 0, and `Services::room` limits a rank to a share for each range that it holds. A restarted rank holds none until the urgent copies are done.
 So its room is 0, yet it is a keeper from the start, and one keeper's `kFull` ends the put.
+
+**Fix.** `Services::share_of` gives a rank the share of at least one range, and counts its fragments as the blocks of just that many ranges.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** None.

@@ -6,8 +6,6 @@ whole steps stored, rank 0 puts its part of the third, and then that of the four
 Promise: checkpoints.h and docs/checkpoints.md (a writer that runs ahead gets Full only so as not to
 take the room that slower writers need), and docs/api.md (Full means that the memory budget is used
 up).
-Cause (read): has_room_to_run_ahead in src/recipes/checkpoint_room.cpp takes a step's memory as its bytes times
-the number of whole copies, 4. Coded 10+6 it takes 1.6 times its bytes.
 The control keeps whole copies, with budgets that hold as many steps.
 """
 

@@ -6,9 +6,6 @@ does not fit". A running job outlives that death with no rewrite, as each block 
 
 Promise: docs/snapshots.md (a restore outlives failing ranks, and a full store's snapshot fits the
 same settings).
-Cause (read): with a keeper fewer the code is 3+3 and not 4+3, so fragments are a third larger. Services::room in
-src/replication/services.h allows a restore only a quarter more, and Loader::flush in src/snapshot/restore.cpp
-fails the whole restore at the first Full.
 The control kills nobody.
 """
 

@@ -4,9 +4,6 @@ Eight ranks are filled with blocks of 1 MiB, and then with small keys, until put
 replaced by values of 100 KiB, which would free three quarters of their memory. The puts end Full.
 
 Promise: the manual (in a full store, writes that take no more room succeed).
-Cause (read): Writes::order in src/replication/writes.cpp takes the size of the old value from
-Writes::state_of, which for a coded block is the size of its head, a few hundred bytes. So the new value
-counts as growth, and gets no credit for the fragments that it frees.
 The control keeps whole copies.
 """
 

@@ -7,8 +7,6 @@ plan allows. The job then replaces blocks by new ones, and erases each old one f
 Promise: docs/guarantees.md (after the promised faults every key is writable again),
 docs/topology.md and docs/settings.md (take the budget from `holdfast plan`), and docs/guarantees.md
 (the job outlives two nodes unaided).
-Cause (read): memory_needs in src/kademlia/budget.cpp tries the loss of each node and of each domain, but
-not of two nodes, which leave a narrower code than one does.
 The control kills one node.
 """
 

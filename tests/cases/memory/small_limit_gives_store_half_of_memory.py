@@ -6,8 +6,6 @@ other three quarters is killed for memory once the store fills. It holds below 1
 
 Promise: docs/settings.md, "By default a node's ranks share a quarter of its tightest limit". No
 page states a floor.
-Cause (read, and borne out by the control): default_memory_budget in src/bootstrap/memory_shares.cpp
-raises a rank's budget to 256 MiB, or to half of its share.
 With --control the limit is 16G.
 Needs: 16 GiB in the machine, which it does not use.
 """

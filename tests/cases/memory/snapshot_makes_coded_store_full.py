@@ -7,8 +7,6 @@ those puts end Full, at once and despite retry_for, and go on doing so until the
 Promise: docs/settings.md (writes end Full at four fifths of the budget, and snapshots use the
 rest), and docs/snapshots.md (the job carries on meanwhile; a snapshot holds writes for at most 200
 ms).
-Cause (read): Stripes::drop_unneeded keeps the fragments that a cut needs, and Keeper::memory_bytes counts them
-as the user's data. Reads::tick gives a cut up only when the system refuses memory, not when the store is full.
 The control saves no snapshot. It needs a C compiler, for the slow disk.
 """
 

@@ -6,8 +6,6 @@ each. The rank returns, and keeps nothing. No block is ever coded 10+6 again, so
 
 Promise: docs/guarantees.md (all returns if ranks were only paused), docs/guarantees.md, and
 docs/settings.md (the same data fitted before).
-Cause (read): Rewrites::need_of in src/replication/rewrites_needs.cpp leaves a block alone unless two keepers are
-missing or have become free (kMissingKeepersWorthARewrite), even while its keepers are full.
 The control pauses nobody.
 """
 

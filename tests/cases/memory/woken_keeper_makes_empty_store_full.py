@@ -7,9 +7,6 @@ One paused rank does the same.
 
 Promise: docs/settings.md and docs/api.md (Full means that the budget is used up; erasing cures it),
 and docs/guarantees.md (a pause is outlived).
-Cause (read): Stripes::drop_unneeded sends no Drop to a keeper that is not up. Keeper::on_view lists its fragments
-only 1 to 2 s after its return. Keeper::ask_for_room in src/coding/keeper_inventory.cpp lists no names, so its answers
-free nothing, and Keeper::review then says kFull. Scatter::on ends the whole scatter for that one keeper.
 The control pauses nobody.
 """
 
