@@ -72,7 +72,7 @@ TEST_F(Save, HoldsWritesLongerOnlyInAJobThatIsAlwaysTooSlowToSaveOtherwise) {
   job.intercept = [&](const Call& call) -> std::optional<Outcome> {
     if (call.target != 3) return std::nullopt;
     if (call.op == Op::kCut) {
-      holds.push_back(decode_value<Duration>(call.value).value());
+      holds.push_back(decode_value<CutTerms>(call.value).value().hold);
       std::this_thread::sleep_for(kSlowest);
     }
     const bool is_spoilt = call.op == Op::kCheckCut && !holds.empty() && holds.back() < kSlowest;

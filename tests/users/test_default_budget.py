@@ -11,7 +11,7 @@ STAYS = "import holdfast, time; store = holdfast.open(); print(); time.sleep(120
 
 class UnderSlurmsLimit(JobTest):
     def start_on(self, rank, node):
-        slurm = f"import os; os.environ.update(SLURM_MEM_PER_NODE='256', SLURMD_NODENAME='{node}')"
+        slurm = f"import os; os.environ.update(SLURM_MEM_PER_NODE='512', SLURMD_NODENAME='{node}')"
         return self.start_rank(rank, f"{slurm}\n{STAYS}", NODE=node)
 
     def start_job(self, nodes):

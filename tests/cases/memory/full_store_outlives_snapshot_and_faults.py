@@ -62,7 +62,9 @@ def scenario(job):
     peak = max(rank.mib("VmHWM") for rank in ranks)
     say(f"{blocks} blocks were overwritten {turn} times; a rank grew by {peak - empty} MiB")
     if peak - empty > BUDGET_MIB + BUFFERS_MIB:
-        return f"overwrites made a rank with a budget of {BUDGET_MIB} MiB grow by {peak - empty} MiB"
+        return (
+            f"overwrites made a rank with a budget of {BUDGET_MIB} MiB grow by {peak - empty} MiB"
+        )
 
     domain = range(DOMAINS - 1, NODES, DOMAINS)
     for lost in domain, (1, 2):
