@@ -415,6 +415,9 @@ HOLDFAST_API void holdfast_cursor_free(holdfast_cursor* cursor);
  * - Freed memory, kept for a second: 40 MiB, the largest value or 1/32 of the data.
  * - Gaps between stored values: about 2 MiB and 1/16 of the data.
  * - Slices on their way to readers: 4 to 32 MiB for each range that it leads.
+ * - Its guests' large values under way: two values. The pieces of their failed puts: 16 MiB or one
+ *   value.
+ * - The last copy of a checkpoint's part, for the next one: 40 MiB, also in a guest.
  * - Each guest's small calls: 2 MiB. The guest's own process holds up to 128 MiB of calls.
  * - Small messages for a slow or silent peer: 32 MiB for each such link.
  * - The latest results of each rank that has written to a range, so that writes happen once: about

@@ -1,6 +1,6 @@
 # A guest's scan floods its own link, crawls, and makes its small calls fail
 
-Rank: 2. Status: open. Tests: `cases.guests.guests_scan_floods_its_link`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guests_scan_floods_its_link`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -10,3 +10,9 @@ A rank on such a link listed all keys at the link's speed, and none of its gets 
 
 **Cause.** `Scanner` asks for 32 pages of up to 1 MiB at once. `Guest::dispatch` expects an answer's bytes only for a get, so no window counts the pages, and `Gateway::submit` sends them whole, with no `pass_value`.
 Once they take over 1.9 s on the link, the guest gives them up and asks again, while the old ones still arrive and are thrown away. Every other answer waits behind them. `erase_prefix` uses the same scanner.
+
+**Fix.** A guest counts a scan's page at the size of the last ones, under the window for large answers, and pulls it as it does a get's value. The gateway withholds a page that is over twice what was counted, and the guest asks again in its turn.
+
+**Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
+
+**Cost.** The first pages of a large scan, up to 32, are read twice from their ranges.

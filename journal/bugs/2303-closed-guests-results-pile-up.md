@@ -1,6 +1,6 @@
 # Ranks keep the results of each closed guest's last writes, far beyond their budget
 
-Rank: 3. Status: open. Tests: `cases.memory.closed_guests_results_pile_up`.
+Rank: 3. Status: fixed. Tests: `cases.memory.closed_guests_results_pile_up`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -10,3 +10,9 @@ The manual allows about 200 MiB and a tenth of the data, and `holdfast.h` puts t
 
 **Cause.** `Records` frees an origin's results only when its next write releases them. A guest has an origin of its own, and sends no release when it closes.
 So the results of its last window of writes stay on every holder until its gateway has served 1,000 more guests. They are not charged to the budget, and every fill copies them.
+
+**Fix.** A guest says when it closes. Its gateway then sends one settle, which releases them all, to each range where the guest had over eight writes open. Killed guests are [bug 2600](2600-killed-guests-results-pile-up.md).
+
+**Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
+
+**Cost.** One write for each such range at a guest's close, and a look-up at the gateway for each write of a batch.

@@ -1,6 +1,6 @@
 # A dead guest's put takes effect long afterwards, over what its restart has saved
 
-Rank: 1. Status: open. Tests: `cases.guests.gateway_repeats_silent_guests_put`, `cases.guests.dead_guests_put_overwrites_its_successors`, `cases.guests.gateway_repeats_dead_guests_put`.
+Rank: 1. Status: fixed. Tests: `cases.guests.gateway_repeats_silent_guests_put`, `cases.guests.dead_guests_put_overwrites_its_successors`, `cases.guests.gateway_repeats_dead_guests_put`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -26,4 +26,4 @@ See [the options](../given-up-writers.md).
 **Cost.** A guest's call carries a date, and a write with `retry_for` takes an entry in a map. That was not timed. A paused guest's write with `retry_for` waits until it wakes.
 A write that was under way may still take effect in the 3 s after its guest's death, as any call that has not returned may.
 
-**Open,** for blocks on slow links: see bug 2463 and its case.
+**Since then** a late write waits for its guest's answer, and is not sent back ([2461](2461-queued-writes-are-refused-for-ever.md)). One that has left the gateway is stopped at its range ([2463](2463-dead-guests-block-lands-late.md)).

@@ -1,6 +1,6 @@
 # The waits of guests whose host lost power stay at their gateway for good
 
-Rank: 3. Status: open. Tests: `cases.guests.powerless_guests_waits_stay_for_good`.
+Rank: 3. Status: fixed. Tests: `cases.guests.powerless_guests_waits_stay_for_good`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -8,3 +8,9 @@ Rank: 3. Status: open. Tests: `cases.guests.powerless_guests_waits_stay_for_good
 It could if the guests were killed on a host that stayed on (2 of 2). After eight guests with 16,384 each, every single wait of the rank ended `Unavailable`, for all the 60 s that were watched (one run).
 
 **Cause.** A gateway cancels a guest's waits only when its connection ends. It sends nothing on an idle one, which has no keep-alive, and it dismisses a silent guest only for its place or its room for large values.
+
+**Fix.** While a guest with calls is silent for over 2 s, the gateway has the kernel probe its host. A paused guest's host answers, so it keeps its waits.
+
+**Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
+
+**Cost.** A paused guest whose host is cut off loses its connection, and asks for its waits again when it wakes.

@@ -9,7 +9,10 @@ void OpenCheckpoints::await_turn(PutQueue::Place place) {
   saved_.check_may_put(place.part);
   queue_.excuse_earlier_lives();
   const auto is_turn = [&](Duration slice) {
-    return wait_until([&] { return queue_.is_turn_of(place); }, slice);
+    if (!wait_until([&] { return queue_.is_turn_of(place); }, slice)) return false;
+    constexpr Duration kThreadPoll = std::chrono::milliseconds(10);  // Other handles wake nobody.
+    return wait_until([&] { return is_under_way() || session_.has_room_for_job(); },
+                      std::min(slice, kThreadPoll));
   };
   while (!session_.block_cancellably(std::chrono::hours(1), is_turn)) continue;
   tell_failure();
@@ -28,11 +31,12 @@ void OpenCheckpoints::start_put(PutQueue::Place place, ArrayShape shape, PartBuf
   session_.before_close().add(shared_from_this());
   finish_puts_at_exit();
   queue_.add(place, std::move(shape), elements, [&] {
-    session_.spawn(Need::kOptional, [self = shared_from_this()]() mutable {
+    auto work = [self = shared_from_this()]() mutable {
       const auto own = std::move(self);
       own->queue_.work([&] { own->ends_.raise(); });
       return 0;
-    });
+    };
+    session_.spawn(Need::kOptional, std::move(work), /*has_waited=*/true);
   });
 }
 

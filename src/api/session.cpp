@@ -139,7 +139,16 @@ bool Session::block_cancellably(Duration timeout,
   });
 }
 
-std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> job) {
+bool Session::has_room_for_job() {
+  const std::scoped_lock lock(mutex_);
+  const auto runs = [](const Job& job) {
+    return job.result.wait_for(0s) != std::future_status::ready;
+  };
+  return std::cmp_less(std::ranges::count_if(jobs_, runs), kMaxJobs);
+}
+
+std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> job,
+                                           bool has_waited) {
   check_not_forked();
   const ReserveAccess access(need);
   const std::scoped_lock lock(mutex_);
@@ -151,7 +160,7 @@ std::shared_future<int64_t> Session::spawn(Need need, std::function<int64_t()> j
       });
   jobs_.remove_if(
       [](const Job& old) { return old.result.wait_for(0s) == std::future_status::ready; });
-  if (jobs_.size() >= kMaxJobs) {
+  if (!has_waited && jobs_.size() >= kMaxJobs) {
     throw Failure(HOLDFAST_UNAVAILABLE,
                   "64 snapshots and prefix erases are already running, counting handles with "
                   "background puts; wait for one to end");

@@ -101,7 +101,10 @@ class Session {
   bool block_cancellably(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const;
   // Runs `job` on a thread of its own, as Work. It must end once its calls end kClosed.
   // If the system refuses a thread, vital jobs take turns on one from the reserve.
-  std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job);
+  std::shared_future<int64_t> spawn(Need need, std::function<int64_t()> job,
+                                    bool has_waited = false);
+  // A job that has waited for this is not refused.
+  [[nodiscard]] bool has_room_for_job();
 
   [[nodiscard]] PendingWorkList& before_close() { return before_close_; }
 

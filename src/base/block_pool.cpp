@@ -81,7 +81,12 @@ BlockPool& BlockPool::shared(Use use) {
   static constexpr auto kLock = [] {
     for (BlockPool& pool : pools) pool.mutex_.lock();
   };
-  [[maybe_unused]] static const int registered = pthread_atfork(kLock, kUnlock, kUnlock);
+  // Nor does it have the threads that would drain its pools.
+  static constexpr auto kInChild = [] {
+    for (BlockPool& pool : pools) pool.drains_ = 0;
+    kUnlock();
+  };
+  [[maybe_unused]] static const int registered = pthread_atfork(kLock, kUnlock, kInChild);
   return pools[static_cast<size_t>(use)];
 }
 
@@ -186,7 +191,7 @@ BlockPool::Drain::Drain(BlockPool& pool) : pool_(pool) {
 // What is left goes with the next block that is freed.
 BlockPool::Drain::~Drain() {
   const std::scoped_lock lock(pool_.mutex_);
-  --pool_.drains_;
+  if (pool_.drains_ > 0) --pool_.drains_;
 }
 
 void BlockPool::Drain::step() {

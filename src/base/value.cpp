@@ -17,6 +17,16 @@
 namespace holdfast::core {
 namespace {
 
+constexpr size_t kSummedPieceBytes = size_t{8} << 10;
+
+constexpr size_t summed_pieces_in(size_t bytes) {
+  return bytes > kMostLoggedBytes ? (bytes + kSummedPieceBytes - 1) / kSummedPieceBytes : 0;
+}
+
+uint32_t sum_of_piece(std::string_view bytes, size_t piece) {
+  return checksum_of(bytes.substr(piece * kSummedPieceBytes, kSummedPieceBytes));
+}
+
 // Follows the block of a large value. Those that are stored form a ring, which a forked child
 // walks.
 struct StoredLink {
@@ -28,6 +38,10 @@ struct StoredLink {
   std::atomic<bool> is_lent = false;
   std::atomic<bool> is_offered = false;
   std::atomic<bool> may_reuse_pages = true;
+  std::once_flag summing;
+  std::atomic<bool> has_sums = false;
+
+  uint32_t* sums() { return reinterpret_cast<uint32_t*>(this + 1); }  // Of a block's pieces.
 };
 
 class StoredValues {
@@ -98,8 +112,9 @@ struct Value::Block {
 
   static Value make(size_t size, size_t kept, uint32_t checksum) {
     const bool apart = kept >= BlockPool::kLeastBlockBytes;
-    auto* memory =
-        static_cast<char*>(::operator new(sizeof(Block) + (apart ? sizeof(StoredLink) : kept)));
+    const size_t rest =
+        apart ? sizeof(StoredLink) + summed_pieces_in(kept) * sizeof(uint32_t) : kept;
+    auto* memory = static_cast<char*>(::operator new(sizeof(Block) + rest));
     Value value;
     value.block_ = new (memory) Block{1, checksum, size, 0, Kind::kOwner, memory + sizeof(Block)};
     if (apart) value.block_->data = pool().allocate(kept);
@@ -279,5 +294,36 @@ bool Value::is_refused() const {
 void Value::mark_as_head() { block_->kind = Block::Kind::kHead; }
 bool Value::is_head() const { return block_ != nullptr && block_->kind == Block::Kind::kHead; }
 bool Value::intact() const { return !has_checksum() || checksum_of(bytes()) == checksum(); }
+
+void Value::sum_pieces() const {
+  const size_t pieces = summed_pieces_in(bytes().size());
+  StoredLink* link = pieces > 0 ? block_->link() : nullptr;
+  if (link == nullptr) return;
+  std::call_once(link->summing, [&] {
+    for (size_t piece = 0; piece < pieces; ++piece)
+      link->sums()[piece] = sum_of_piece(bytes(), piece);
+    link->has_sums = true;
+  });
+}
+
+bool Value::intact(size_t begin, size_t end,
+                   absl::FunctionRef<bool(size_t, size_t)> matters) const {
+  StoredLink* link = block_ != nullptr ? block_->link() : nullptr;
+  if (link == nullptr || !link->has_sums) return intact();
+  // The stride doubles over pieces that do not matter, so a small excerpt takes few steps.
+  for (size_t stride = 1; begin < end;) {
+    const size_t piece = begin / kSummedPieceBytes;
+    const size_t next = std::min((piece + stride) * kSummedPieceBytes, end);
+    if (!matters(begin, next)) {
+      stride *= 2;
+    } else if (std::exchange(stride, 1) > 1) {
+      continue;
+    } else if (sum_of_piece(bytes(), piece) != link->sums()[piece]) {
+      return false;
+    }
+    begin = next;
+  }
+  return true;
+}
 
 }  // namespace holdfast::core

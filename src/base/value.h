@@ -68,6 +68,12 @@ class Value {
   void set_digest(uint64_t digest);  // And so the checksum. Call it before sharing the value.
   [[nodiscard]] bool has_checksum() const { return checksum() != 0; }
   [[nodiscard]] bool intact() const;
+  // Gives a block whose bytes are known to be right a checksum for each small piece.
+  void sum_pieces() const;
+  // Like intact(), for the bytes from `begin` to `end`. After sum_pieces it reads only the pieces
+  // of them whose own begin and end `matters` accepts.
+  [[nodiscard]] bool intact(size_t begin, size_t end,
+                            absl::FunctionRef<bool(size_t, size_t)> matters) const;
   [[nodiscard]] bool is_refused() const;
   // A head stands for a coded block; see wire/head.h. Mark it before sharing it.
   void mark_as_head();

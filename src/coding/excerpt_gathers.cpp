@@ -115,7 +115,10 @@ void ExcerptGathers::on(Member from, const CutFragment& ask) {
     const std::string_view piece = fragment->bytes().substr(ask.begin - start, ask.end - ask.begin);
     const Value bytes = Value::or_refused(
         piece.size(), [&] { return excerpt->cut(piece, ask.begin, ask.block_bytes); });
-    if (!bytes.is_refused()) answer.bytes = bytes;
+    if (!bytes.is_refused() &&
+        excerpt->is_intact_in(*fragment, start, ask.begin, ask.end, ask.block_bytes)) {
+      answer.bytes = bytes;
+    }
   }
   parts_.send(from, std::move(answer));
 }

@@ -188,6 +188,7 @@ Time Keeper::tick() {
     review_at_ = kNever;
     for (auto next = arrivals_.begin(); next != arrivals_.end();) review(next++);
   }
+  if (now >= scrub_at_) scrub();
   if (now >= list_at_) {
     list_at_ = kNever;
     std::erase_if(shelves_, [](const auto& each) {

@@ -91,6 +91,7 @@ class Keeper {
   void note_held(Shelf& shelf, StripeName name);
   void on_page_answered(Shelf& shelf, const Drop& drop);
   void list_or_renounce(RangeId range, StripeName name);
+  void scrub();
   void list_all_soon(Shelf& shelf);
   void list(RangeId range, Shelf& shelf);
   void send(RangeId range, Inventory&& inventory);
@@ -107,6 +108,8 @@ class Keeper {
   RecentBytes put_by_others_;        // Without the arrivals.
   uint64_t last_inventory_ = 0;
   Epoch up_since_;
+  StripeName scrub_from_;
+  Time scrub_at_;  // No tick is asked for it, as heartbeats bring enough.
   Time may_ask_at_ = Time::min();
   Time review_at_ = kNever;  // The earliest of the arrivals'.
   Time list_at_ = kNever;    // And of the shelves'.

@@ -13,6 +13,9 @@ constexpr Duration kInventoryDelay = seconds(1);
 constexpr Duration kWholeInventoryPeriod = seconds(60);
 // A request for room goes to every primary of the crew.
 constexpr Duration kRoomRequestGap = milliseconds(50);
+// A scrub reads 10 MiB a second.
+constexpr uint64_t kScrubStepBytes = uint64_t{1} << 20;
+constexpr Duration kScrubStepGap = milliseconds(100);
 
 }  // namespace
 
@@ -31,6 +34,7 @@ Keeper::Shelf& Keeper::shelf_of(RangeId range) {
 
 void Keeper::store(const Keep& keep, const Value& bytes) {
   bytes.note_stored();
+  bytes.sum_pieces();
   fragments_[keep.name.stripe] = {bytes, keep.terms.range, keep.terms.made_in, keep.name.row};
   shelf_of(keep.terms.range).doubtful.insert(keep.name.stripe);
 }
@@ -78,6 +82,23 @@ void Keeper::list_or_renounce(RangeId range, StripeName name) {
   shelf.stored.erase(name);
   shelf.doubtful.insert(name);
   list_at_ = shelf.list_at = context.now;
+}
+
+// A fragment that nobody reads would otherwise count as safe for ever, once it is damaged.
+void Keeper::scrub() {
+  uint64_t bytes = 0;
+  auto next = fragments_.lower_bound(scrub_from_);
+  for (; next != fragments_.end() && bytes < kScrubStepBytes;
+       next = fragments_.upper_bound(scrub_from_)) {
+    scrub_from_ = next->first;
+    const Value& fragment = next->second.bytes;
+    bytes += std::max(fragment.size(), kLargeValueBytes);
+    const bool is_hollow = fragment.bytes().size() != fragment.size();
+    if (!is_hollow && !fragment.intact()) list_or_renounce(next->second.range, scrub_from_);
+  }
+  scrub_from_ = next == fragments_.end() ? StripeName{} : next->first;
+  scrub_at_ = parts_.context.now +
+              kScrubStepGap * std::max<int64_t>(static_cast<int64_t>(bytes / kScrubStepBytes), 1);
 }
 
 void Keeper::on(const Drop& drop) {

@@ -24,9 +24,10 @@ bool shows_exit(const Connection& ended, Time now) {
 // work is asked to move, as dropping it would leave its writes unknown. Meanwhile it has a spare
 // place, and is dropped only if it stays while those run out.
 bool Gateway::free_a_place() {
-  const size_t places = std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kSlots - 1);
+  const size_t places = std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kMostGrants - 1);
   if (guests_.size() <= places) return true;
-  const bool has_spare = guests_.size() <= std::min<size_t>(2 * places, GuestWriteIds::kSlots - 1);
+  const bool has_spare =
+      guests_.size() <= std::min<size_t>(2 * places, GuestWriteIds::kMostGrants - 1);
   const auto is_joining = [&](const ClientPtr& guest) {
     return reactor_.now() < guest->joining_until;
   };
@@ -52,7 +53,8 @@ bool Gateway::free_a_place() {
   return has_spare;
 }
 
-void Gateway::adopt(ConnectionPtr connection) {
+void Gateway::adopt(ConnectionPtr connection, MemoryAccount& memory) {
+  if (!charges_) charges_.emplace(memory);
   if (!free_a_place()) return;  // The newcomer tries another rank.
   const ClientPtr& guest = guests_.emplace_back(
       std::make_shared<Client>(reactor_, std::move(connection), ++last_serial_));
@@ -62,7 +64,6 @@ void Gateway::adopt(ConnectionPtr connection) {
     if (ended && ended->name != 0 && shows_exit(*ended->connection, reactor_.now())) {
       vanished_.push_back(ended->name);
     }
-    if (ended && has_closed_for_good(*ended)) release_results(*ended);
     if (vanished_.size() > kMostVanishedGuests) vanished_.pop_front();
     dismiss(ended);
   };
@@ -105,7 +106,8 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     guest->presence.on_answer(Time(clock->now), now);
   } else if (std::holds_alternative<GuestMove>(packet)) {
     guest->name = 0;
-    guest->has_moved = true;
+  } else if (std::holds_alternative<GuestClose>(packet)) {
+    release_results(*guest);
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
@@ -168,8 +170,8 @@ bool Gateway::advance() {
   return has_work;
 }
 
-// The pieces of failed puts are kept for their repeats, but for all guests together within the
-// room. Those of the guest that has kept transferring for longest stay in any case.
+// The pieces of failed puts are kept for their repeats, but for all guests together within one
+// limit. Those of the guest that has kept transferring for longest stay in any case.
 Time Gateway::advance_transfers() {
   Time next = kNever;
   uint64_t kept_bytes = 0;
@@ -181,13 +183,21 @@ Time Gateway::advance_transfers() {
     if (due != kNever) note_transfers(guest);
     next = std::min(next, due);
     const uint64_t own = guest->link.kept_bytes();
-    if (own > 0 && kept_bytes > 0 && kept_bytes + own > machine_.room()) {
+    if (own > 0 && kept_bytes > 0 && !has_room_to_keep(kept_bytes + own)) {
       guest->link.give_up_kept();
     } else {
       kept_bytes += own;
     }
   }
+  if (charges_) {
+    charges_->room.set(room_.bytes());
+    charges_->kept.set(kept_bytes);
+  }
   return next;
+}
+
+bool Gateway::has_room_to_keep(uint64_t bytes) const {
+  return charges_ && bytes <= charges_->kept.limit();
 }
 
 // A guest that has calls under way is heard from, unless it has stopped.
@@ -219,7 +229,7 @@ void Gateway::free_room(uint64_t serial, uint64_t bytes) {
 
 void Gateway::renew_grant(const ClientPtr& guest) {
   take_grant_from(*guest);
-  guest->grant = {write_ids_.issue(self_).first, view_().epoch()};
+  guest->grant = {write_ids_.issue(self_, view_().layout().size()).first, view_().epoch()};
   const WriteIdGrant grant = *guest->grant;  // A failed answer dismisses the guest.
   answer(guest, GatewayClock{reactor_.now().time_since_epoch()});
   answer(guest, grant);
@@ -237,11 +247,6 @@ void Gateway::review_guests() {
     if (view.has_replaced(guest->life)) stop_writes(*guest);
     if (guest->grant && guest->grant->granted_in < last_reset) renew_grant(guest);
   }
-}
-
-// A guest that moves says so or resets its connection, and may yet settle its writes elsewhere.
-bool Gateway::has_closed_for_good(const Client& guest) {
-  return !guest.has_moved && !guest.connection->was_cut() && !guest.connection->was_reset();
 }
 
 void Gateway::release_results(Client& guest) {

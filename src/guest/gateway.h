@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "flow/memory_account.h"
 #include "guest/answer_parts.h"
 #include "guest/guest_link.h"
 #include "guest/guest_presence.h"
@@ -38,7 +39,8 @@ class Gateway {
         launched_(std::move(launched)),
         view_(std::move(view)) {}
 
-  void adopt(ConnectionPtr connection);
+  // `memory` is charged for the guests' values, and must outlive this.
+  void adopt(ConnectionPtr connection, MemoryAccount& memory);
   // Does what must not be done from within the machine. Returns whether that has work again.
   bool advance();
   // When to advance again at the latest.
@@ -82,7 +84,6 @@ class Gateway {
     Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
     std::optional<GuestLife> life;
-    bool has_moved = false;
     bool is_probed = false;  // See review_silence.
     GuestPresence presence;
     KeptResults results;
@@ -97,6 +98,13 @@ class Gateway {
     uint64_t unread_bytes = 0;  // At most so much of small answers is still to be sent.
   };
   using ClientPtr = std::shared_ptr<Client>;
+  struct Charges {
+    explicit Charges(MemoryAccount& memory)
+        : room(memory, MemoryAccount::Use::kUnderWay), kept(memory, MemoryAccount::Use::kCached) {}
+
+    MemoryAccount::Charge room;
+    MemoryAccount::Charge kept;
+  };
   struct Waiting {
     std::weak_ptr<Client> guest;
     uint64_t number;
@@ -109,13 +117,13 @@ class Gateway {
   void stop_writes(Client& guest);
   void note_transfers(const ClientPtr& guest);
   Time advance_transfers();
+  [[nodiscard]] bool has_room_to_keep(uint64_t bytes) const;
   void dismiss_a_stopped_guest();
   void hold(Client& guest, uint64_t number, uint64_t bytes);
   void release(Client& guest, uint64_t number);
   void free_room(uint64_t serial, uint64_t bytes);
   void renew_grant(const ClientPtr& guest);
   void review_guests();
-  static bool has_closed_for_good(const Client& guest);
   void release_results(Client& guest);
   void take_grant_from(Client& guest);
   void dismiss(ClientPtr guest);
@@ -170,6 +178,7 @@ class Gateway {
   std::vector<CallId> abandoned_;  // Waits and writes.
   std::vector<Call> releases_;     // See KeptResults.
   GuestRoom room_;                 // Taken by values that move, and by calls that have been made.
+  std::optional<Charges> charges_;
 };
 
 }  // namespace holdfast::core

@@ -10,7 +10,13 @@ void Gateway::on_outcome(const ClientPtr& guest, const Made& made, OfferedParts*
   const uint64_t number = made.number;
   if (made.waits && guest->waits.erase(number) == 0) return;
   if (parts != nullptr && finish_parts(guest, number, *parts, outcome)) return;
-  if ((made.op == Op::kGet || made.op == Op::kWait) && outcome.value.size() > 0) {
+  // A scan asks for many pages at once, so its guest must have counted each at about its size.
+  if (const Value& page = outcome.value;
+      made.op == Op::kScan && page.large() && page.size() > 2 * made.reserved) {
+    return answer(guest, GuestOutcome{.number = number, .withheld_bytes = page.size()});
+  }
+  if ((made.op == Op::kGet || made.op == Op::kWait || made.op == Op::kScan) &&
+      outcome.value.size() > 0) {
     return pass_value(guest, {number, std::move(outcome)}, made.reserved);
   }
   const Status status = outcome.status;

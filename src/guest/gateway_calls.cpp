@@ -187,7 +187,7 @@ bool Gateway::review_waiting() {
       waiting_.push_back(std::move(each));
     }
   }
-  if (!waiting_.empty()) dismiss_a_stopped_guest();
+  if (!waiting_.empty() && room_.bytes() >= room) dismiss_a_stopped_guest();
   return has_work;
 }
 

@@ -1,6 +1,8 @@
 #include "guest/guest.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
@@ -21,6 +23,12 @@ bool have_all_exited(const JobRecord& job) {
       return job.host == host_name() && is_vacant_here(contact.address);
     return has_closed(contact.listener, contact.address);
   });
+}
+
+// A path that is missing would prove nothing, as its file system may only be away.
+bool has_been_removed(const Descriptor& directory) {
+  struct stat state {};
+  return fstat(directory.get(), &state) == 0 ? state.st_nlink == 0 : errno == ESTALE;
 }
 
 }  // namespace
@@ -46,6 +54,8 @@ Guest::Guest(const GuestConfig& config)
     move_home(config);
   }
   if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
+  held_directory_ = std::make_shared<const Descriptor>(
+      [&] { return open_at(AT_FDCWD, directory_.path().c_str(), O_PATH); });
   attached_ = true;
 }
 
@@ -176,7 +186,8 @@ bool Guest::take_contacts(const RecordNews& news) {
 
 void Guest::read_record() {
   news_ = std::make_shared<RecordNews>();
-  background_.post([directory = directory_, news = news_] {
+  background_.post([directory = directory_, held = held_directory_, news = news_] {
+    news->is_directory_removed = held && has_been_removed(*held);
     news->job = directory.read_job();
     // Ranks that replace the listed ones change the record, so it must stay the same throughout.
     news->have_all_exited =
@@ -189,7 +200,7 @@ void Guest::read_record() {
 // only the listed ranks of a larger job have died, the others need a moment to write a new one.
 bool Guest::has_job_ended(const RecordNews& news) {
   constexpr Duration kNewRecordTime = 10s;
-  if (!news.job) return false;
+  if (!news.job) return news.is_directory_removed && !pinned_ && search_->all_refused();
   if (news.job->has_finished(job_.secret)) return true;
   if (news.job->secret != job_.secret) return search_->all_refused();
   const bool is_unchanged = *news.job == job_ || pinned_;
@@ -359,6 +370,8 @@ void Guest::stop(std::string_view /*failure*/) {
   search_.reset();
   better_search_.reset();
   link_.reset();
+  if (gateway_ && gateway_->is_open() && gateway_->queued_bytes() == 0)
+    gateway_->send_last(GuestClose{});
   gateway_.reset();
 }
 

@@ -62,6 +62,7 @@ class Guest final : public Machine {
     std::atomic<bool> has_come = false;
     std::optional<JobRecord> job;
     bool have_all_exited = false;  // The ranks that it lists, while it was the latest.
+    bool is_directory_removed = false;
   };
 
   void await_job(const GuestConfig& config, Time deadline);
@@ -115,6 +116,7 @@ class Guest final : public Machine {
 
   // In guest_answers.cpp.
   [[nodiscard]] bool must_wait_on(const Pending& pending, const Outcome& outcome) const;
+  void note_size(const Call& call, uint64_t answer_bytes);
   void on_answer(GuestOutcome&& answer);
   bool tries_again(CallId id, const Outcome& outcome);
   void send_again(CallId id);
@@ -126,6 +128,7 @@ class Guest final : public Machine {
   Reactor reactor_;
   BackgroundTasks background_;
   Directory directory_;
+  std::shared_ptr<const Descriptor> held_directory_;  // It shows whether that has been removed.
   std::string node_;
   std::optional<GuestLife> life_;
   JobRecord job_;
@@ -163,6 +166,7 @@ class Guest final : public Machine {
   Time flushed_at_;
   Time woke_at_;  // From the last pause.
   AnswerSizes answer_sizes_;
+  uint64_t page_bytes_ = 0;  // The guess for a scan's next page.
   size_t waits_ = 0;
   absl::btree_map<CallId, Pending> pending_;
   absl::btree_set<std::pair<Time, CallId>> deadlines_;

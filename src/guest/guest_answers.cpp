@@ -26,6 +26,12 @@ bool Guest::must_wait_on(const Pending& pending, const Outcome& outcome) const {
                                              : has_missed_value && has_time);
 }
 
+// The last page of a range is short, so a scan's guess falls slowly.
+void Guest::note_size(const Call& call, uint64_t answer_bytes) {
+  if (call.op == Op::kGet) answer_sizes_.note(call, answer_bytes);
+  if (call.op == Op::kScan) page_bytes_ = std::max(answer_bytes, page_bytes_ * 3 / 4);
+}
+
 void Guest::on_answer(GuestOutcome&& answer) {
   const CallId id = answer.number;
   const bool is_pulled = answer.value || answer.digest_of_parts != 0;
@@ -45,8 +51,8 @@ void Guest::on_answer(GuestOutcome&& answer) {
   GuestFlight& flight = pending.flight;
   flight.digest_of_parts = answer.digest_of_parts;
   if (answer.digest_of_parts == 0) flight.parts.reset();
-  if (op == Op::kGet && (status == Status::kOk || status == Status::kNotFound)) {
-    answer_sizes_.note(pending.call, value_size_of(answer, flight));
+  if (status == Status::kOk || status == Status::kNotFound) {
+    note_size(pending.call, value_size_of(answer, flight));
   }
   flight.is_out = is_pulled;
   // From a settle, "unavailable" would be taken to mean that the write never happened.

@@ -169,9 +169,9 @@ bool Guest::is_late(const Pending& pending, const GuestLine& served) const {
 bool Guest::dispatch(CallId id, GuestLine& served) {
   Pending& pending = pending_[id];
   const Call& call = pending.call;
-  const uint64_t answer_bytes = call.op == Op::kGet && pending.answer_bytes == 0
-                                    ? answer_sizes_.guess(call)
-                                    : pending.answer_bytes;
+  uint64_t answer_bytes = pending.answer_bytes;
+  if (answer_bytes == 0 && call.op == Op::kGet) answer_bytes = answer_sizes_.guess(call);
+  if (answer_bytes == 0 && call.op == Op::kScan) answer_bytes = page_bytes_;
   GuestLine& own = line(std::max<uint64_t>(call.value.size(), answer_bytes) >= kLargeValueBytes);
   if (&own == &served) return forward(id, pending, answer_bytes);
   own.push(id, call.is_alone);

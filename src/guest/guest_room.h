@@ -18,6 +18,7 @@ namespace holdfast::core {
 class GuestRoom {
  public:
   [[nodiscard]] bool admits(uint64_t guest, uint64_t bytes, uint64_t room) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
   void take(uint64_t guest, uint64_t bytes);
   void give_back(uint64_t guest, uint64_t bytes);
 

@@ -13,6 +13,7 @@
 #include "storage/board.h"
 #include "transfer/block_receiver.h"
 #include "wire/codec.h"
+#include "wire/guest_names.h"
 
 namespace holdfast::core {
 namespace {
@@ -357,7 +358,8 @@ class Peer::Parts final : private RouterHost {
   // A range forgets a rank's writes when it sees one from the rank's next process. It must not do
   // so on the word of a view that a recovery may yet abandon.
   [[nodiscard]] bool is_stranger(Member writer) const {
-    const Rank rank{writer.rank.value % kMaxRanks};  // A guest's name is its gateway's, plus some.
+    if (writer.rank == kRewriter) return false;
+    const Rank rank = rank_behind(writer.rank, context.layout().size());
     return is_rank(rank) && writer.incarnation > context.view->state(rank).incarnation;
   }
   [[nodiscard]] bool names_stranger(const Append& append) const {

@@ -288,7 +288,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   void adopt(ConnectionPtr connection) {
     const Purpose purpose = connection->purpose();
     if (purpose == Purpose::kGuest || purpose == Purpose::kStart) {
-      if (!stopping_ && !peer_->replaced()) gateway_.adopt(std::move(connection));
+      if (!stopping_ && !peer_->replaced()) gateway_.adopt(std::move(connection), peer_->memory());
     } else if (purpose == Purpose::kEndNotice) {
       end_notices_.adopt(std::move(connection));
     } else if (purpose != Purpose::kProbe && connection->peer().rank.value < layout_->size()) {
@@ -302,13 +302,13 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   std::shared_ptr<const Layout> layout_;
   std::optional<Links> links_;
   std::optional<NodeBoards> boards_;
+  std::optional<Peer> peer_;
   Gateway gateway_{*this,
                    net_.reactor,
                    net_.identity.self,
                    [this] { return peer_->replaced() || (has_stopped && !peer_->job_ended()); },
                    [this] { return describe_launch(); },
                    [this]() -> const View& { return peer_->view(); }};
-  std::optional<Peer> peer_;
   RecordKeeper keeper_{config_, net_.identity, background_};
   RecordNotes notes_{config_, net_.identity, background_};
   RendezvousCaller rendezvous_caller_{net_};

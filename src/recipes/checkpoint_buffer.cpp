@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint64_t kSmallPartUnit = uint64_t{64} << 10;
 constexpr uint64_t kHugePartUnit = uint64_t{2} << 20;
+constexpr uint64_t kMostSpareCapacity = uint64_t{40} << 20;
 
 struct PartMapping {
   char* data;
@@ -22,14 +23,16 @@ struct PartMapping {
 };
 
 // The last large buffer, for the next one: on a virtual machine, new pages can take 40 times as
-// long as the copy. The system takes its pages back if it needs them.
+// long as the copy. The system takes its pages back if it needs them, but they count against
+// the limits of the process, so a larger one is not kept.
 std::atomic<PartMapping*> spare_part_mapping;
 
 }  // namespace
 
 PartBuffer::~PartBuffer() {
   PartMapping own{data_, capacity_};
-  if (capacity_ < kHugePartUnit || madvise(data_, capacity_, MADV_FREE) != 0) return;
+  if (capacity_ < kHugePartUnit || capacity_ > kMostSpareCapacity) return;
+  if (madvise(data_, capacity_, MADV_FREE) != 0) return;
   auto* spare = new (std::nothrow) PartMapping{data_, capacity_};
   if (spare != nullptr) own.data = nullptr;
   delete spare_part_mapping.exchange(spare);

@@ -15,6 +15,13 @@ void name_after(uint64_t whole, const Value& excerpt, Value& part) {
   if (part.large()) part.set_digest(digest_of_excerpt(whole, excerpt.bytes(), part.checksum()));
 }
 
+// An excerpt gets a checksum of its own, so its reader could not tell. A block that is not stored
+// has just been gathered, and checked.
+bool is_damaged(const Value& whole, const Excerpt& excerpt) {
+  if (whole.is_block() && !whole.was_stored()) return false;
+  return !excerpt.is_intact_in(whole, 0, 0, whole.size(), whole.size());
+}
+
 }  // namespace
 
 void ExcerptCutter::answer(ReturnPath path, const Asked& asked, Outcome whole) {
@@ -31,6 +38,11 @@ void ExcerptCutter::cut(const Asked& asked, const ReturnPath& path, Outcome& out
   if (!part) {
     const uint64_t size = excerpt->bytes_before(bytes.size(), bytes.size());
     if (!should_cut(size, bytes.size())) return;
+    if (is_damaged(outcome.value, *excerpt)) {
+      services_.context.count("excerpt_damaged");
+      outcome = {Status::kUnavailable};
+      return;
+    }
     part = Value::or_refused(size, [&] { return excerpt->cut(bytes, 0, bytes.size()); });
     if (part->is_refused()) return;
     name_after(outcome.value.digest(), asked.excerpt, *part);

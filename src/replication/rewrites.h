@@ -82,6 +82,7 @@ class Rewrites {
   AskForRoom ask_for_room_;
 
   std::optional<Epoch> epoch_;
+  uint64_t denials_ = 0;  // As in Stripes, at the last look.
   bool takes_writes_ = true;
   std::vector<StripeName> committed_;  // Since the last tick.
   // Until then keepers may yet confirm the rows that they had not: of any head, and of new ones.

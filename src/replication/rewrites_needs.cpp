@@ -138,6 +138,7 @@ void Rewrites::scan_heads() {
   // This rank's names rise with time.
   while (!fresh_.empty() && now >= fresh_.begin()->second)
     consider(fresh_.extract(fresh_.begin()).key());
+  if (std::exchange(denials_, stripes_.denials()) != stripes_.denials()) scan_at_ = now;
   if (!scan_from_ && now >= scan_at_) {
     scan_at_ = kNever;
     scan_from_.emplace();

@@ -112,6 +112,7 @@ std::optional<size_t> Leaf::defragment(size_t number) {
     bytes.copy(moved.writable().data(), bytes.size());
     value = std::move(moved);
     value.note_stored();
+    if (value.is_block() && value.intact()) value.sum_pieces();
     moved_bytes = bytes.size();
   });
   return moved_bytes;

@@ -212,6 +212,7 @@ void Table::store(std::string_view key, Version version, const Value& value) {
   }
   if (value.is_block()) state_->has_had_block = true;
   value.note_stored();
+  value.sum_pieces();
   const uint64_t position = position_of(key);
   std::string key_copy;
   while (true) {

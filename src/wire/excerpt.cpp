@@ -114,6 +114,13 @@ Value Excerpt::cut(std::string_view piece, uint64_t offset, uint64_t whole_bytes
       });
 }
 
+bool Excerpt::is_intact_in(const Value& stored, uint64_t offset, uint64_t begin, uint64_t end,
+                           uint64_t whole_bytes) const {
+  return stored.intact(begin - offset, end - offset, [&](size_t from, size_t to) {
+    return bytes_before(offset + from, whole_bytes) < bytes_before(offset + to, whole_bytes);
+  });
+}
+
 void Excerpt::apply_to(Outcome& answer) const {
   if (answer.status != Status::kOk || is_excerpt(answer)) return;
   const size_t size = answer.value.size();

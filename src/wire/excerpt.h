@@ -41,6 +41,9 @@ struct Excerpt {
   [[nodiscard]] uint64_t bytes_before(uint64_t position, uint64_t whole_bytes) const;
   // What it takes of `piece`, which lies at `offset` in a value of `whole_bytes`.
   [[nodiscard]] Value cut(std::string_view piece, uint64_t offset, uint64_t whole_bytes) const;
+  // Whether what it takes of `stored` from `begin` to `end` is undamaged. That lies at `offset`.
+  [[nodiscard]] bool is_intact_in(const Value& stored, uint64_t offset, uint64_t begin,
+                                  uint64_t end, uint64_t whole_bytes) const;
   // Cuts a read's answer, unless that has been done. Without memory for it, that is kUnavailable.
   void apply_to(Outcome& answer) const;
 };

@@ -114,6 +114,11 @@ struct GuestMove {
   HOLDFAST_FIELDS()
 };
 
+// The guest closes for good, so it will settle none of its writes.
+struct GuestClose {
+  HOLDFAST_FIELDS()
+};
+
 // A gateway sends it back. That shows that it runs, and has had all that came before.
 struct Echo {
   bool is_cut_off = false;   // The gateway hears nobody outside its domain.
@@ -140,6 +145,6 @@ struct EndNotice {
 using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
                             Progress, EncodedRoster, Registrations, RegistrationAnswers,
                             WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove,
-                            GuestNotYet, GuestPart, GuestReads, PieceAt, GatewayClock>;
+                            GuestNotYet, GuestPart, GuestReads, PieceAt, GatewayClock, GuestClose>;
 
 }  // namespace holdfast::core

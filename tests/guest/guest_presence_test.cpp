@@ -5,6 +5,8 @@
 namespace holdfast::core {
 namespace {
 
+using namespace std::chrono_literals;
+
 // A packet comes every 200 ms, and each has been 3 s on its way.
 Time hear_old_packets(GuestPresence& presence, Time now, Duration span) {
   for (const Time end = now + span; now < end;) {

@@ -241,20 +241,21 @@ TEST_F(GuestOfRankZero, WritesWaitAtTheGuestSoThatFewEndUnknown) {
 
 TEST(GuestWriteIds, NoNameIsGivenTwiceAndTheRangesKeepFew) {
   GuestWriteIds ids;
-  const WriteIdGrant kept = ids.issue({Rank{7}});
+  const WriteIdGrant kept = ids.issue({Rank{7}}, 9);
   std::set<WriteId> firsts{kept.first};
   std::set<Rank> slots;
-  for (uint32_t turn = 0; turn < 3 * GuestWriteIds::kSlots; ++turn) {
-    const WriteIdGrant grant = ids.issue({Rank{7}});
+  for (uint32_t turn = 0; turn < 3 * GuestWriteIds::kMostGrants; ++turn) {
+    const WriteIdGrant grant = ids.issue({Rank{7}}, 9);
     EXPECT_TRUE(firsts.insert(grant.first).second);
     slots.insert(grant.first.origin.rank);
     ids.give_back(grant);
   }
-  EXPECT_EQ(slots.size(), GuestWriteIds::kSlots - 1);
+  EXPECT_EQ(slots.size(), GuestWriteIds::kMostGrants);
   EXPECT_FALSE(slots.contains(kept.first.origin.rank));
   EXPECT_GE(slots.begin()->value, kMaxRanks);
-  EXPECT_FALSE(slots.contains(GuestWriteIds().issue({Rank{7}, Incarnation{1}}).first.origin.rank));
-  EXPECT_FALSE(slots.contains(GuestWriteIds().issue({Rank{8}}).first.origin.rank));
+  EXPECT_FALSE(
+      slots.contains(GuestWriteIds().issue({Rank{7}, Incarnation{1}}, 9).first.origin.rank));
+  EXPECT_FALSE(slots.contains(GuestWriteIds().issue({Rank{8}}, 9).first.origin.rank));
 }
 
 TEST_F(GuestOfRankZero, ASteadyStreamOfCallsDoesNotHideASilentGateway) {

@@ -3,7 +3,6 @@
 With --control there are only 60 handles.
 """
 
-# Expected to fail: bug 1438.
 from job import CONTROL, run
 
 

@@ -6,14 +6,9 @@ and it goes on with other writes. 100 short-lived guests then count on the same 
 
 Promise: holdfast.h and holdfast_settle in holdfast.h (a guest's ticket lasts until its rank has
 served about 1,000 more writing guests), with docs/startup.md (a rank serves 1,000 guests).
-Cause (read; the control shows that the attached guests decide): GuestWriteIds::issue in
-src/guest/guest_write_ids.h passes over the slots that are taken, so a freed slot is lent again after
-only as many grants as there are free slots. The next write under it releases the earlier results.
 With --control the 930 guests close after their write.
 Needs: a hard `ulimit -n` of 20,000.
 """
-
-# Expected to fail: bug 2076.
 
 import resource
 

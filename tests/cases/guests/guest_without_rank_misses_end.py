@@ -4,8 +4,6 @@ It is paused, and so finds no other rank, between that leaving and the job's end
 With --control the directory stays.
 """
 
-# Expected to fail: bug 710.
-
 import shutil
 import time
 

@@ -4,7 +4,6 @@ The keys take 14 s on that link. The scan is continued after each `Unavailable`,
 With --control a rank scans, on a link of the same speed.
 """
 
-# Expected to fail: bug 2302.
 # Needs: root.
 
 import threading

@@ -6,14 +6,9 @@ which there was room before. Its resident size, which Slurm polls, stays up by a
 
 Promise: docs/settings.md, and holdfast.h, "Memory beyond the budget", which lists no such item, and
 keeps freed memory "for a second".
-Cause (read, and borne out by the control): ~PartBuffer in src/recipes/checkpoint_buffer.cpp keeps the
-mapping under MADV_FREE, with no limit of size or time. By madvise(2), such pages go only under memory
-pressure. They still count as resident, and against RLIMIT_DATA and RLIMIT_AS.
 With --control the part is saved by `put`, which makes no such copy.
 Needs: NumPy, 3 GiB.
 """
-
-# Expected to fail: bug 2107.
 
 import time
 

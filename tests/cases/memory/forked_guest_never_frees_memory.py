@@ -6,14 +6,9 @@ again, so the process stays at its highest mark, and each worker of a pool does 
 
 Promise: docs/settings.md and the list at the end of holdfast.h (freed memory is kept for a second:
 40 MiB or the largest value; a guest's process holds up to 128 MiB of calls).
-Cause (read; the control shows that the parent's rank decides): the child inherits BlockPool::drains_
-above 0 from its parent's BlockPool::Drain (src/rank/rank.cpp). BlockPool::take_back and release_idle
-in src/base/block_pool.cpp then leave all freeing to a rank's thread, which the child does not have.
 With --control the parent that forks is a guest, and not a rank.
 Needs: 3 GiB of memory.
 """
-
-# Expected to fail: bug 2108.
 
 from job import CONTROL, run
 
