@@ -36,6 +36,7 @@ struct Arguments {
   std::optional<uint64_t> if_version;
   std::string path;
   bool is_prefix = false;
+  bool is_hasty = false;
 
   [[nodiscard]] Store attach() const {
     if (!guest.snapshot.empty()) return Store::open_snapshot(guest.snapshot).value();
@@ -168,7 +169,7 @@ std::string save_in_series(const Arguments& arguments) {
   }
   if (plan.series.directory.empty()) core::refuse_anothers_series(series.directory, plan);
   const auto log = [](std::string_view line) { fmt::print(stderr, "holdfast: {}\n", line); };
-  return core::extend_series(*job, series, {.log = log}).path;
+  return core::extend_series(*job, series, {.log = log, .is_hasty = arguments.is_hasty}).path;
 }
 
 std::string save_at_path(const Arguments& arguments) {
@@ -229,6 +230,7 @@ void declare_snapshot(CLI::App& app, Arguments& given) {
   app.add_option(
       "path", given.path,
       "A new directory that all ranks can write; by default the next in the job's series");
+  app.add_flag("--hasty", given.is_hasty)->group("");  // For `launch`, as Slurm ends its job.
   given.guest.declare(app);
 }
 

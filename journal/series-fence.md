@@ -5,7 +5,7 @@ A store that was silent for 5 s counted as ended, and nothing stopped it when it
 | Option | Verdict |
 |---|---|
 | Numbered claims by exclusive creation, and restores prefer the highest | A new field in snapshots, and a file that stays in the series. A saver that is paused between its check and its rename still closes well, unsaved |
-| Keep each claim for the store's life | Not needed: a snapshot names its store, and one whose snapshots were archived is fenced like any other |
+| Keep each claim for the store's life | At first judged needless, as a snapshot names its store's directory. But others may not see that directory (bug 2450), so the claim now stays, with the store's record |
 | Refuse to start without a claim | A full disk would stop a job that could save later |
 | **The newcomer claims, and then removes others' partial directories. A saver stages, and then looks for a successor** | Whichever is second sees the other, and a removed directory cannot be renamed. No format changes |
 
@@ -19,6 +19,6 @@ The look at the last store and `refuse_if_being_closed` stay. They make the newc
 ## Snapshots under other names
 
 Only `snapshot-NUMBER` has an order. Loading another name by its time could give a job a different store's data, as any store may save one there. So it is refused if it may be the newest.
-A snapshot of the same line of runs is ordered by the number in its origin. Any other is ordered by its manifest's time, which a copy that does not keep times can change.
+A snapshot of the same line of runs is ordered by the number in its origin. One with no origin always may be, as a copy changes the times of files.
 
 A model that tested the first version found that numbers are drawn again after a roll-back by hand, and that copies reorder times (bugs 2440 and 2443). Both had been seen while designing it, and wrongly judged too narrow.

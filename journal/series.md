@@ -73,7 +73,7 @@ The reading showed a different fault. A stage's identity was kept only in the jo
 
 `launch` still chooses after a requeue, and not rank 0, because the manual promises the choice in `HOLDFAST_RESTORE`, and a container may pass on nothing else.
 
-Three things count as one identity by definition: two launches with the same job ID and `--stage` name, a store and another of its launch that was restored from it,
+Two things count as one identity by definition: two launches with the same job ID and `--stage` name,
 and a launch and the only store that saved in its series while it ran.
 
 ### The first try

@@ -21,4 +21,4 @@ Now a stand-in never records the end, so such a store counts as dead, and resume
 
 **Costs.** The stand-in loads its share of the snapshot and hands it over again, in the leaver's node's memory. A leaver that ends before the store has resumed runs again, as before.
 
-**Left.** A drained process that runs on, or one whose mark could not be written, still holds the others up until it ends. So does a leaver whose lost write the others wait for, while it waits for them.
+**Left.** A process whose mark could not be written still holds the others up until it ends. So does a leaver whose lost write the others wait for, while it waits for them.

@@ -1,6 +1,6 @@
 # A failed write of the job's record was never repeated, nor a deleted record written again
 
-Rank: 1. Status: open. Tests: `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
+Rank: 1. Status: open. Tests: `cases.startup.second_job_takes_paused_jobs_directory`, `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
 
 **Found by** a model following up leads.
 
@@ -16,8 +16,14 @@ know. Both cases failed before and pass now.
 
 **Cost.** One read of the file a second, by one rank of the job, or of each node with a rendezvous.
 
-**What is left.** A new job that launches within two seconds of a deletion still takes the directory. Nothing is left there to tell it of
-the old one.
+**Second fix.** That of bug 2034 covers a deleted record. For an emptied directory, the job now holds a local name on each of its nodes, and a rank 0 that finds it waits 4 s for the record too.
+`second_job_takes_emptied_directory` fails before and passes after. It costs one socket a node.
 
-**Open.** The fix of bug 2034 covers a deleted record. If the whole directory is emptied, or the job is also paused, a launch in the next 2 s still takes it, and the first job is not told. Its ranks keep their data; new guests reach the second job.
-Waiting in every empty directory would cover the first at 4 s a start, and was not built. Neither was a local name for the directory, which would cover launches on the same machines.
+**Open** if the first job is paused, or if the second starts within 2 s on other hosts. Its ranks keep their data, and new guests reach the second job.
+
+**Why no fix is whole.** To a launch on other hosts, the emptied directory of a paused job is exactly a new directory, in which it must start. Afterwards both jobs have acknowledged writes, and the directory can lead to only one.
+
+| Way | Why not |
+|---|---|
+| Refuse while the local name is held | Jobs with private mounts, such as Slurm's `/tmp`, share a path and not a directory |
+| Wait 4 s in every empty directory | Every first start would pay, and a paused job would still lose |

@@ -1,6 +1,6 @@
 # A test's requeued job did not end in 90 s
 
-Rank: 2. Status: open. Tests: `cases.snapshots.batch_node_set_down_is_not_saved`.
+Rank: 2. Status: open. Tests: `cases.launching.slow_controller_stalls_requeue`, `cases.snapshots.batch_node_set_down_is_not_saved`.
 
 **Found by** a model reviewing the design, in one run of the whole suite at b9d89b05. No log was kept. [Bug 834](834-requeue-skips-step-between-stages.md) notes a like failure.
 
@@ -23,3 +23,9 @@ With the slow controller, Holdfast had asked for the requeue, and Slurm still sh
 So a stalled controller, as on a disk that other tests fill, can give such a failure. Nothing shows that it gave the one that was seen.
 
 A Slurm case that times out now prints the last lines of every log.
+
+The first test stalls the controller for 12 s as it ends the job, with a `KillWait` of 10 s. In its first run the job stayed `FAILED`, and no task had asked for the requeue.
+That led to [bug 2640](2640-slow-squeue-leaves-ending-job-unsaved.md).
+
+A sister case timed out once, with twelve cases on two cores, and its logs were kept. Holdfast had saved and requeued the job. One `slurmd` then missed the notice of its prolog, gave up after 20 s and was drained, so Slurm requeued the job again, with its wait of two minutes.
+That failure was Slurm's.

@@ -1,6 +1,6 @@
 # A store that recorded no stage could still be taken for another of its batch job
 
-Rank: 1. Status: open. Tests: `cases.series.requeued_store_gets_its_side_stores_data`, `cases.series.failed_launch_loads_next_step`, `cases.series.cleared_folder_mixes_stages`, `Requeue.*`.
+Rank: 1. Status: fixed. Tests: `cases.series.side_store_prunes_first_stores_snapshots`, `cases.series.requeued_store_gets_its_side_stores_data`, `cases.series.failed_launch_loads_next_step`, `cases.series.cleared_folder_mixes_stages`, `Requeue.*`.
 
 **Found by** two models in turn, comparing the choices of random batch scripts. It is what the first fix of bugs 1410 to 1412 left, and needs two stores of one batch job in one series.
 
@@ -16,4 +16,7 @@ Rank: 1. Status: open. Tests: `cases.series.requeued_store_gets_its_side_stores_
 
 **Fix.** Whose a snapshot is has a third answer, "in doubt", which stops the launch and names the cure. [The design](../series.md#what-is-refused) lists those cases.
 
-**Reopened,** as a store and a side store that was restored from it count as one, so the first resumes with the second's data. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. No fix was tried, for lack of time.
+**Second fix.** A store and a side store that was restored from it counted as one, so the first resumed with the second's data. Nothing tells that from a program whose store moves on to another directory, so the launch is now refused.
+The side store's saves could also prune the only sign of the first store. It now keeps the newest snapshot that its launch has saved from another directory. Both cases fail before and pass after.
+
+**Cost.** One more snapshot is kept for such a launch. After a requeue it must be submitted again, unless `HOLDFAST_RESTORE` names the series.

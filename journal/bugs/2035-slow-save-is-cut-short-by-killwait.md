@@ -1,6 +1,6 @@
 # When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0
 
-Rank: 1. Status: open. Tests: `cases.launching.slow_save_is_cut_short_by_killwait`.
+Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -9,17 +9,22 @@ A preloaded library stands in for the slow disk: once armed, each sync of a snap
 
 **Cause** (shown by the save's partial directory): Slurm 22.05 and 24.11 end a job whose batch node is set down, and SIGKILL every rank after `KillWait`. The fix of bug 271 only saves within that time.
 
-**Why it is open.** No fix was built. These were weighed, by reasoning alone:
+**Fix, in part: a save that outlives the kill.** That save no longer waits for any disk. It is not paced, syncs nothing and closes nothing, so it is published once the kernel has the bytes, and the kernel writes them out after the ranks are dead.
+It removes no older snapshot, and a restore checks every file. `slow_save_is_cut_short_by_killwait` fails before and passes after. It was not run on NFS or Lustre.
 
-| Option | Why not |
+A requeued job also says since when acknowledged writes may be missing, unless it resumes from a store's last snapshot (`cases.launching.requeued_job_says_what_it_lacks`).
+
+**Cost.** If a node crashes before it has written its part, that snapshot is passed over, or fails the restore with its name.
+
+**Open** if the kernel cannot take the bytes in within `KillWait`, as when it throttles a writer. The first test shows that.
+
+**Why no fix is whole.** The job cannot be kept. These were run on Slurm 22.05.8, without Holdfast:
+
+| Try | Result |
 |---|---|
-| Keep the job | The controller has ended it before any task hears of that |
-| Outlive the kill | A process would have to escape Slurm's tracking. Cgroups forbid that, and the nodes belong to the next job |
-| Leave the data in `/dev/shm` or on local disks | Sites clear those after a job, and the requeued job may get other nodes |
-| Save only what changed since the last snapshot | It helps only if that fits into `KillWait`, and needs a new snapshot format |
-| Log each write to disk before it is acknowledged | The only sure way, but the store would run at the file system's speed |
+| `sbatch --no-kill`, and set the batch node down | `FAILED` within 3 s |
+| First shrink the job, so that it lacks that node | Refused: "You cannot remove the batch host from a job" |
+| An allocation with no script, by `salloc --no-kill --no-shell` | It runs on. But a batch job cannot become one, and Slurm refuses to requeue it |
 
-So where only the file system outlives the job, no more can be kept than it takes in during `KillWait`.
-
-**What was done.** A requeued job now says since when acknowledged writes may be missing, unless it resumes from a store's last snapshot.
-`cases.launching.requeued_job_says_what_it_lacks` fails at 1a94ae0c, and passes now.
+A process that escaped Slurm's kill would run on the next job's nodes, which cgroups forbid. So only what the kernel has taken in by then outlives the job.
+The one sure way left is to write each value to disk before it is acknowledged.

@@ -1,6 +1,6 @@
 # A job whose `open` fails takes a paused job's series for good
 
-Rank: 1. Status: fixed. Tests: `cases.series.failed_start_fences_paused_job`.
+Rank: 1. Status: fixed. Tests: `cases.series.killed_start_fences_paused_job`, `cases.series.failed_start_fences_paused_job`.
 
 **Found by** a model testing the fixes of series and recipes.
 
@@ -8,6 +8,11 @@ Rank: 1. Status: fixed. Tests: `cases.series.failed_start_fences_paused_job`.
 
 **Cause.** `open_session` calls `Tenancy::keep` before the restore, so a failed `open` leaves its claim. `refuse_if_taken_over` yields to any claim, also that of a store which never opened.
 
-**Fix.** A store keeps its claim only once `open` has succeeded. One that is killed before then still counts as a successor, as nothing tells it from one that is paused.
+**First fix.** A store kept its claim only once `open` had succeeded. One that was killed before then still counted as a successor.
 
-**Cost.** None.
+**Fix.** A claim holds its store's record ([bug 2450](2450-unseen-healthy-job-loses-its-series.md)), so a saver can ask. It yields only to a store that has been launched and is not proved dead.
+The newcomer leaves earlier claims in place until it has opened, so the paused store can still be found by a third. The case with the kill fails before and passes after.
+
+A newcomer that is only silent may be paused too, and have acknowledged writes. It keeps the series, and the first store's error says where to save instead.
+
+**Cost.** A save that a silent successor stops takes 3 s longer to fail.

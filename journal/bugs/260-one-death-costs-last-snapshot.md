@@ -1,6 +1,6 @@
 # Once ranks had left, one death cost the job its last snapshot, though others held every key
 
-Rank: 1. Status: open. Tests: `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`.
+Rank: 1. Status: open. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`.
 
 **Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
 
@@ -27,4 +27,9 @@ The thin list dropped silent holders for good, which was [bug 2003](2003-last-sn
 
 **Cost.** A job that has shrunk to one rank still loses all since its newest snapshot with that rank. So does one whose dead could have run it alone; `close` says so.
 
-**Open,** for that cost. A save before the job shrinks below three nodes would keep what three had acknowledged, and has not been tried.
+**Second fix.** A job that saves itself now also does so 5 s after it has shrunk to two nodes, or to one, unless it is ending. `shrunken_job_is_never_saved` fails before and passes after. It costs those saves.
+
+**Open** for a death before that save is whole, which `death_of_only_rank_left_loses_writes` shows, and for later writes.
+
+**Why no fix is whole.** A job of one node acknowledges writes that are in one memory. To outlive that node it would have to refuse them, or write each to disk first.
+The first 5 s could be closed by keeping leavers until the save is whole. That was not built, as every job whose ranks end one after another would then save three times as it ends.

@@ -1,6 +1,6 @@
 # Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost
 
-Rank: 1. Status: open. Tests: `cases.launching.slow_save_is_cut_short_by_killwait`, `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.snapshots.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.snapshots.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.snapshots.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.snapshots.forwarding_wrapper_beats_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`, `cases.snapshots.wrapped_ranks_die_where_slurm_signals_them`, `cases.snapshots.servers_close_where_slurm_signals_them`.
+Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`, `cases.snapshots.batch_node_set_down_loses_writes`, `cases.snapshots.batch_node_set_down_is_not_saved`, `cases.snapshots.small_job_is_not_saved_when_batch_node_is_set_down`, `cases.snapshots.ensemble_is_not_saved_when_drained_batch_node_is_set_down`, `cases.snapshots.closing_ranks_beat_save_when_batch_node_is_set_down`, `cases.snapshots.forwarding_wrapper_beats_save_when_batch_node_is_set_down`, `cases.snapshots.batch_node_set_down_where_slurm_signals_ranks`, `cases.snapshots.wrapped_ranks_die_where_slurm_signals_them`, `cases.snapshots.servers_close_where_slurm_signals_them`.
 
 **Found by** a model testing the operator's tools, before the last release. A model that tried to break the first fix found the small job and the ensemble.
 
@@ -22,6 +22,5 @@ Rank: 1. Status: open. Tests: `cases.launching.slow_save_is_cut_short_by_killwai
 **What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
 This file used to argue that no fix was possible for ranks that die of SIGTERM, as Slurm sends it to the ranks themselves. That was true only because `launch` had put them in its own process group.
 
-**A stated limit.** A save that takes longer than `KillWait` is cut short by SIGKILL, and the job resumes from its newest snapshot. The runbook has the safe way to take that node out.
-
-**Reopened** for that limit, which is [bug 2035](2035-slow-save-is-cut-short-by-killwait.md).
+**Open** if the kernel cannot take the save in within `KillWait`. It no longer has to reach the disk by then: [bug 2035](2035-slow-save-is-cut-short-by-killwait.md) has that fix, and the tries to keep the job.
+The runbook has the safe way to take that node out.

@@ -10,4 +10,4 @@ Rank: 2. Status: fixed. Tests: `cases.launching.returning_node_beats_spare_of_sm
 
 **Fix.** They are ended if every range has such a holder.
 
-**Cost.** [Bug 478](478-returning-node-is-ended-though-needed.md). A node that may hold a last copy is still let back, and the job then fails with the code of the spare's rank. That takes more failures than the store promises to outlive.
+**Cost.** [Bug 478](478-returning-node-is-ended-though-needed.md). A node that may hold a last copy is still let back, until [nothing needs it](150-returning-node-beats-spare.md).

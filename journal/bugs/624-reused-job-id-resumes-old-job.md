@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: open. Tests: `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
+Rank: 1. Status: open. Tests: `cases.series.reused_job_id_with_own_comment`, `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 
@@ -14,4 +14,15 @@ Rank: 1. Status: open. Tests: `cases.series.reused_job_id_is_requeued_before_lau
 
 **Limit.** A job that is requeued before its first `launch` has begun cannot tell, as a requeue renews that time.
 
-**Reopened** for that limit. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. The cluster's name would tell two clusters apart, but not IDs that began again. No fix was tried, for lack of time.
+**Second fix.** A requeue keeps a job's comment. So `launch` sets an empty one to a random token, and notes the comment in `holdfast-JOBID`. A requeued job that has none, or another token, is refused.
+`reused_job_id_is_requeued_before_launch` fails before and passes after. It now accepts that refusal, where it used to demand that the job ran.
+
+**Cost.** One `squeue` in each launch, one `scontrol` in a job's first, and a comment that shows in `squeue`. A job whose comment is erased is refused after a requeue.
+
+**Open** if the new job has a comment of its own, if the site refuses the update, or if the old job was of 1a94ae0c.
+
+| Way | Why not |
+|---|---|
+| Append the token to any comment | Scripts for requeueing keep their remaining time there, and parse it |
+| Refuse if the comments differ | Those scripts rewrite it in each run, and two submissions of one script have the same |
+| Ask `sacct` for the first run's time | Many sites have no accounting, nor have the tests. Not tried |

@@ -1,6 +1,6 @@
 # A store whose ranks all die does not resume while a rank that has left it still runs
 
-Rank: 2. Status: open. Tests: `cases.respawning.drained_waiter_blocks_resume`, `cases.respawning.living_leaver_blocks_resume`, `cases.respawning.living_leaver_blocks_resume_under_launch`, `cases.respawning.waiting_leaver_blocks_resume`, `cases.respawning.waiting_leaver_blocks_resume_under_launch`, `cases.respawning.leaver_blocks_resume_or_loses_writes`.
+Rank: 2. Status: fixed. Tests: `cases.respawning.drained_waiter_blocks_resume`, `cases.respawning.living_leaver_blocks_resume`, `cases.respawning.living_leaver_blocks_resume_under_launch`, `cases.respawning.waiting_leaver_blocks_resume`, `cases.respawning.waiting_leaver_blocks_resume_under_launch`, `cases.respawning.leaver_blocks_resume_or_loses_writes`.
 
 **Found by** a model testing the operator's tools. It is a form of bug 623.
 
@@ -21,4 +21,4 @@ That left too few for a start that began just as the others' time ran out, and 3
 **Second fix.** The job still stood still for as long as the leaver ran, so for ever if that waited for the others. Now [a stand-in](../stand-ins-for-leavers.md) opens the new store in its place.
 The first fix remains for a process that runs on with no mark of a leave.
 
-**Reopened,** as such a process stops the job for good if it waits for the others. A drained one does. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. No fix was tried, for lack of time.
+**Third fix.** A drained process had no such mark, and stopped the job for good if it waited for the others. It now writes one ([bug 909](909-restarted-leaver-is-killed.md)), and gets a stand-in. The first test fails before and passes after.

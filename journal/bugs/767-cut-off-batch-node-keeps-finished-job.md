@@ -1,6 +1,6 @@
 # A finished job held its nodes if its batch node was cut off but kept the file system
 
-Rank: 2. Status: open. Tests: `cases.launching.ranks_end_just_after_batch_nodes_cut`, `cases.launching.cut_off_batch_node_keeps_finished_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.ranks_end_just_after_batch_nodes_cut`, `cases.launching.cut_off_batch_node_keeps_finished_job`.
 
 **Found by** a model that tried to break the fix of [bug 474](474-cut-off-node-ends-suspended-job.md), which is not its cause.
 
@@ -12,6 +12,9 @@ Rank: 2. Status: open. Tests: `cases.launching.ranks_end_just_after_batch_nodes_
 
 **Cost.** After such a cut, that node's tasks stay for the rest of the job, and one asks Slurm once a minute.
 
-**Limit.** If the ranks end before the script has stood down, about 14 s after the cut, no task takes over, and none is left to cancel the job.
+**Second fix.** If the ranks ended before the script had stood down, about 14 s after the cut, no task took over. The script now asks Slurm before it posts the exit code. With no answer in 5 s it says that it is cut off, and one task stays as above.
+If Slurm answers later, the script ends that task before it goes on, or its next step might wait for the processors. The first test fails before and passes after.
 
-**Reopened** for that limit. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. No fix was tried, for lack of time.
+**What failed.** A plain wait for the answer made the batch node's own task take the script for silent. The script now posts its roster meanwhile.
+
+**Cost.** One `squeue` at the end of each launch. A launch that ends while the controller is down returns only when that is back.

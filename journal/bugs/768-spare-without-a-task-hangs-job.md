@@ -1,6 +1,6 @@
 # A job never closed if a rank moved to a spare one of whose tasks had been killed
 
-Rank: 2. Status: open. Tests: `cases.launching.spares_killed_task_runs_no_rank`, `cases.launching.spare_without_a_task_hangs_job`.
+Rank: 2. Status: fixed. Tests: `cases.launching.spares_killed_task_runs_no_rank`, `cases.launching.spare_without_a_task_hangs_job`.
 
 **Found by** a model testing the operator's tools.
 
@@ -8,6 +8,6 @@ Rank: 2. Status: open. Tests: `cases.launching.spares_killed_task_runs_no_rank`,
 
 **Fix.** It looks while the node is idle too. The job then closes, and fails with that code.
 
-**Limit.** The rank does not run: no other task takes it over.
+**Second fix.** The rank still did not run. The lead now starts the ranks of each task that is gone when the node takes a slot. The first test fails before and passes after.
 
-**Reopened** for that limit. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. No fix was tried, for lack of time.
+**Cost.** Such a rank is bound to the lead's processors.

@@ -1,6 +1,6 @@
 # When all others died, a rank that had left and still worked was killed if it was a restart
 
-Rank: 1. Status: open. Tests: `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
 
 **Found by** a model that tried to break the fix of [bug 750](750-living-leaver-blocks-resume.md). It is older than that fix.
 
@@ -14,8 +14,7 @@ The mark names the launch and the incarnation, and counts only if the rank's new
 
 **Test.** The case fails before the fix.
 
-**Cost.** What is open of bug 750 now holds for restarts too: if the leaver waits for the others, the job stands still until an operator ends it.
+**Second fix.** The first marked only a `leave` in good order, so a drained restart that worked on was still killed. A rank now writes the mark itself when a view has let it go, whatever the reason, and `leave_after_error` writes it too.
+A snapshot lists drained ranks among its leavers. `drained_restart_is_killed_at_work` fails before and passes after.
 
-**Limits.** A restart is still killed if its `leave` has not returned, or it could not write the mark. So is one that called `leave_after_error`, or stopped in `close` because it was drained or had timed out.
-
-**Reopened** for those limits, as a drained restart that works on is killed. The first test shows that at 1a94ae0c, in 1 of 1 runs; its control passes. A rank could write its mark when a view has drained it out. That was not tried, for lack of time.
+A restart that is still inside `leave` is a rank of the dead store, and is run again like the others. The marks need room in `HOLDFAST_DIR`, as do the launcher's own notes.

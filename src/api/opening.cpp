@@ -138,7 +138,15 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   };
 
   config.is_stand_in = !process_environment(kStandInVariable).empty();
-  if (config.restarts) LauncherMarks(config.dir).forget_left({config.rank});
+  if (config.restarts) {
+    std::error_code ignored;
+    const LauncherMarks marks(std::filesystem::absolute(config.dir, ignored));
+    marks.forget_left({config.rank});
+    config.on_released = [marks, self = Rank{config.rank}, settings = settings_to_carry(given)](
+                             uint64_t launch, Incarnation incarnation) {
+      marks.mark_left(self, life_name(launch, incarnation), settings);
+    };
+  }
 
   Tenancy tenancy;
   const OutsetChooser outset(options, tenancy);
@@ -148,20 +156,25 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   std::string life;
   std::unique_ptr<LocalRank> rank = noting_interruption(config.interrupted, [&] {
     std::unique_ptr<LocalRank> started = start_rank(config, outset);
-    tenancy.record(*started);
     bool is_restoring = false;
     started->inspect([&](const Peer& peer) {
       plan = peer.view().plan();
       is_restoring = peer.view().restoring();
       life = life_name(plan.lineage.launch, peer.view().member({config.rank}).incarnation);
     });
+    tenancy.record(*started, plan);
     note_joined(options, *started, plan, life);
-    if (is_restoring) {
-      outset.find(plan.source)
-          .run(*started, *started->layout(),
-               {config.rank, config.open_timeout, config.interrupted});
+    try {
+      if (is_restoring) {
+        outset.find(plan.source)
+            .run(*started, *started->layout(),
+                 {config.rank, config.open_timeout, config.interrupted, config.log});
+      }
+    } catch (const RestoreAbandoned&) {
+      tenancy.leave_to_others();
+      throw;
     }
-    tenancy.keep();
+    tenancy.keep(plan);
     note_loaded(options, plan);
     return started;
   });
@@ -178,12 +191,9 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
       {.retry_for = retry_for_of(given, process_environment), .knows_lost = knows_lost});
   session->set_place(options.itself);
   session->log_to(config.log);
-  if (config.restarts) {
-    std::error_code ignored;
-    session->on_leaving([marks = LauncherMarks(std::filesystem::absolute(config.dir, ignored)),
-                         self = Rank{config.rank}, life, settings = settings_to_carry(given)] {
-      marks.mark_left(self, life, settings);
-    });
+  if (config.on_released) {
+    session->on_leaving(std::bind_front(config.on_released, plan.lineage.launch,
+                                        session->local()->self().incarnation));
   }
   news->start();
   // The most needed threads come first, as there may not be room for all.

@@ -84,7 +84,7 @@ class Session {
   [[nodiscard]] const OpenStore& place() const { return place_; }
   void set_place(OpenStore place) { place_ = std::move(place); }       // Likewise.
   void log_to(Autosaver::Log log) { client_.log_to(std::move(log)); }  // Likewise.
-  // Likewise. `note` runs when a leave in good order has stopped the rank.
+  // Likewise. `note` runs when a leave has stopped the rank.
   void on_leaving(std::function<void()> note) { note_left_ = std::move(note); }
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();

@@ -104,6 +104,7 @@ bool Session::finish_work(Duration timeout) const {
 void Session::hand_over(Leaving how, bool interruptible) {
   if (autosaver_ && !stopped_) autosaver_->expect_end();
   const Leaving way = std::max(how, leaving_at_exit());
+  const bool runs_on = !stopped_ && leaving_at_exit() == Leaving::kNo;
   const bool may_work_on = !stopped_ && way == Leaving::kInGoodOrder;
   {
     const absl::Cleanup leaves_even_if_interrupted = [&] {
@@ -118,7 +119,7 @@ void Session::hand_over(Leaving how, bool interruptible) {
   give_claims_back(patience_for(way), interruptible);
   while (!stop_when_let_go(1h, interruptible)) continue;
   try {
-    if (may_work_on && note_left_) note_left_();
+    if ((may_work_on || runs_on) && note_left_) note_left_();
   } catch (const std::bad_alloc&) {
     return;  // The rank has left all the same, and a destructor may be calling.
   }

@@ -65,6 +65,8 @@ struct RankConfig {
   std::function<SaveStats()> save_stats;  // Likewise.
   // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
+  // Likewise, once a view has let this rank go, whether it has left or was drained.
+  std::function<void(uint64_t launch, Incarnation)> on_released;
 
   [[nodiscard]] uint64_t fixed_budget() const {
     return has_default_budget ? 0 : settings.memory_budget;

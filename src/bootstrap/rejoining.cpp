@@ -4,6 +4,7 @@
 
 #include "bootstrap/node_names.h"
 #include "bootstrap/restart_checks.h"
+#include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
 #include "membership/lifecycle/old_values.h"
 #include "runtime/address.h"
@@ -52,7 +53,12 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
   if (includes_us(*view)) return view;
   old_site_ = view->layout().site_of(rank_);
 
-  reject_if_running(secret, *view);
+  using Move = LauncherMarks::Move;
+  const Move move =
+      LauncherMarks(start_.directory.path())
+          .move_of(rank_, life_name(job.launch().value, view->member(rank_).incarnation));
+  if (move == Move::kNone || start_.config.restarts.value_or(0) == 0)
+    reject_if_running(secret, *view);
   const std::optional<Address> address = checks.address(reached);
   if (!address || !checks.suits_restore()) return nullptr;
   const Address& old_address = view->state(rank_).address;
@@ -64,9 +70,15 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
             .kernel = kernel_of(kernel_id()),
             .named_by_user = !start_.config.node_is_default,
             .exited = has_closed(view->state(rank_).listener, old_address),
-            .listener = start_.net.listener->id()};
+            .listener = start_.net.listener->id(),
+            .evicts = move == Move::kEvicted};
   const Admission admission = view->admission_of(join);
-  if (admission == Admission::kUp && !needs_force(join.replaces, *view)) {
+  if (admission == Admission::kUp && move == Move::kSpared) {
+    start_.obstacle = fmt::format(
+        "the lost process of rank {} has returned, and cannot be replaced while data needs it; see "
+        "`holdfast status`",
+        rank_.value);
+  } else if (admission == Admission::kUp && !needs_force(join.replaces, *view)) {
     start_.obstacle = fmt::format(
         "rank {} is still up in the job, at {}, though it does not answer this process; if it has "
         "died, see `holdfast status`, and otherwise give each process its own HOLDFAST_RANK",

@@ -9,6 +9,7 @@
 #include "directory/job_search.h"
 #include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
+#include "runtime/presence.h"
 #include "runtime/socket.h"
 #include "runtime/socket_table.h"
 
@@ -40,12 +41,16 @@ void check(const RankConfig& config) {
   }
 }
 
+bool may_have_job(const std::string& directory) {
+  return has_any_notes(directory) || PresenceWatch(LauncherMarks(directory).job_name()).may_exist();
+}
+
 // Tells a restart from a new job. The job on record is asked first and throughout; a new one is
 // begun only once that has finished or is proved dead.
 class Startup {
  public:
   Startup(const RankConfig& config, Networking& net) : start_(config, net) {
-    if (config.rank == 0 && has_any_notes(config.dir))
+    if (config.rank == 0 && may_have_job(config.dir))
       record_due_ = net.reactor.tick() + kTimeToRestoreRecord;
   }
 

@@ -211,6 +211,11 @@ std::optional<JobRecord> Directory::read_job() const {
                   job_path()));
 }
 
+std::optional<JobRecord> Directory::read_job_of_earlier_release() const {
+  const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
+  return sealed ? from_earlier_release(*sealed) : std::nullopt;
+}
+
 void Directory::create() const {
   std::error_code ignored;
   std::filesystem::create_directories(path_, ignored);

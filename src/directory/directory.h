@@ -85,6 +85,8 @@ class Directory {
 
   [[nodiscard]] std::optional<Meeting> read_meeting(Names names = Names::kRefresh) const;
   [[nodiscard]] std::optional<JobRecord> read_job() const;
+  // Its job speaks another protocol, and so cannot be asked anything.
+  [[nodiscard]] std::optional<JobRecord> read_job_of_earlier_release() const;
   void create() const;  // A failure shows at the next write.
   void write(const Meeting& meeting) const;
   void write(const JobRecord& job) const;

@@ -91,4 +91,14 @@ std::string JobSearch::describe_silence() const {
                      is_loopback(first.address) ? fmt::format(" on {:?}", job_.host) : "");
 }
 
+bool is_proved_dead(const JobRecord& job) {
+  Reactor reactor;
+  const Time began = reactor.tick();
+  bool answers = false;
+  JobSearch search(reactor, job, {}, [&](ConnectionPtr) { answers = true; });
+  reactor.run_until([&] { return answers || search.job_is_dead(); },
+                    began + kPatience + kRepeatInterval);
+  return !answers && search.job_is_dead();
+}
+
 }  // namespace holdfast::core

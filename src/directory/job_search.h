@@ -48,4 +48,7 @@ class JobSearch {
   Timer timer_{reactor_, [this] { widen(); }};
 };
 
+// By JobSearch::job_is_dead, which takes seconds if any contact is silent.
+bool is_proved_dead(const JobRecord& job);
+
 }  // namespace holdfast::core

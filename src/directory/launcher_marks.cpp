@@ -23,6 +23,10 @@ constexpr std::string_view kLeftMark = "left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
 std::string left_mark(Rank rank) { return fmt::format("{}{}", kLeftMark, rank.value); }
+std::string moved_mark(Rank rank, LauncherMarks::Move move) {
+  return fmt::format("{}.{}", move == LauncherMarks::Move::kEvicted ? "evicted" : "spared",
+                     rank.value);
+}
 std::string found_dead_mark(Rank rank) { return fmt::format("found-dead.{}", rank.value); }
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
   return fmt::format("lived.{:016x}.{}", launch, restarts);
@@ -130,6 +134,17 @@ std::string LauncherMarks::settings_of_leaver(Rank rank) const {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+void LauncherMarks::mark_moved(Rank rank, const std::string& life, Move move) const {
+  if (move_of(rank, life) != move) mark(moved_mark(rank, move), life);
+}
+
+LauncherMarks::Move LauncherMarks::move_of(Rank rank, const std::string& life) const {
+  for (const Move move : {Move::kEvicted, Move::kSpared}) {
+    if (text_of(moved_mark(rank, move)) == life) return move;
+  }
+  return Move::kNone;
+}
+
 void LauncherMarks::mark_found_dead(Rank rank) const { mark(found_dead_mark(rank)); }
 bool LauncherMarks::has_found_dead(Rank rank) const { return is_marked(found_dead_mark(rank)); }
 void LauncherMarks::forget_found_dead(Rank rank) const { forget(found_dead_mark(rank)); }
@@ -147,6 +162,12 @@ bool LauncherMarks::is_lost(uint64_t launch) const { return is_marked(lost_mark(
 std::string LauncherMarks::respawner_name() const {
   std::error_code ignored;
   return fmt::format("holdfast-respawner/{:x}", hash_of(canonical(directory_, ignored).native()));
+}
+
+std::string LauncherMarks::job_name() const {
+  std::error_code ignored;
+  const std::filesystem::path marks = absolute(directory_, ignored) / kMarksFolder;
+  return fmt::format("holdfast-job/{:x}", hash_of(weakly_canonical(marks, ignored).native()));
 }
 
 void LauncherMarks::note_exits(const Exits& exits) const {

@@ -57,6 +57,12 @@ class LauncherMarks {
   // Empty unless this user wrote them.
   [[nodiscard]] std::string settings_of_leaver(Rank rank) const;
 
+  // The launcher has restarted the rank on another node, while that life may go on. It evicts it
+  // once no data needs it.
+  enum class Move : uint8_t { kNone, kSpared, kEvicted };
+  void mark_moved(Rank rank, const std::string& life, Move move) const;
+  [[nodiscard]] Move move_of(Rank rank, const std::string& life) const;
+
   // A restart has proved the store dead, and then failed to start a new one with the others.
   void mark_found_dead(Rank rank) const;
   void forget_found_dead(Rank rank) const;
@@ -72,6 +78,9 @@ class LauncherMarks {
 
   // The name of the Presence that a launcher holds if it restarts this directory's ranks.
   [[nodiscard]] std::string respawner_name() const;
+
+  // And of the one that a job holds on each of its hosts, as its files may be removed.
+  [[nodiscard]] std::string job_name() const;
 
   // The ranks that have exited before the launch, each with what to say if it had not arrived.
   // Earliest first, as that one may have caused the others.

@@ -282,10 +282,18 @@ class Membership::Roles {
   }
 
   void on_loaded(CallId id, const Call& call) {
+    if (replaced()) {
+      const View& view = *context_.view;
+      const bool is_drained =
+          view.is_current(context_.self) && view.state(context_.self.rank).is_drained_out();
+      return context_.host.complete(
+          id, {Status::kClosed, 0, 0, is_drained ? encode_value(LoadOrders{}) : Value{}});
+    }
     if (auto report = decode_value<LoadReport>(call.value))
       council_client_.request({.loads = {*report}});
-    context_.host.complete(id, {active() ? Status::kOk : Status::kClosed, 0, 0,
-                                encode_value(orders_for(context_.self.rank, *context_.view))});
+    context_.host.complete(
+        id, {active() ? Status::kOk : Status::kClosed, 0, 0,
+             encode_value(orders_for(context_.self.rank, *context_.view, 1 + call.argument))});
   }
 
   void on_saved(CallId id, const Call& call) {
@@ -476,7 +484,7 @@ void Membership::on_call(CallId id, Call&& call) {
   Roles& roles = *roles_;
   roles.changed_ = true;
   if (call.op >= Op::kClose && !roles.replaced()) return roles.closer_.on_call(id, call);
-  if (call.op == Op::kLoaded && !roles.replaced()) return roles.on_loaded(id, call);
+  if (call.op == Op::kLoaded) return roles.on_loaded(id, call);
   if (!roles.active()) return roles.context_.host.complete(id, {Status::kClosed});
   if (call.op == Op::kSaved) return roles.on_saved(id, call);
   if (call.op == Op::kAwait) return roles.on_await(id, call);

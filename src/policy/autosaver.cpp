@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "peer/peer.h"
@@ -23,7 +24,10 @@ constexpr Duration kLookIntervalNearEnd = std::chrono::milliseconds(20);
 constexpr Duration kFirstRetry = std::chrono::seconds(5);
 constexpr Duration kLastSaveRetry = std::chrono::seconds(2);
 constexpr Duration kLastSavePatience = std::chrono::seconds(20);
+// Ranks that leave within this time of each other are ending the job, which saves it anyway.
+constexpr Duration kTimeToEnd = std::chrono::seconds(5);
 constexpr Duration kDeputyInterval = std::chrono::seconds(2);
+constexpr size_t kSafeNodes = 3;
 constexpr Duration kLongestHang = kMostStalls * kSavePatience;
 
 // The lowest rank that has been up since the launch saves. So one that keeps restarting or pausing
@@ -49,6 +53,16 @@ std::optional<Rank> saver_in(const View& view, std::optional<Rank> saver = std::
   return chosen;
 }
 
+// Counted up to the three on which a write is otherwise acknowledged.
+size_t nodes_left_in(const View& view) {
+  std::set<NodeId> nodes;
+  for (Rank rank; rank.value < view.layout().size() && nodes.size() < kSafeNodes;
+       rank = rank.next()) {
+    if (view.state(rank).counts_for_floor()) nodes.insert(view.layout().node_of(rank));
+  }
+  return nodes.size();
+}
+
 // One that is lost, or is not worth waiting for: its holders seem dead, and every rank is leaving.
 std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
   for (RangeId range; range.value < view.layout().size(); range = range.next()) {
@@ -68,6 +82,7 @@ Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
       log_(std::move(log)),
       // A restart cannot tell when the last save was, and must not put the next one off.
       periodic_due_(steady_clock::now() + (rank.rejoined() ? Duration{} : plan_.series.every)),
+      first_nodes_(std::min<size_t>(rank.layout()->node_count(), kSafeNodes)),
       thread_("holdfast-saver", [this] { work(); }) {}
 
 void Autosaver::stop() {
@@ -95,6 +110,7 @@ Autosaver::Duty Autosaver::duty() {
     const std::optional<Rank> saver = saver_in(view);
     duty = {saver == self, saver && saver_in(view, saver) == self, view.state(self).finished,
             view.is_sealed()};
+    duty.nodes = nodes_left_in(view);
     duty.dead_to_declare = peer.dead_to_declare();
     if (view.awaits_last_save()) duty.last_save = view.last_save().sealed_in;
     if (duty.last_save && duty.is_saver) duty.dead_range = dead_range_in(view, self);
@@ -151,7 +167,16 @@ void Autosaver::recover(const std::vector<Rank>& dead) {
   rank_.run({.op = Op::kSaved, .value = encode_value(SaveReport{{}, failure})});
 }
 
+// What three nodes had acknowledged could now be lost with one.
+void Autosaver::watch_for_shrinking(const Duty& duty) {
+  if (!duty.is_saver) return;
+  if (duty.nodes < std::exchange(nodes_, duty.nodes))
+    due_for_shrinking_ = steady_clock::now() + kTimeToEnd;
+  if (duty.has_finished) due_for_shrinking_.reset();
+}
+
 void Autosaver::step(const Duty& duty) {
+  watch_for_shrinking(duty);
   if (!duty.dead_to_declare.empty()) return recover(duty.dead_to_declare);
   if (attempt_) {
     std::unique_lock lock(mutex_);
@@ -162,10 +187,13 @@ void Autosaver::step(const Duty& duty) {
   }
   if (!duty.is_saver && !duty.is_deputy) return;
   const Instant now = steady_clock::now();
-  const bool is_due =
-      duty.last_save ? duty.last_save != reported_ && now >= last_due_
-                     : !duty.is_sealed && plan_.series.every > Duration{} && now >= periodic_due_;
-  if (is_due) begin(duty);
+  const bool has_shrunk = due_for_shrinking_ && now >= *due_for_shrinking_;
+  const bool is_period_over = plan_.series.every > Duration{} && now >= periodic_due_;
+  const bool is_due = duty.last_save ? duty.last_save != reported_ && now >= last_due_
+                                     : !duty.is_sealed && (has_shrunk || is_period_over);
+  if (!is_due) return;
+  if (has_shrunk) due_for_shrinking_.reset();
+  begin(duty);
 }
 
 void Autosaver::begin(const Duty& duty) {
@@ -248,6 +276,8 @@ void Autosaver::conclude(const Attempt& attempt, const std::string& failure) {
   periodic_retry_ =
       failure.empty() ? Duration{} : std::min(std::max(2 * periodic_retry_, kFirstRetry), every);
   periodic_due_ = now + (failure.empty() ? every : periodic_retry_);
+  const bool has_shrunk = nodes_ < first_nodes_;
+  if (has_shrunk && !failure.empty()) due_for_shrinking_ = now + kSavePatience;
   if (!attempt.last_save) return;
   if (!last_failing_since_ || last_failing_since_->first != attempt.last_save) {
     last_failing_since_ = {*attempt.last_save, now};

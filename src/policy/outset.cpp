@@ -40,6 +40,20 @@ void refuse_side_store(const fs::path& snapshot, const RankOptions& options) {
       quoted_path(snapshot)));
 }
 
+// In a chain, a store that this launch opened elsewhere may have carried on from the requeue's
+// snapshot, and then pruned it.
+std::string resume_or_heir(const RankOptions& options) {
+  const std::optional<RunningLaunch> launch = LauncherMarks(options.config.dir).running_launch();
+  std::error_code error;
+  if (!launch || !launch->is_chained || fs::exists(options.launch_resume, error) || error)
+    return options.launch_resume;
+  const auto is_of_turn = [&](const SeriesEntry& entry) {
+    return entry.owner && entry.owner->turn == launch->turn;
+  };
+  return newest_in_series(options.series.directory, {is_of_turn, options.config.log})
+      .value_or(options.launch_resume);
+}
+
 uint64_t newest_published(const fs::path& series) {
   const std::vector<SeriesEntry> entries = list_series(series);
   const auto newest = std::ranges::find(entries, false, &SeriesEntry::is_partial);
@@ -87,7 +101,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     std::error_code error;
     fs::create_directories(series.directory, error);
     if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
-    outset.plan.tenant = tenancy_.take(series.directory, options_.config, options_.system_job);
+    tenancy_.take(outset.plan, options_.config);
     claim_series(series.directory, options_.system_job);
   }
   const uint64_t published = series.saves_itself() ? newest_published(series.directory) : 0;
@@ -133,7 +147,7 @@ RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) c
   }
   // After a requeue the first store resumes, whatever the program names.
   if (!resume.empty() && !has_noted_open_store(options_.launch_notes)) {
-    return {.path = resume, .reason = Reason::kRequeued};
+    return {.path = resume_or_heir(options_), .reason = Reason::kRequeued};
   }
   // A later one that names nothing carries on from the one before it, if stores save themselves.
   if (!resume.empty() && options_.restore == resume) {

@@ -7,7 +7,7 @@
 
 #include "bootstrap/start_context.h"
 #include "config/launch_variables.h"
-#include "directory/directory.h"
+#include "directory/job_search.h"
 #include "guest/attach.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
@@ -51,14 +51,29 @@ bool still_saves_in(const fs::path& series, const std::string& directory, Durati
   }
 }
 
+void refuse_if_of_earlier_release(const fs::path& series, const Directory& directory) {
+  std::optional<JobRecord> job;
+  try {
+    job = directory.read_job_of_earlier_release();
+  } catch (const StartError&) {
+    return;
+  }
+  if (!job || job->finished || is_proved_dead(*job)) return;
+  throw SnapshotError(fmt::format(
+      "a job of an earlier version of Holdfast may still run and save in {}; wait for its end, or "
+      "if it has ended, remove {}",
+      quoted_path(series), quoted_path(directory.job_path())));
+}
+
 // A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
 // nodes live on.
 void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own,
                     Duration patience) {
-  if (is_same_place(other.directory, own.directory) || own.batch_job.supersedes(other.batch_job) ||
-      !still_saves_in(series, other.directory, patience)) {
-    return;
-  }
+  if (own.batch_job.supersedes(other.batch_job)) return;
+  const std::string directory = where_to_ask(series, other);
+  if (is_same_place(directory, own.directory)) return;
+  refuse_if_of_earlier_release(series, Directory(directory));
+  if (!still_saves_in(series, directory, patience)) return;
   const std::string store = fs::path(other.directory).filename() == other.claim
                                 ? "a store with no HOLDFAST_DIR"
                                 : "the store in " + quoted_path(other.directory);
@@ -81,6 +96,26 @@ std::vector<Tenant> tenants_of(const fs::path& series) {
   return tenants;
 }
 
+std::string where_to_ask(const fs::path& series, const Tenant& tenant) {
+  const fs::path claim = series / tenant.claim;
+  std::optional<JobRecord> claimed;
+  try {
+    claimed = Directory(claim).read_job();
+    if (!claimed) return tenant.directory;
+    const std::optional<JobRecord> seen = Directory(tenant.directory).read_job();
+    if (seen && (seen->secret == claimed->secret || seen->has_finished(claimed->secret))) {
+      return tenant.directory;
+    }
+  } catch (const StartError&) {
+    if (claimed) return claim;
+    throw SnapshotError(fmt::format(
+        "cannot tell whether the store in {} still saves in {}, as its record cannot be read, or "
+        "is of another user or version; if it has ended, remove {}",
+        quoted_path(tenant.directory), quoted_path(series), quoted_path(claim)));
+  }
+  return claim;
+}
+
 void refuse_anothers_series(const fs::path& series, const SavePlan& plan) {
   for (const Tenant& other : tenants_of(series)) {
     const std::optional<SeriesEntry> newest = newest_entry(series, {});
@@ -98,14 +133,15 @@ void refuse_anothers_series(const fs::path& series, const SavePlan& plan) {
 
 // Each store looks again once it has made its claim. So of two that start at once, at least one
 // sees the other, and withdraws until it knows whether that one runs.
-Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const BatchJob& job) {
-  is_directory_ = config.dir.empty();
+void Tenancy::take(SavePlan& plan, const RankConfig& config) {
+  const fs::path series = plan.series.directory;
   // A claim and a snapshot may each name a silent store, and the start must still have time left.
   const Duration patience = std::min(kLongestTenantSilence, config.open_timeout / 4);
   for (int tries = 0; tries < kMostClaimsTried; ++tries) {
     withdraw();
     const std::string name = fmt::format("{}{}", kClaimPrefix, unique_suffix());
-    Tenant own{name, is_directory_ ? series / name : fs::absolute(config.dir), job};
+    const Tenant own{name, config.dir.empty() ? series / name : fs::absolute(config.dir),
+                     plan.lineage.batch_job};
     const std::vector<Tenant> earlier = tenants_of(series);
     for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience);
     // Its ranks may not answer in its HOLDFAST_DIR as this host sees it.
@@ -116,15 +152,11 @@ Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const Bat
       return other != own && std::ranges::count(earlier, other) == 0;
     };
     if (std::ranges::any_of(tenants_of(series), is_new)) continue;
-    for (const fs::path& claim : claims_in(series)) {
-      const std::optional<Tenant> other = read_tenant(claim);
-      if (!other || std::ranges::count(earlier, *other) == 0) continue;
-      std::error_code error;
-      remove_all(claim, error);
-      if (read_tenant(claim)) throw SnapshotError("remove an earlier store's claim", claim, error);
-    }
     end_others_saves(series, own);
-    return own;
+    plan.tenant = own;
+    plan.earlier_tenants = earlier;
+    has_taken_ = true;
+    return;
   }
   throw SnapshotError(
       fmt::format("other stores keep starting with {}; give each its own HOLDFAST_SNAPSHOT_DIR",
@@ -135,21 +167,37 @@ Tenant Tenancy::take(const fs::path& series, const RankConfig& config, const Bat
 void Tenancy::stake(const Tenant& tenant) {
   try {
     create_directory(claim_);
-    if (is_directory_) Directory(claim_).write(Meeting{});  // So guests wait for the record.
+    Directory(claim_).write(Meeting{});  // It says that a record is to come.
     write_tenant(claim_, tenant);
   } catch (const std::runtime_error&) {
     withdraw();
   }
 }
 
-void Tenancy::record(LocalRank& rank) {
-  if (!is_directory_ || claim_.empty()) return;
+// A restart renews the record, or in time it would list only dead processes.
+void Tenancy::record(LocalRank& rank, const SavePlan& plan) {
+  if (!plan.tenant || (!has_taken_ && !rank.rejoined())) return;
+  if (rank.rejoined()) withdraw();  // It may have begun a launch before the job answered.
+  const fs::path claim = fs::path(plan.series.directory) / plan.tenant->claim;
   try {
-    rank.record_in(claim_);
+    if (std::error_code ignored; exists(claim, ignored)) rank.record_in(claim);
+    Directory(claim).remove_meeting();
   } catch (const StartError&) {
-    return withdraw();
+    withdraw();
   }
-  Directory(claim_).remove_meeting();
+  // Until now its claim has stopped nobody.
+  if (!rank.rejoined()) check_right_to_publish(plan.series.directory, plan);
+}
+
+// Earlier claims stay until now, so that a paused store keeps its own if this one fails to open.
+void Tenancy::keep(const SavePlan& plan) {
+  claim_.clear();
+  if (!has_taken_) return;
+  for (const fs::path& claim : claims_in(plan.series.directory)) {
+    std::error_code ignored;
+    if (std::ranges::count(plan.earlier_tenants, read_tenant(claim)) > 0)
+      remove_all(claim, ignored);
+  }
 }
 
 void Tenancy::withdraw() {

@@ -15,10 +15,14 @@ std::vector<Tenant> tenants_of(const std::filesystem::path& series);
 // `series`, or has done so and this one does not carry it on.
 void refuse_anothers_series(const std::filesystem::path& series, const SavePlan& plan);
 
+// The directory through which to reach that store: its own, unless this host finds another job's
+// record there, or none.
+std::string where_to_ask(const std::filesystem::path& series, const Tenant& tenant);
+
 // A series has one store at a time, or each would resume from what the other has saved. The series
-// names that store's directory: first in a claim, and then in each snapshot. Nothing need be
-// released, as a store that has ended or died does not answer there. One that was only silent is
-// stopped by snapshot/series_fence.
+// says how to reach that store, in its claim and in each snapshot. Nothing need be released, as a
+// store that has ended or died does not answer. One that was only silent is stopped by
+// snapshot/series_fence.
 class Tenancy {
  public:
   Tenancy() = default;
@@ -28,16 +32,20 @@ class Tenancy {
 
   // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
   // seconds to tell unless that has finished or exited.
-  Tenant take(const std::filesystem::path& series, const RankConfig& config, const BatchJob& job);
-  void record(LocalRank& rank);    // Once it has been launched, so that others can find it.
-  void keep() { claim_.clear(); }  // The store has opened, so its claim outlasts this.
+  // It fills in the plan's tenants.
+  void take(SavePlan& plan, const RankConfig& config);
+  // For every rank once it has joined, so that others can find the store. Throws SnapshotError if
+  // the store that it has just launched could never save.
+  void record(LocalRank& rank, const SavePlan& plan);
+  void keep(const SavePlan& plan);            // The store has opened, so its claim outlasts this.
+  void leave_to_others() { claim_.clear(); }  // The store may yet open without this rank.
 
  private:
   void stake(const Tenant& tenant);
   void withdraw();
 
   std::filesystem::path claim_;  // Empty if there is none to withdraw.
-  bool is_directory_ = false;    // It stands in for HOLDFAST_DIR.
+  bool has_taken_ = false;
 };
 
 }  // namespace holdfast::core

@@ -175,6 +175,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
   void stop(std::string_view failure) override {
     stopping_ = true;
     boards_->close();
+    keeper_.leave_host();
     if (peer_->job_ended()) {
       keeper_.confirm_end(peer_->view());
       end_notices_.announce(peer_->view());
@@ -275,6 +276,11 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     const View& view = peer_->view();
     if (std::exchange(reviewed_, view.epoch()) == view.epoch()) return;
     keeper_.review(view);
+    if (config_.on_released && view.is_current(self()) &&
+        view.state(self().rank).departure == Departure::kReleased) {
+      background_.post(std::bind_front(std::exchange(config_.on_released, nullptr), launch().value,
+                                       self().incarnation));
+    }
     boards_->review(view);
     links_->on_view(view.suspended(), [&](Rank rank) { return view.member(rank); });
   }

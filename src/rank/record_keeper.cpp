@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "directory/launcher_marks.h"
 #include "runtime/clock.h"
 
 namespace holdfast::core {
@@ -124,18 +125,25 @@ RecordKeeper::RecordKeeper(const RankConfig& config, const Identity& identity,
       writer_(std::make_shared<Writer>(config)) {}
 
 bool RecordKeeper::is_keeper(const View& view) const {
+  return is_first(view, config_.rendezvous.empty());
+}
+
+bool RecordKeeper::is_first(const View& view, bool in_whole_job) const {
   const Rank self = identity_.self.rank;
   const Layout& layout = view.layout();
-  const bool shared = config_.rendezvous.empty();
   for (Rank rank; rank < self; rank = rank.next()) {
     if (!view.is_up(rank)) continue;
-    if (shared || layout.site_of(rank).node == layout.site_of(self).node) return false;
+    if (in_whole_job || layout.site_of(rank).node == layout.site_of(self).node) return false;
   }
   return view.is_up(identity_.self);
 }
 
 void RecordKeeper::review(const View& view) {
-  if (config_.dir.empty() || !is_keeper(view)) return posted_.reset();
+  if (config_.dir.empty()) return;
+  if (!std::exchange(has_reviewed_, true) && is_first(view, /*in_whole_job=*/false)) {
+    presence_.emplace(LauncherMarks(config_.dir).job_name());
+  }
+  if (!is_keeper(view)) return posted_.reset();
   JobRecord record = record_of(identity_.secret, view);
   // A new epoch alone is not worth a write.
   if (posted_ && posted_->saving) posted_->saving->epoch = view.epoch();

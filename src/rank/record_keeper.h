@@ -6,6 +6,7 @@
 #include "directory/directory.h"
 #include "runtime/background_tasks.h"
 #include "runtime/connection.h"
+#include "runtime/presence.h"
 
 namespace holdfast::core {
 
@@ -23,10 +24,12 @@ class RecordKeeper {
   // Call before stopping, if the job has ended. Ranks and guests that were left behind depend on
   // the record saying so, and its keeper may have died or missed the last view.
   void confirm_end(const View& view);
+  void leave_host() { presence_.reset(); }
 
  private:
   class Writer;
 
+  [[nodiscard]] bool is_first(const View& view, bool in_whole_job) const;
   [[nodiscard]] bool is_keeper(const View& view) const;
   void post(JobRecord record, const View& view);
 
@@ -35,6 +38,9 @@ class RecordKeeper {
   BackgroundTasks& background_;
   std::optional<JobRecord> posted_;  // While this rank is the keeper.
   std::shared_ptr<Writer> writer_;
+  // Makes a launch on this host wait for the record, if the whole directory has been emptied.
+  std::optional<Presence> presence_;
+  bool has_reviewed_ = false;
 };
 
 }  // namespace holdfast::core

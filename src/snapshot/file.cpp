@@ -89,6 +89,7 @@ void File::write(std::string_view bytes) {
 }
 
 void File::sync() {
+  if (is_hasty(path_) || is_hasty(path_.parent_path())) return;
   // EINVAL: the file system has no sync for this kind of file, as some have none for directories.
   if (TEMP_FAILURE_RETRY(fsync(descriptor_)) != 0 && errno != EINVAL) fail("sync");
   unsynced_bytes_ = 0;
@@ -111,6 +112,11 @@ void File::sync_file_system() {
 }
 
 void File::sync_and_close() {
+  // A close would wait for a network file system, so it is left to the end of the process.
+  if (is_hasty(path_.parent_path())) {
+    descriptor_ = -1;
+    return;
+  }
   sync();
   if (close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("close");
 }

@@ -32,6 +32,15 @@ class BrokenSnapshot : public SnapshotError {
 // In quotes, with control characters escaped.
 std::string quoted_path(const std::filesystem::path& path);
 
+inline constexpr std::string_view kPartialMark = ".partial-";
+// A hasty save is about to be killed. It waits for no disk, and leaves its files to the kernel,
+// which writes them out afterwards. Every writer knows it by the end of its directory's name.
+inline constexpr std::string_view kHastyMark = ".hasty";
+inline bool is_hasty(const std::filesystem::path& directory) {
+  const std::string name = directory.filename();
+  return name.ends_with(kHastyMark) && name.find(kPartialMark) != std::string::npos;
+}
+
 // An open file or directory of a snapshot. Every failure is a SnapshotError.
 class File {
  public:

@@ -14,6 +14,7 @@
 namespace holdfast::core {
 namespace {
 
+constexpr Duration kLongestHandOver = std::chrono::seconds(30);
 constexpr size_t kBatchItems = size_t{1} << 14;
 constexpr size_t kBatchBytes = size_t{4} << 20;
 
@@ -44,13 +45,13 @@ std::vector<Call> calls_for(std::vector<Item>&& items, const Layout& layout) {
   return calls;
 }
 
-// This rank stops for a reason that is not the snapshot's, so another may load its share.
-class Abandoned : public SnapshotError {
+// Another node would fare no better.
+class Unloadable : public SnapshotError {
  public:
   using SnapshotError::SnapshotError;
 };
 
-// The restore has ended, well or badly, while this rank was still loading.
+// The restore has ended, well or badly, or this rank was drained, while it was still loading.
 class Overtaken : public std::exception {};
 
 // One rank's part in a restore. Loading a key twice changes nothing, and primaries refuse to load
@@ -64,16 +65,22 @@ class Loader {
   void run(absl::FunctionRef<void(Rank)> read_share) {
     std::set<Rank> tried;
     Retrier retrier(role_.timeout);
+    Retrier::Clock::time_point advanced_at = Retrier::Clock::now();
     for (std::pair<uint32_t, uint32_t> progress;;) {
-      const LoadOrders orders = ask();
+      // Progress shows twice in this time, so each such silence brings one more loader in.
+      const Duration turn = std::max(role_.timeout / 4, Duration(1));
+      const LoadOrders orders = ask({}, (Retrier::Clock::now() - advanced_at) / turn);
       if (!orders.failure.empty()) {
         // Leaving at once could take the view with the reason away from the others.
         endpoint_.run({.op = Op::kClose, .timeout = role_.timeout});
         throw SnapshotError(orders.failure);
       }
-      if (orders.shares_left == 0) return;
+      if (has_ended(orders)) return;
       const uint32_t left = orders.shares_left;
-      if (std::exchange(progress, {left, orders.steps}) != progress) retrier.renew_limit();
+      if (std::exchange(progress, {left, orders.steps}) != progress) {
+        retrier.renew_limit();
+        advanced_at = Retrier::Clock::now();
+      }
       const auto share =
           std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
       if (share == orders.shares.end()) {
@@ -82,6 +89,7 @@ class Loader {
       } else {
         load_share(*share, read_share);
         retrier.renew();
+        advanced_at = Retrier::Clock::now();
       }
     }
   }
@@ -104,10 +112,15 @@ class Loader {
       flush();
     } catch (const Overtaken&) {
       return;
-    } catch (const Abandoned&) {
+    } catch (const RestoreAbandoned&) {
       throw;
     } catch (const SnapshotError& error) {
       report.failure = fmt::format("the restore failed on rank {}: {}", role_.rank, error.what());
+      const bool is_final = dynamic_cast<const Unloadable*>(&error) != nullptr ||
+                            dynamic_cast<const BrokenSnapshot*>(&error) != nullptr;
+      if (!is_final) report.reader = Rank{role_.rank};
+      if (!is_final && role_.log)
+        role_.log(fmt::format("rank {} could not load its share: {}", role_.rank, error.what()));
     }
     ask(encode_value(report));
   }
@@ -122,12 +135,22 @@ class Loader {
     ask(encode_value(LoadReport{.share = share_, .step = ++steps_}));
   }
 
-  LoadOrders ask(Value report = {}) {
-    if (role_.interrupted && role_.interrupted()) throw Abandoned("the restore was interrupted");
-    const Outcome outcome = endpoint_.run({.op = Op::kLoaded, .value = std::move(report)});
+  // It has copies by now, and perhaps a seat, so it must not just vanish.
+  [[noreturn]] void leave() {
+    const auto is_over = std::make_shared<bool>(false);
+    endpoint_.start({.op = Op::kLeave, .argument = kAfterError},
+                    [is_over](Outcome&&) { *is_over = true; });
+    endpoint_.drive([&] { return *is_over; }, std::min(role_.timeout, kLongestHandOver));
+    throw RestoreAbandoned("the restore was interrupted");
+  }
+
+  LoadOrders ask(Value report = {}, uint64_t extra_loaders = 0) {
+    if (role_.interrupted && role_.interrupted()) leave();
+    const Outcome outcome =
+        endpoint_.run({.op = Op::kLoaded, .value = std::move(report), .argument = extra_loaders});
     const std::optional<LoadOrders> orders = decode_value<LoadOrders>(outcome.value);
     if (!orders || (outcome.status != Status::kOk && !has_ended(*orders))) {
-      throw Abandoned("the job closed during the restore, or a restart replaced this rank");
+      throw RestoreAbandoned("the job closed during the restore, or a restart replaced this rank");
     }
     return *orders;
   }
@@ -145,7 +168,7 @@ class Loader {
       std::vector<Call> calls;
       for (size_t index = 0; index < open.size(); ++index) {
         if (outcomes[index].status == Status::kFull) {
-          throw SnapshotError("the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY");
+          throw Unloadable("the snapshot does not fit; use more ranks or raise HOLDFAST_MEMORY");
         }
         if (outcomes[index].status != Status::kOk) calls.push_back(std::move(open[index]));
       }
@@ -182,7 +205,7 @@ class Loader {
 
   static void rest(Retrier& retrier, std::string_view trouble) {
     if (retrier.exhausted()) {
-      throw Abandoned(fmt::format(
+      throw RestoreAbandoned(fmt::format(
           "the restore timed out: {}; see `holdfast status`, or start again with a longer timeout",
           trouble));
     }
@@ -221,7 +244,7 @@ void Restore::expect(uint64_t id) {
 void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
   Loader loader(endpoint, layout, role);
   loader.run([&](Rank share) {
-    if (!problem_.empty()) throw SnapshotError(problem_);
+    if (!problem_.empty()) throw Unloadable(problem_);
     for (size_t index = share.value; index < manifest_.parts.size(); index += layout.size()) {
       read_part(path_, manifest_.parts[index],
                 [&](std::vector<Item>&& items) { loader.load(std::move(items)); });

@@ -9,10 +9,17 @@
 
 namespace holdfast::core {
 
+// This rank stops for a reason that is not the snapshot's, so another may load its share.
+class RestoreAbandoned : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
+
 struct RestoreRole {
   uint32_t rank = 0;
   Duration timeout = std::chrono::seconds(300);  // For any wait in which nothing advances.
   std::function<bool()> interrupted;             // Optional; polled on the calling thread.
+  std::function<void(std::string_view)> log;     // Optional.
 };
 
 // Loads a snapshot into a job of any size, as it opens. Its files are dealt into one share for each
@@ -32,8 +39,9 @@ class Restore {
   // Why the manifest could not be read; empty if it could.
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
-  // Every rank calls this before its first other call. It returns when all keys are in the store.
-  // If a share cannot be loaded, all ranks close the job and throw SnapshotError with the reason.
+  // Every rank calls this before its first other call. It returns when all keys are in the store,
+  // or this rank has been drained. If a share cannot be loaded, all ranks close the job and throw
+  // SnapshotError with the reason.
   void run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const;
 
  private:

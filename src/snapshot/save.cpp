@@ -39,12 +39,13 @@ fs::path target_of(const std::string& path) {
   return target;
 }
 
-fs::path new_partial_name(const fs::path& target) {
-  return fmt::format("{}{}{}", target.native(), kPartialMark, unique_suffix());
+fs::path new_partial_name(const fs::path& target, bool in_haste = false) {
+  return fmt::format("{}{}{}{}", target.native(), kPartialMark, unique_suffix(),
+                     in_haste ? kHastyMark : "");
 }
 
-fs::path make_staging(const fs::path& target) {
-  fs::path staging = new_partial_name(target);
+fs::path make_staging(const fs::path& target, bool in_haste) {
+  fs::path staging = new_partial_name(target, in_haste);
   if (staging.native().size() > kMaxKeyBytes) {
     throw std::invalid_argument(fmt::format(
         "a snapshot's absolute path may have at most {} bytes, and this one has {}",
@@ -58,7 +59,7 @@ fs::path make_staging(const fs::path& target) {
 
 // A cut is named after the directory, so the next one needs a new name.
 fs::path rename_staging(const fs::path& staging, const fs::path& target) {
-  fs::path renamed = new_partial_name(target);
+  fs::path renamed = new_partial_name(target, is_hasty(staging));
   std::error_code error;
   rename(staging, renamed, error);
   if (std::error_code ignored; error && !exists(renamed, ignored)) {
@@ -78,7 +79,7 @@ void write_labels(const fs::path& staging, const ViewImage& view, uint64_t numbe
   std::vector<Member> leavers;
   for (Rank rank; rank.value < view.ranks.size(); rank = rank.next()) {
     const RankState& state = view.ranks[rank.value];
-    if (state.finished && state.departure != Departure::kNone) {
+    if (state.is_drained_out() || (state.finished && state.departure != Departure::kNone)) {
       leavers.push_back({rank, state.incarnation});
     }
   }
@@ -184,7 +185,7 @@ void discard_snapshot(const fs::path& path) {
 SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Duration patience,
                               const SaveHooks& hooks, uint64_t number) {
   const fs::path target = target_of(path);
-  fs::path staging = make_staging(target);
+  fs::path staging = make_staging(target, hooks.is_hasty);
   absl::Cleanup abandon = [&] { discard_snapshot(staging); };
   SaveProgress progress;
   std::vector<RangeState> ranges_before;

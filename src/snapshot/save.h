@@ -10,7 +10,6 @@
 
 namespace holdfast::core {
 
-inline constexpr std::string_view kPartialMark = ".partial-";
 inline constexpr Duration kSavePatience = std::chrono::seconds(60);
 // A save fails once nothing has been written for so many times its patience.
 inline constexpr int kMostStalls = 10;
@@ -31,6 +30,7 @@ struct SaveHooks {
   std::function<void()> on_step;  // Runs at least every few seconds. Throwing ends the save.
   std::function<void(std::string_view)> log;
   bool is_jobs_saver = false;  // The caller is the rank by which the job saves itself.
+  bool is_hasty = false;       // See kHastyMark. It removes no older snapshot, as it may not last.
 };
 
 // Saves one instant of the store in the new directory `path`, which appears whole or not at all.

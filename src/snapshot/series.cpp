@@ -68,9 +68,19 @@ bool is_linked_from(const fs::path& snapshot, const std::vector<fs::path>& other
   });
 }
 
+// After a requeue, only such a snapshot shows that this store's may not be the one to resume from.
+bool is_of_launchs_other_store(const SeriesEntry& entry, const SavePlan& plan) {
+  const std::optional<StoreOwner>& own = plan.owner;
+  if (!own || own->is_main || own->stage.empty() || !plan.tenant) return false;
+  return entry.owner && entry.owner->turn == own->turn &&
+         read_tenant(entry.path).value_or(*plan.tenant).directory != plan.tenant->directory;
+}
+
 // A snapshot that cannot be read neither counts nor goes, nor does the target of a link that is
 // kept. A broken one does not count.
-void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_jobs_saver) {
+void prune_series(const SeriesOptions& series, const SavePlan& plan, bool is_jobs_saver) {
+  const Lineage& lineage = plan.lineage;
+  bool shows_other_store = false;
   const std::vector<SeriesEntry> entries = list_series(series.directory);
   std::vector<fs::path> kept;
   uint32_t own_kept = 0;
@@ -86,7 +96,9 @@ void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_j
       continue;
     const std::optional<bool> is_whole = wholeness_of(entry);
     if (!is_whole || is_linked_from(entry.path, kept)) continue;
-    if (kept.size() >= series.keep) {
+    const bool is_only_sign =
+        is_of_launchs_other_store(entry, plan) && !std::exchange(shows_other_store, true);
+    if (kept.size() >= series.keep && !is_only_sign) {
       discard_snapshot(entry.path);
     } else if (*is_whole) {
       kept.push_back(entry.path);
@@ -95,12 +107,10 @@ void prune_series(const SeriesOptions& series, const Lineage& lineage, bool is_j
   }
 }
 
-// A snapshot now names the tenant. A claim that stands in for its directory is needed to the end.
+// The last snapshot now names the tenant, and nobody need ask whether it runs.
 void drop_tenants_claim(const fs::path& directory, const ViewImage& view) {
   const std::optional<Tenant>& tenant = view.plan.tenant;
-  if (!tenant) return;
-  const bool is_its_directory = fs::path(tenant->directory).filename() == tenant->claim;
-  if (is_its_directory && view.last_save.stage == LastSave::Stage::kOwed) return;
+  if (!tenant || view.last_save.stage == LastSave::Stage::kOwed) return;
   std::error_code ignored;
   remove_all(directory / tenant->claim, ignored);
 }
@@ -114,7 +124,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
   if (error) throw SnapshotError("create", series.directory, error);
   const Lineage& lineage = view.plan.lineage;
   refuse_if_taken_over(series.directory, view.plan);
-  prune_series(series, lineage, hooks.is_jobs_saver);
+  if (!hooks.is_hasty) prune_series(series, view.plan, hooks.is_jobs_saver);
   for (int tries = 1;; ++tries) {
     const uint64_t number = next_number(series.directory, lineage);
     const fs::path target = fs::path(series.directory) / series_name(number);
@@ -139,7 +149,7 @@ SnapshotSummary save_next(Endpoint& endpoint, const ViewImage& view, const Serie
     drop_tenants_claim(series.directory, view);
     try {
       refuse_if_taken_over(series.directory, view.plan);
-      prune_series(series, lineage, hooks.is_jobs_saver);
+      if (!hooks.is_hasty) prune_series(series, view.plan, hooks.is_jobs_saver);
     } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): the next save reports it.
     }
     return summary;

@@ -36,25 +36,26 @@ bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) 
          });
 }
 
-// Numbers tell for a copy of one of the same line of runs. Other snapshots have only their time.
+// Only origins can prove it older, as a copy sets the times of files anew.
 bool may_be_newer(const fs::path& named, const fs::path& chosen) {
-  std::error_code ignored;
   try {
+    if (id_of(read_manifest(named)) == id_of(read_manifest(chosen))) return false;
+    const std::optional<SnapshotOrigin> origin = read_origin(named);
     const std::optional<SnapshotOrigin> other = read_origin(chosen);
-    if (const std::optional<SnapshotOrigin> origin = read_origin(named); origin && other) {
-      const uint64_t launch = origin->lineage.launch;
-      if (other->lineage.launch == launch) return origin->number > other->number;
-      const auto descends = [](const Lineage& heir, const Lineage& from) {
-        return std::ranges::count(heir.ancestors, from.launch, &Ancestor::launch) > 0;
-      };
-      if (descends(other->lineage, origin->lineage)) return false;
-      if (descends(origin->lineage, other->lineage)) return true;
-    }
-  } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): its time decides.
+    if (!origin || !other) return true;
+    if (other->lineage.launch == origin->lineage.launch) return origin->number > other->number;
+    const auto descends = [](const Lineage& heir, const Lineage& from) {
+      return std::ranges::count(heir.ancestors, from.launch, &Ancestor::launch) > 0;
+    };
+    if (descends(other->lineage, origin->lineage)) return false;
+    if (descends(origin->lineage, other->lineage) || origin->number > other->number) return true;
+  } catch (const SnapshotError&) {
+    return true;
   }
-  return !equivalent(named / kManifestName, chosen / kManifestName, ignored) &&
-         last_write_time(named / kManifestName, ignored) >=
-             last_write_time(chosen / kManifestName, ignored);
+  // It was either saved here earlier, or brought from another series.
+  std::error_code ignored;
+  return last_write_time(named / kManifestName, ignored) >=
+         last_write_time(chosen / kManifestName, ignored);
 }
 
 }  // namespace

@@ -4,10 +4,27 @@
 
 #include <set>
 
+#include "base/errors.h"
+#include "directory/job_search.h"
 #include "snapshot/save.h"
 #include "snapshot/series_entries.h"
 
 namespace holdfast::core {
+namespace {
+
+// A mistake here is safe, as the first snapshot of either store stops the other.
+bool is_void(const std::filesystem::path& claim) {
+  try {
+    const Directory directory(claim);
+    const bool was_starting = directory.read_meeting().has_value();
+    const std::optional<JobRecord> job = directory.read_job();
+    return job ? is_proved_dead(*job) : was_starting;
+  } catch (const StartError&) {
+    return false;
+  }
+}
+
+}  // namespace
 
 std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series) {
   std::vector<std::filesystem::path> claims;
@@ -52,7 +69,11 @@ void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& p
         "HOLDFAST_SNAPSHOT_DIR, and save this one elsewhere with `holdfast snapshot PATH`",
         quoted_path(other->directory), quoted_path(series)));
   };
-  std::ranges::for_each(claims_in(series), refuse_if_anothers);
+  for (const std::filesystem::path& claim : claims_in(series)) {
+    const Tenant other = read_tenant(claim).value_or(*plan.tenant);
+    if (other == plan.tenant || std::ranges::count(plan.earlier_tenants, other) > 0) continue;
+    if (!is_void(claim)) refuse_if_anothers(claim);
+  }
   bool is_newest = true;
   for (const SeriesEntry& entry : list_series(series)) {
     // One that has been given another number was put there on purpose.

@@ -10,6 +10,9 @@
 // A store that starts makes its claim, removes other stores' partial snapshots, and only then
 // chooses what to resume from. A saver makes its partial directory, looks for a successor, and only
 // then renames it. So either the new store has that snapshot, or the save fails.
+//
+// A claim holds its store's record, and lasts until the last snapshot. It stops others only from
+// that store's launch until its death is proved.
 namespace holdfast::core {
 
 // Scripts that list a series know to pass over what is partial.

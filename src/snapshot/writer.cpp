@@ -30,6 +30,10 @@ void refuse_if_removed(const std::filesystem::path& path) {
   if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
 }
 
+Duration time_for(uint64_t bytes, const std::string& directory) {
+  return Duration(is_hasty(directory) ? 0 : bytes * 1'000'000 / SnapshotWriter::kBytesPerSecond);
+}
+
 }  // namespace
 
 std::string unique_suffix() {
@@ -217,9 +221,7 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
     next.argument = page->next;
     next.value = Value::copy_of(page->next_key);
     retrier.renew();
-    if (!rest_until(began + Duration(outcome.value.size() * 1'000'000 / kBytesPerSecond))) {
-      return std::nullopt;
-    }
+    if (!rest_until(began + time_for(outcome.value.size(), directory))) return std::nullopt;
   }
 }
 

@@ -59,7 +59,7 @@ enum class Op : uint8_t {
   kJoin,     // `value` is a Join; see Joins for the answer.
   kRecover,  // `value` is a Recovery; returns once a view includes it.
   kDrain,    // `value` is a Drain; kOk once a view has granted it, kConflict if one rules it out.
-  kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders at once.
+  kLoaded,   // `value` is empty or a LoadReport; returns LoadOrders with `argument` extra loaders.
   kSaved,    // `value` is a SaveReport for the council; returns at once.
   kAwait,  // `value` lists suspended Members that a launcher will restart; the job waits for them.
   kStop,   // Asks the council to tell every `holdfast serve` to close; returns at once.

@@ -225,9 +225,10 @@ struct Join {
   bool named_by_user = false;  // Otherwise the site gives way to that of the kernel's other ranks.
   bool exited = false;         // The new process's own kernel says that the old one has ended.
   ListenerId listener;
+  bool evicts = false;  // The launcher has ordered the old process killed, so it may still be up.
   bool operator==(const Join&) const = default;
   HOLDFAST_FIELDS(replaces, incarnation, address, site, nonce, confirmed, kernel, named_by_user,
-                  exited, listener)
+                  exited, listener, evicts)
 };
 
 // A rank's request to take its next step in leaving.
@@ -315,15 +316,23 @@ struct LoadReport {
   Rank share;
   std::string failure;
   uint32_t step = 0;  // Above 0, it says only that the load advances, as RestoreState's next step.
+  std::optional<Rank> reader;  // Set if the failure may be the fault of that rank's node alone.
   bool operator==(const LoadReport&) const = default;
-  HOLDFAST_FIELDS(share, failure, step)
+  HOLDFAST_FIELDS(share, failure, step, reader)
+};
+
+struct FailedRead {
+  Rank share;
+  Rank reader;
+  HOLDFAST_FIELDS(share, reader)
 };
 
 struct RestoreState {
   std::vector<Rank> shares;  // Those not yet loaded, sorted. While there are any, users must wait.
   std::string failure;
-  uint32_t steps = 0;  // Rises now and then while a long share is being loaded.
-  HOLDFAST_FIELDS(shares, failure, steps)
+  uint32_t steps = 0;                    // Rises now and then while a long share is being loaded.
+  std::vector<FailedRead> failed_reads;  // Their readers' nodes get no more shares.
+  HOLDFAST_FIELDS(shares, failure, steps, failed_reads)
 };
 
 // What the council decides. Every rank derives the next view from it by View::advance.

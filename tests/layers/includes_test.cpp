@@ -33,7 +33,7 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"guest", {"bootstrap", "transfer"}},
     {"rank", {"guest", "peer"}},
     {"config", {"guest", "snapshot", "holdfast"}},
-    {"snapshot", {"runtime", "membership"}},
+    {"snapshot", {"directory"}},
     {"recipes", {"membership"}},
     {"policy", {"rank", "config", "recipes"}},
     {"api", {"policy"}},

@@ -17,6 +17,7 @@
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
 #include "tools/batch/earlier_runs.h"
+#include "tools/batch/job_token.h"
 #include "tools/batch/slurm.h"
 #include "tools/system/files.h"
 #include "tools/system/say.h"
@@ -81,7 +82,7 @@ void await_ending_tenants(const std::filesystem::path& series, const core::Batch
     if (id.empty() || id == job.id) continue;
     const auto is_ending = [&] {
       return std::chrono::steady_clock::now() < deadline && ask_is_completing(id) &&
-             core::job_answers(tenant.directory);
+             core::job_answers(core::where_to_ask(series, tenant));
     };
     if (!is_ending()) continue;
     say("Waiting for Slurm to end job {}, whose store still runs.\n", id);
@@ -201,6 +202,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   const bool saves_itself =
       !is_default || series.every > core::Duration{} || !variable("HOLDFAST_SNAPSHOT_KEEP").empty();
   made.lasting = lasting_folder(job, within);
+  refuse_anothers_folder(made.lasting, job, orders.job);
   const std::string restore = variable(core::kRestoreVariable);
   const EarlierRuns runs(
       made.lasting, job, orders.submitted,

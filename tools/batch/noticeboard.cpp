@@ -119,6 +119,11 @@ bool Noticeboard::raise(const std::string& flag) const {
   }
 }
 
+void Noticeboard::lower(const std::string& flag) const {
+  std::error_code ignored;
+  remove(path_ / flag, ignored);
+}
+
 bool Noticeboard::is_raised(const std::string& flag) const {
   std::error_code ignored;
   return exists(path_ / flag, ignored);

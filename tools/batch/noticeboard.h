@@ -51,7 +51,9 @@ class Noticeboard {
   static constexpr const char* kScriptEnded = "script-ended";
   static constexpr const char* kEnding = "ending";
   static constexpr const char* kRequeued = "requeued";
-  static constexpr const char* kSaveEnded = "save-ended";  // The one that goes with kRequeued.
+  static constexpr const char* kSaveEnded = "save-ended";      // The one that goes with kRequeued.
+  static constexpr const char* kAskingSlurm = "asking-slurm";  // Slowly, what a SIGTERM means.
+  void lower(const std::string& flag) const;
   [[nodiscard]] bool raise(const std::string& flag) const;
   [[nodiscard]] bool is_raised(const std::string& flag) const;
 

@@ -71,6 +71,14 @@ struct MemberRun {
 };
 
 // Who runs where. Only the supervisor writes it.
+// The processes on a node whose ranks have moved to a spare.
+struct OldRanks {
+  std::string node;
+  uint64_t launch = 0;
+  std::vector<core::Member> members;  // Those that the store has yet to replace.
+  HOLDFAST_FIELDS(node, launch, members)
+};
+
 struct Roster {
   uint32_t term = 0;  // Rises when a node takes over as supervisor.
   uint64_t round = 0;
@@ -85,8 +93,9 @@ struct Roster {
   std::vector<std::string> reserves;  // Of those, the ones that were only silent.
   std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
   bool has_stranded_ranks = false;  // See DeadStoreWatch.
+  std::vector<OldRanks> old_ranks;
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
-                  evicted, reserves, awaited, has_stranded_ranks)
+                  evicted, reserves, awaited, has_stranded_ranks, old_ranks)
 
   [[nodiscard]] uint32_t size() const {
     size_t total = 0;

@@ -61,7 +61,9 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
 
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
                       std::string_view why) {
-  Errand save(save_command(board, orders.series));
+  Launch hasty_save = save_command(board, orders.series);
+  hasty_save.command.emplace_back("--hasty");
+  Errand save(std::move(hasty_save));
   Errand errand(requeue_command(board, orders.job, why));
   // If the save never ends, Slurm's kill does.
   while (!save.await(kLookAtLastSave) && !save.exit_code()) {

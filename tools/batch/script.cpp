@@ -119,6 +119,7 @@ class Script {
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
     if (kill_at_) Errand(slurm_command({"scancel", "--quiet", step_})).await();
     relay_.finish();
+    if (has_task_stayed_) dismiss_task();
     return kill_at_ ? 128 + SIGINT : code;
   }
 
@@ -341,6 +342,7 @@ class Script {
         const std::optional<Roster> now = board_->roster();
         if (now && now->exit_code) {
           note_lost_nodes(*now);
+          has_task_stayed_ = now->term == 0 && !now->cut_off.empty();
           return static_cast<int>(*now->exit_code);
         }
         watch_start(start);
@@ -348,6 +350,13 @@ class Script {
         say("holdfast: {}\n", error.what());
       }
     }
+  }
+
+  // It would keep its processors from the script's later steps.
+  void dismiss_task() const {
+    say("Waiting for Slurm to answer.\n");
+    while (!ask_status(orders_.job)) std::this_thread::sleep_for(2s);
+    Errand(slurm_command({"scancel", "--quiet", "--signal=KILL", step_})).await();
   }
 
   // The ranks end as they would with the job, so that they can save, and the script may go on.
@@ -389,6 +398,7 @@ class Script {
   Orders orders_;
   std::optional<JobStatus> first_status_;
   bool ranks_may_live_on_ = false;  // They have KillWait in which to save.
+  bool has_task_stayed_ = false;    // To end the job, as this node may be cut off.
   ScriptInput input_;
   std::vector<std::pair<std::string, uint32_t>> nodes_;  // With their tasks.
   std::vector<std::string> left_out_;

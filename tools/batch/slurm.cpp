@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -149,6 +150,24 @@ std::optional<uint32_t> ask_last_launch_step(const std::string& job) {
     }
   }
   return last;
+}
+
+std::optional<std::string> ask_comment(const std::string& job) {
+  const std::optional<std::string> output =
+      Errand(
+          slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job, "--format=comment|%k"}))
+          .await(std::chrono::seconds(10));
+  const std::string text = output.value_or("");
+  for (auto line : absl::StrSplit(text, '\n')) {
+    if (absl::ConsumePrefix(&line, "comment|")) return line == "(null)" ? "" : std::string(line);
+  }
+  return std::nullopt;
+}
+
+bool set_comment(const std::string& job, const std::string& comment) {
+  return Errand(slurm_command({"scontrol", "update", "JobId=" + job, "Comment=" + comment}))
+      .await(std::chrono::seconds(10))
+      .has_value();
 }
 
 void correct_restart_count(const JobStatus& status) {

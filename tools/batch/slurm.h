@@ -66,6 +66,10 @@ std::string ask_name_to_cancel(const std::string& job);
 // Whether Slurm says that it is ending that job, whose processes may still run.
 bool ask_is_completing(const std::string& job);
 
+// The job's comment, which a requeue keeps. Nothing if Slurm does not answer.
+std::optional<std::string> ask_comment(const std::string& job);
+bool set_comment(const std::string& job, const std::string& comment);  // False if Slurm refuses.
+
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued
 // itself. This sets the variable to what Slurm says, if it is set.
 void correct_restart_count(const JobStatus& status);

@@ -46,6 +46,7 @@ class SlurmTask {
   [[nodiscard]] bool wants_roster() const;
   [[nodiscard]] core::Duration time_to_next_round() const;
   void succeed_lead();
+  [[nodiscard]] bool has_task(uint32_t seat) const;
   void watch_other_tasks();
   void adopt(Ending rank);
   void report();
@@ -71,8 +72,10 @@ class SlurmTask {
   [[nodiscard]] bool obeys_sigterm(int code) const;
   void take_sigterm();
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
+  std::optional<JobStatus> ask_slurm_in_hold();
   void look_for_end();
   bool await_loss_of_batch_node();
+  bool stays_for_cut_off_script();
   void end_job();
 
   SignalRelay& signals_;
@@ -111,7 +114,8 @@ class SlurmTask {
   uint32_t moves_ = 0;                             // That the slot had made when this node took it.
   std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
   Clock::time_point next_look_for_end_;
-  bool is_terminated_ = false;  // Slurm is ending the job.
+  bool holds_for_answer_ = false;  // The hold was prolonged for Noticeboard::kAskingSlurm.
+  bool is_terminated_ = false;     // Slurm is ending the job.
   std::string last_error_;
 };
 

@@ -6,7 +6,6 @@
 #include "config/launch_variables.h"
 #include "config/store_owner.h"
 #include "directory/launcher_marks.h"
-#include "snapshot/series.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"
@@ -173,8 +172,7 @@ bool SnapshotOwners::has_rival(const Turn& turn, const core::SeriesEntry& entry)
     if (other.is_partial || stated_turn(other) != stated_turn(entry)) return false;
     const bool is_of_launch =
         entry.owner || (turn_of(other).run == turn.run && was_saved_in(turn, other) != Answer::kNo);
-    return is_of_launch && !core::was_saved_from(other.path, tenant->directory) &&
-           !core::descends_from(entry, other);
+    return is_of_launch && !core::was_saved_from(other.path, tenant->directory);
   };
   return std::ranges::any_of(core::list_series(entry.path.parent_path()), is_rival);
 }

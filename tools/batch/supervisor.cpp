@@ -5,6 +5,7 @@
 
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "tools/batch/evictions.h"
 #include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
@@ -44,7 +45,7 @@ std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
 }
 
 DeadStoreWatch::Ranks ranks_to_watch(const Roster& roster, const Evidence& evidence) {
-  DeadStoreWatch::Ranks ranks{roster.size()};
+  DeadStoreWatch::Ranks ranks{.size = roster.size(), .has_old_ranks = !roster.old_ranks.empty()};
   for (const Slot& slot : roster.slots) {
     for (const uint32_t rank : slot.ranks) {
       if (evidence.nodes.at(slot.node) == NodeHealth::kGone) {
@@ -341,6 +342,23 @@ void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
   for (const Ending ending : revived) evidence.exit_codes.erase(ending);
 }
 
+// Slurm would never hear of the exit of a script that has just been cut off, so a task must stay.
+void Supervisor::check_reach_at_end() {
+  if (!roster_.exit_code || roster_.term > 0 || orders_.submitted.empty() ||
+      roster_.slots.size() == 1)
+    return;
+  Errand query(status_query(orders_.job));
+  Roster meanwhile = roster_;  // So that no task takes this supervisor for silent.
+  meanwhile.exit_code.reset();
+  for (const auto deadline = Clock::now() + kUrgentQueryInterval;
+       !query.await(orders_.period / 2) && !query.exit_code() && Clock::now() < deadline &&
+       !board_.is_claimed(1);) {
+    meanwhile.round = ++roster_.round;
+    board_.post(meanwhile);
+  }
+  if (query.exit_code() != 0) roster_.cut_off = own_slurm_node();
+}
+
 bool Supervisor::run_round() {
   // Nobody could answer while this process was stopped, as it is when the job is suspended.
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
@@ -364,15 +382,18 @@ bool Supervisor::run_round() {
     return false;
   }
   look_for_stranded_ranks(evidence);
+  review_old_ranks(roster_, store_.get(), core::LauncherMarks(board_.job_directory()));
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);
   demand_last_snapshot(board_.job_directory(), evidence.store, roster_, lines);
+  check_reach_at_end();
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
   const JobNotes notes(board_.job_directory());
   const std::vector<core::Member> moved = moved_since(before, roster_, evidence.store);
   for (const core::Member who : moved) notes.note_restarting(who.rank.value);
+  list_old_ranks(roster_, before, evidence.store, core::LauncherMarks(board_.job_directory()));
   // After the roster is posted, so that the old node finds either that or the drain's note.
   const absl::Cleanup note_moves = [&] {
     for (const core::Member who : moved) notes.note_moved(who);

@@ -40,6 +40,7 @@ class Supervisor {
   void add_safety(StoreNews& news, const core::ViewImage& image);
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
+  void check_reach_at_end();
   void follow_slurm();
   void confirm_silence();
   void on_status(const std::string& output);

@@ -65,7 +65,7 @@ int SlurmTask::run() {
       if (std::exchange(last_error_, error.what()) != error.what()) board_.announce(error.what());
     }
   }
-  if (supervisor_ && !is_terminated_) end_job();
+  if (!is_terminated_ && (supervisor_ || stays_for_cut_off_script())) end_job();
   return static_cast<int>(highest_code_);
 }
 
@@ -110,11 +110,16 @@ void SlurmTask::succeed_lead() {
   for (uint32_t seat = 0; seat < tasks_; ++seat) seen_seats_.insert(seat);
 }
 
+// For the lead, which may hold the first seat's name itself.
+bool SlurmTask::has_task(uint32_t seat) const {
+  return seat == seat_ || (seat != 0 && is_held(name_of(seat)));
+}
+
 // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
 void SlurmTask::watch_other_tasks() {
   const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
   for (uint32_t seat = 0; seat < tasks_; ++seat) {
-    if (seat == seat_ || (seat != 0 && is_held(name_of(seat)))) {
+    if (has_task(seat)) {
       seen_seats_.insert(seat);
     } else if (seen_seats_.contains(seat) && has_slot_ && slot != roster_->slots.end()) {
       for (uint32_t place = seat; place < slot->ranks.size(); place += tasks_) {

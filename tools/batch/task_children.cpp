@@ -30,10 +30,17 @@ void SlurmTask::take_slot() {
   has_slot_ = true;
   moves_ = slot->moves;
   nodes_ranks_ = slot->ranks;
+  // The lead also runs the ranks of tasks that were killed while they waited for a slot.
+  std::set<uint32_t> seats{seat_};
+  for (const uint32_t seat : seen_seats_) {
+    if (!has_task(seat)) seats.insert(seat);
+  }
   evicted_.reset();
   waiting_.reset();
-  for (uint32_t seat = seat_; seat < slot->ranks.size(); seat += tasks_) {
-    const uint32_t rank = slot->ranks[seat];
+  for (uint32_t place = 0; place < slot->ranks.size(); ++place) {
+    if (!seats.contains(place % tasks_)) continue;
+    const uint32_t rank = slot->ranks[place];
+    adopted_.insert({false, rank, slot->moves});
     Child child{{false, rank, slot->moves}, nullptr, slot->moves};
     if (std::ranges::count(slot->done, rank) > 0) {
       ended_.push_back(std::move(child));

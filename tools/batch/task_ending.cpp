@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
+constexpr core::Duration kLongestHoldForAnswer = 20s;
+constexpr core::Duration kQuickAnswer = 500ms;
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
 constexpr core::Duration kObeysSignalWithin = 300s;
 
@@ -34,7 +37,8 @@ void SlurmTask::take_sigterm() {
       node_ != slots[slots.size() / 4].node) {
     return;
   }
-  const std::optional<JobStatus> status = ask_slurm();
+  const absl::Cleanup has_asked = [&] { board_.lower(Noticeboard::kAskingSlurm); };
+  const std::optional<JobStatus> status = ask_slurm_in_hold();
   if (!status || status->state == "RUNNING") return;
   is_terminated_ = true;
   // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
@@ -52,6 +56,23 @@ void SlurmTask::take_sigterm() {
 
 std::optional<JobStatus> SlurmTask::ask_slurm() const { return ask_status(orders_.job, 10s); }
 
+// The ranks must outlive a slow answer, as the job may have to be saved.
+std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
+  std::optional<Errand> query(std::in_place, status_query(orders_.job));
+  while (Clock::now() < *signalled_at_ + kLongestHoldForAnswer) {
+    if (const std::optional<std::string> output = query->await(kQuickAnswer))
+      return parse_status(*output);
+    signals_.prolong_hold();
+    holds_for_answer_ = true;
+    static_cast<void>(board_.raise(Noticeboard::kAskingSlurm));
+    report();
+    if (!query->exit_code()) continue;
+    std::this_thread::sleep_for(kQuickAnswer);
+    query.emplace(status_query(orders_.job));
+  }
+  return std::nullopt;
+}
+
 void SlurmTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
   const bool is_in_doubt =
@@ -61,9 +82,15 @@ void SlurmTask::look_for_end() {
   is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
                    board_.is_raised(Noticeboard::kScriptEnded);
   if (!is_holding) return;
+  // Read first, as it is lowered only after kRequeued has been raised.
+  const bool is_asking = signalled_at_ && Clock::now() < *signalled_at_ + kLongestHoldForAnswer &&
+                         board_.is_raised(Noticeboard::kAskingSlurm);
   if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
     signals_.prolong_hold();
-  } else if (is_terminated_) {
+  } else if (is_asking && !is_terminated_) {
+    signals_.prolong_hold();
+    holds_for_answer_ = true;
+  } else if (std::exchange(holds_for_answer_, false) || is_terminated_) {
     signals_.end_hold();
   }
 }
@@ -83,6 +110,12 @@ bool SlurmTask::await_loss_of_batch_node() {
       std::this_thread::sleep_for(kTaskTick);
     }
   }
+}
+
+// The ranks have ended before any node had to take over from it.
+bool SlurmTask::stays_for_cut_off_script() {
+  return is_lead() && roster_ && roster_->exit_code && roster_->term == 0 &&
+         !roster_->cut_off.empty() && roster_->cut_off != node_ && board_.claim_term(1);
 }
 
 // If the script is alive after all, it sees the end too, and its exit ends this task.

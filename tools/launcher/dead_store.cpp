@@ -9,6 +9,7 @@
 #include "snapshot/series_entries.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
+#include "wire/codec.h"
 
 namespace holdfast::tools {
 namespace {
@@ -75,14 +76,38 @@ Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
   return census;
 }
 
+std::vector<Rank> dead_in(const core::View& view, const Census& census) {
+  std::vector<Rank> dead;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (!std::ranges::binary_search(census.running, rank)) dead.push_back(rank);
+  }
+  return dead;
+}
+
+// The launcher has seen every other process end, so no operator need vouch for that. The recovery
+// is refused if one of the dead answers, or if the copies may be old.
+void mend_council(core::Endpoint& store, const core::View& view, const core::Safety& safety,
+                  const Census& census, const DeadStoreWatch::Ranks& ranks,
+                  const core::Directory& files) {
+  if (!census.has_waiters || ranks.has_old_ranks || !ranks.gone.empty() || !ranks.silent.empty())
+    return;
+  const size_t seats = std::ranges::count_if(
+      census.running, [&](Rank rank) { return view.is_seated(view.member(rank)); });
+  const std::vector<Rank> dead = dead_in(view, census);
+  if (2 * seats > view.council().size() || safety.is_any_lost(dead)) return;
+  const std::optional<core::JobRecord> job = files.read_job();
+  if (!job) return;
+  const core::Recovery recovery = core::recovery_on_record(files.path(), job->secret, dead);
+  store.run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
+}
+
 // Whether the running ranks hold nothing, lack data that went in the same wave of deaths as all
 // their earlier processes, or have copies for which `holdfast recover` could not vouch.
 bool is_beyond_recovery(const core::View& view, const core::Safety& safety, const Census& census,
                         const std::filesystem::path& directory, const core::Secret& secret) {
   std::vector<Rank> all;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) all.push_back(rank);
-  std::vector<Rank> dead;
-  std::ranges::set_difference(all, census.running, std::back_inserter(dead));
+  const std::vector<Rank> dead = dead_in(view, census);
   const bool has_lost_data =
       census.have_all_just_died ? safety.is_any_lost(dead) : safety.is_all_lost(dead);
   // A restart may have joined, and failed to note that. So the ranks are asked too.
@@ -123,6 +148,12 @@ void forget_restarts(const JobNotes& notes, const core::Safety& safety,
   for (const uint32_t rank : wave) {
     if (notes.has_opened(rank)) notes.note_settled(rank);
   }
+}
+
+void strand(const JobNotes& notes, const Census& census, bool also_absent) {
+  for (const Rank rank : census.running) notes.note_stranded(rank.value);
+  if (!also_absent) return;
+  for (const uint32_t rank : census.absent) notes.note_stranded(rank);
 }
 
 }  // namespace
@@ -166,6 +197,7 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
     if (has_wave_ended(*view, safety, census)) ended_wave_ = unsettled;
     forget_restarts(notes, safety, ended_wave_, earlier_wave);
     is_dead = must_resume(*view, safety, census, directory, job->secret);
+    if (!is_dead) mend_council(*store, *view, safety, census, ranks, files);
   }
   if (!is_dead) return false;
   // A view that is only behind has moved on by the next look.
@@ -173,11 +205,8 @@ bool DeadStoreWatch::look(const std::filesystem::path& directory, const Ranks& r
   const bool is_sure = stuck_in_ == was_stuck_in || (census.running.empty() && !view);
   if (!is_sure || files.read_job() != job) return false;
 
-  for (const Rank rank : census.running) notes.note_stranded(rank.value);
-  if (revives) {
-    revived_in_ = job->launch().value;
-    for (const uint32_t rank : census.absent) notes.note_stranded(rank);
-  }
+  strand(notes, census, revives);
+  if (revives) revived_in_ = job->launch().value;
   stuck_in_.reset();
   return true;
 }

@@ -14,8 +14,8 @@ namespace holdfast::tools {
 // have rejoined before the last rank died, and keep alive a store that has lost its data. And a
 // rank may have ended for good before the others died. This tells the launcher to start such ranks
 // again (JobNotes::is_stranded). So it does for one that has left the store and runs on, which gets
-// a stand-in. While any other process runs on, as a drained one may, this tells the launcher not to
-// give the rest up (is_held_up).
+// a stand-in. While any other process runs on, this tells the launcher not to
+// give the rest up (is_held_up). If the restarts lack only a council, this recovers the store.
 class DeadStoreWatch {
  public:
   struct Ranks {
@@ -23,6 +23,7 @@ class DeadStoreWatch {
     std::map<uint32_t, int> ended;  // Exited and not restarted, with a code as a shell gives it.
     std::set<uint32_t> gone;        // They have no node, so cannot be.
     std::set<uint32_t> silent;      // Their node may never report their end.
+    bool has_old_ranks = false;     // A lost node may still run some that were restarted elsewhere.
   };
 
   // It may take seconds while ranks are being restarted. True if it has given a store up.

@@ -32,8 +32,10 @@ void Joins::on_call(CallId id, const Call& call) {
 // Without proof of its end, the old process may yet return with its fragments.
 bool Joins::request_if_spared(Pending& pending) {
   const Join& join = pending.join;
+  // No poll can judge a keeper that is up. The launcher has surveyed the blocks instead.
+  const bool is_given_up = join.exited || (join.evicts && context_.view->is_up(join.replaces));
   if (pending.is_requested ||
-      (!join.exited && context_.need_for_keeper(join.replaces) >= KeeperNeed::kForReads)) {
+      (!is_given_up && context_.need_for_keeper(join.replaces) >= KeeperNeed::kForReads)) {
     return false;
   }
   pending.is_requested = true;

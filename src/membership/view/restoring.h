@@ -10,7 +10,7 @@
 // it, a rank that joins learns it at once, and no key is needed for it.
 namespace holdfast::core {
 
-// The answer to Op::kLoaded.
+// The answer to Op::kLoaded. For a rank that has been drained, nothing is left.
 struct LoadOrders {
   uint32_t shares_left = 0;
   std::vector<Rank> shares;  // Those of them that the asking rank should load.
@@ -23,10 +23,13 @@ struct LoadOrders {
 RestoreState restore_of(const Layout& layout);
 
 [[nodiscard]] bool is_stale(const LoadReport& report, const RestoreState& state);
-// The first failure is final, so a restore ends the same way on every rank.
-void apply_reports(RestoreState& state, const std::vector<LoadReport>& reports);
+// The first failure is final, so a restore ends the same way on every rank. A failed read counts
+// as one only on a share's third node, or once most nodes have had one.
+void apply_reports(RestoreState& state, const std::vector<LoadReport>& reports,
+                   const Layout& layout);
 
-// A share is its own rank's while that is up, and otherwise falls to one that is.
-LoadOrders orders_for(Rank rank, const View& view);
+// A share is its own rank's while that is up and its node can read, and otherwise falls to another.
+// A rank that has seen no progress asks for more `loaders` to each share, as a read may hang.
+LoadOrders orders_for(Rank rank, const View& view, uint64_t loaders = 1);
 
 }  // namespace holdfast::core

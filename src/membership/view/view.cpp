@@ -177,7 +177,7 @@ Admission View::admission_of(const Join& join) const {
     return Admission::kOutdated;
   }
   if (is_gone(old) || join.exited) return Admission::kAllowed;
-  if (is_up(old)) return Admission::kUp;
+  if (is_up(old) && !join.evicts) return Admission::kUp;
   return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
 }
 

@@ -33,7 +33,7 @@ size_t entries_in(const Change& change) {
 void View::apply(const Change& change) {
   const Epoch before = std::exchange(epoch_, epoch_after(change));
   if (before.era != epoch_.era) begin_era(before);
-  apply_reports(restore_, change.loads);
+  apply_reports(restore_, change.loads, *layout_);
   const auto exists = [&](Member who) { return who.rank.value < ranks_.size(); };
   if (!change.council.empty() && std::ranges::all_of(change.council, exists)) {
     council_ = change.council;
@@ -174,6 +174,7 @@ void View::apply_joins(const Change& change,
     ranks_[join.replaces.rank.value].claimant = join.nonce;
     ranks_[join.replaces.rank.value].awaited_in = epoch_;
     if (join.confirmed) admit(join, moves);
+    if (join.evicts) last_holders_.reset();  // They may have counted on the old process.
   }
   if (!change.joins.empty()) layout_ = Layout::with_moves(layout_, std::move(moves));
 }

@@ -5,7 +5,6 @@ In the control the task is not paused.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 150.
 
 from returning_node import return_beside_spare
 from slurm import CONTROL

@@ -5,7 +5,6 @@ In the control it loses power.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 767.
 
 from slurm import CONTROL, give_up, play, verdict
 

@@ -4,7 +4,6 @@ In the control no task is killed.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 768.
 
 from idle_spare import move_to_spare
 from slurm import verdict

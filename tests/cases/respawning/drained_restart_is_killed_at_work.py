@@ -3,8 +3,6 @@
 In the control it has never been restarted.
 """
 
-# Expected to fail: bug 909.
-
 from drained_worker import outlive_the_others
 from saving import CONTROL, main
 

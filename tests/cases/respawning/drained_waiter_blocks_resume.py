@@ -3,8 +3,6 @@
 In the control that rank ends instead.
 """
 
-# Expected to fail: bug 750.
-
 from drained_worker import outlive_the_others
 from saving import CONTROL, main
 

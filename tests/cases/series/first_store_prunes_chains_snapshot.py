@@ -1,7 +1,6 @@
 """In a chain, a store that is opened before the job's prunes the snapshot that a requeue chose."""
 
 # Needs: slurm.
-# Expected to fail: bug 1851.
 # The control keeps enough snapshots.
 
 from slurm import CONTROL, give_up, play, verdict

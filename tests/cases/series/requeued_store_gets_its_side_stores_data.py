@@ -4,30 +4,7 @@ Both meet outside HOLDFAST_DIR, and save in one series. In the control there is 
 """
 
 # Needs: slurm.
-# Expected to fail: bug 1413.
 
-from slurm import CONTROL, give_up, play, verdict
+from side_store import requeue_after_side_stores
 
-MODEL = f"""
-import holdfast, os, time
-run = int(os.environ.get("SLURM_RESTART_COUNT", 0))
-with holdfast.open(dir="main", retry_for=30) as store:
-    print(f"RUN {{run}} finds", (found := store.get("state")) and found.value, flush=True)
-    store.put("state", b"main")
-if run == 0:
-    if {not CONTROL}:
-        with holdfast.open(dir="side", restore="saved", retry_for=30) as store:
-            store.put("state", b"side")
-    open("ready", "w").close(); time.sleep(100)
-"""
-output = play(
-    """HOLDFAST_SNAPSHOT_DIR=saved sbatch -N1 job.sbatch --stage model $PYTHON model.py
-    await test -e ready; scontrol requeue 1; release_requeued; echo REQUEUED""",
-    {"model.py": MODEL},
-    ["KillWait=1"],
-    timeout=60,
-)
-print(output)
-if "REQUEUED" not in output:
-    give_up("the job was not requeued")
-verdict("RUN 1 finds b'side'" in output and "the first store got the side store's data")
+requeue_after_side_stores(1)

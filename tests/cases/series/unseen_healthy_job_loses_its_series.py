@@ -5,7 +5,6 @@ A mount namespace stands for a directory that is local to its nodes. The control
 """
 
 # Needs: root.
-# Expected to fail: bug 2450.
 
 from saving import CONTROL, HOLDFAST, main
 

@@ -3,8 +3,6 @@
 The control's reads succeed.
 """
 
-# Expected to fail: bug 2362.
-
 from loading import KEYS, keys_served, start_servers
 from saving import CONTROL, main, until
 

@@ -3,8 +3,6 @@
 The control's reads succeed.
 """
 
-# Expected to fail: bug 2363.
-
 from loading import KEYS, keys_served, start_servers, until_touched
 from saving import CONTROL, main, until
 

@@ -3,8 +3,6 @@
 In the control it is drained after the restore, and exits with 0.
 """
 
-# Expected to fail: bug 2367.
-
 import subprocess
 from contextlib import suppress
 

@@ -3,8 +3,6 @@
 Five of nine get it while another's disk is slow. In the control they get it after the restore.
 """
 
-# Expected to fail: bug 2364.
-
 import time
 
 from loading import KEYS, keys_served, start_servers, until_touched

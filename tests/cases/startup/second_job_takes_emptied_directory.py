@@ -3,8 +3,6 @@
 Commands then get "not found" for acknowledged keys. In the control the launch comes 4 s later.
 """
 
-# Expected to fail in some runs: bug 42.
-
 import shutil
 
 from job import run

@@ -9,12 +9,22 @@ SOURCE = r"""
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-int fsync(int file) {
+static int is_range(int file) {
   char link[40], path[1024] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) { ON_SYNC; }
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-");
+}
+#ifdef IN_WRITE
+ssize_t write(int file, const void* bytes, size_t size) {
+  if (lseek(file, 0, SEEK_CUR) == 0 && is_range(file)) { ON_SYNC; }
+  return syscall(SYS_write, file, bytes, size);
+}
+#else
+int fsync(int file) {
+  if (is_range(file)) { ON_SYNC; }
   return syscall(SYS_fsync, file);
 }
+#endif
 """
 
 SLOW_WRITES = r"""
@@ -39,8 +49,15 @@ def slow_writes(place):
     return compiled.library(place.root + "/slow_disk.so", SLOW_WRITES)
 
 
-def on_sync(place, statement):
+def on_sync(place, statement, *flags):
     """Gives the words to put before a command, so that it runs the C `statement` before it syncs
     a range's `file`."""
-    library = compiled.library(place.root + "/slow_disk.so", SOURCE, "-DON_SYNC=" + statement)
+    library = compiled.library(
+        place.root + "/slow_disk.so", SOURCE, "-DON_SYNC=" + statement, *flags
+    )
     return ["sh", "-c", f'LD_PRELOAD="$LD_PRELOAD {library}" exec "$@"', "-"]
+
+
+def on_write(place, statement):
+    """The same, before the first write to such a file."""
+    return on_sync(place, statement, "-DIN_WRITE")

@@ -1,0 +1,68 @@
+#include "tools/batch/evictions.h"
+
+#include <algorithm>
+
+#include "tools/launcher/job_view.h"
+
+namespace holdfast::tools {
+namespace {
+
+using Move = core::LauncherMarks::Move;
+
+void mark_all(const core::LauncherMarks& marks, const OldRanks& old, Move move) {
+  for (const core::Member who : old.members) {
+    marks.mark_moved(who.rank, core::life_name(old.launch, who.incarnation), move);
+  }
+}
+
+bool is_evicted(const Roster& roster, const OldRanks& old) {
+  return std::ranges::count(roster.evicted, old.node) > 0;
+}
+
+// Those that have been evicted may still be up, and must not count as survivors.
+std::vector<core::Member> going_with(const Roster& roster, const OldRanks& next) {
+  std::vector<core::Member> going = next.members;
+  for (const OldRanks& old : roster.old_ranks) {
+    if (is_evicted(roster, old)) going.insert(going.end(), old.members.begin(), old.members.end());
+  }
+  return going;
+}
+
+}  // namespace
+
+void list_old_ranks(Roster& roster, const std::vector<Slot>& before, const StoreNews& store,
+                    const core::LauncherMarks& marks) {
+  for (size_t index = 0; index < before.size() && !store.members.empty(); ++index) {
+    if (roster.slots[index].moves == before[index].moves) continue;
+    OldRanks old{before[index].node, store.launch};
+    for (const uint32_t rank : before[index].ranks) old.members.push_back(store.members.at(rank));
+    // If a spare is lost before its ranks have joined, these are still those of the first node.
+    for (const OldRanks& listed : roster.old_ranks) {
+      if (listed.launch != store.launch) continue;
+      for (const core::Member who : listed.members) std::erase(old.members, who);
+    }
+    mark_all(marks, old, Move::kSpared);
+    roster.old_ranks.push_back(std::move(old));
+  }
+}
+
+void review_old_ranks(Roster& roster, core::Endpoint* store, const core::LauncherMarks& marks) {
+  const core::ViewPtr view = roster.old_ranks.empty() ? nullptr : view_of_job(store);
+  if (!view) return;
+  for (OldRanks& old : roster.old_ranks) {
+    std::erase_if(old.members, [&](core::Member who) {
+      return old.launch != view->plan().lineage.launch || !view->is_current(who);
+    });
+  }
+  for (const OldRanks& old : roster.old_ranks) {
+    const auto is_back = [&](core::Member who) { return view->is_up(who); };
+    if (!is_evicted(roster, old) && std::ranges::any_of(old.members, is_back) &&
+        core::read_safety(*store, view).can_lose(going_with(roster, old))) {
+      roster.evicted.push_back(old.node);
+    }
+    mark_all(marks, old, is_evicted(roster, old) ? Move::kEvicted : Move::kSpared);
+  }
+  std::erase_if(roster.old_ranks, [](const OldRanks& old) { return old.members.empty(); });
+}
+
+}  // namespace holdfast::tools

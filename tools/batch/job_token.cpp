@@ -1,0 +1,37 @@
+#include "tools/batch/job_token.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "snapshot/writer.h"
+#include "tools/batch/slurm.h"
+#include "tools/system/files.h"
+
+namespace holdfast::tools {
+
+// A comment of the user's is never changed, as sites' scripts read it. They also rewrite it, so one
+// that differs proves nothing.
+void refuse_anothers_folder(const std::filesystem::path& folder, const core::BatchJob& job,
+                            const std::string& name) {
+  constexpr std::string_view kPrefix = "holdfast:";
+  std::optional<std::string> comment = ask_comment(name);
+  const std::filesystem::path file = folder / "comment";
+  if (job.run > 1 && exists(file)) {
+    const std::string noted = read_file(file);
+    if (!comment || noted.empty() || noted == comment) return;
+    if (!comment->empty() && (!comment->starts_with(kPrefix) || comment->starts_with(noted)))
+      return;
+    throw std::runtime_error(fmt::format(
+        "the job has been requeued, but {:?} is of a job with the same ID and the comment {:?}, "
+        "which this one lacks; move that folder away, or submit this job again",
+        folder.native(), noted));
+  }
+  if (comment && comment->empty()) {
+    const std::string token = fmt::format("{}{}", kPrefix, core::unique_suffix());
+    if (set_comment(name, token)) comment = token;
+  }
+  std::ofstream(file) << comment.value_or("");  // A full disk must not stop the launch.
+}
+
+}  // namespace holdfast::tools
