@@ -98,5 +98,5 @@ The middle row saved no data in these runs, and would stop sound ensembles after
 ## Left
 
 - First tries are not limited, so many bad tasks at once can still take the store.
-- A job with fewer than three copies takes tasks over though their crashes could lose data.
+- A job that is down to one copy takes tasks over though their crashes would lose data.
 - A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, unless that could lose data, and later ones wait 8 s, 32 s and so on.

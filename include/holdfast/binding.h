@@ -31,8 +31,8 @@ HOLDFAST_API holdfast_result holdfast_set_thread_retry_for(double seconds);
 
 /* For an adapter to which an absent key means something. `number` is 1 if `recover --reset-lost`
  * may have erased keys since `mark` was the `now` of such a call, or ever if `mark` is 0. It covers
- * what this handle's holdfast_stat has found so far. Resets that came before a snapshot count as
- * one, in its readers and in the jobs that restore it. */
+ * what this handle's holdfast_stat has found so far. A mark also holds in a snapshot, and in
+ * the jobs that restore it. */
 HOLDFAST_API holdfast_result holdfast_was_reset_since(holdfast_store* store, uint64_t mark,
                                                       uint64_t* now);
 

@@ -132,7 +132,8 @@ HOLDFAST_API holdfast_result holdfast_ledger_open(holdfast_store* store, const c
  * rank spare for a second try, as with three nodes left, a task fails at its first crash. It is
  * still tried if all dead ranks are in one domain, if the job keeps three copies, or after
  * holdfast_ledger_retry_failed. A crash then loses no data, but may need `holdfast recover`. In a
- * job of three copies or more, a rank whose crash could lose data makes no second try. */
+ * job of three copies or more, a rank whose crash could lose data makes no second try. With two
+ * copies, that holds while the first owner is up. */
 HOLDFAST_API holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger,
                                                              int64_t count);
 /* Waits for a task to claim. NOT_FOUND once all are finished, or the ledger is retired. If any task

@@ -343,7 +343,8 @@ typedef struct holdfast_task holdfast_task;
 HOLDFAST_API holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls,
                                             size_t count, holdfast_task** task);
 /* Erases the keys that start with `prefix`, which must not be empty. It is not atomic: a key that
- * is written meanwhile may stay. `number` counts the keys erased. After an error, repeat it. */
+ * is written meanwhile may stay. A ledger, a log and checkpoints go whole, even if they are in use.
+ * `number` counts the keys erased. After an error, repeat it. */
 HOLDFAST_API holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
                                                    size_t prefix_size, holdfast_task** task);
 /* Saves the store in the new directory `path` while the job runs; one rank asks. The snapshot is

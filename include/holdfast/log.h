@@ -47,7 +47,8 @@ HOLDFAST_API holdfast_result holdfast_log_read(holdfast_log* log, int64_t from, 
 HOLDFAST_API holdfast_result holdfast_log_first(holdfast_log* log);
 /* `number` is the position that the next record will get. */
 HOLDFAST_API holdfast_result holdfast_log_end(holdfast_log* log);
-/* Erases the records below `before`, which is at most the end. Positions do not change. */
+/* Erases the records below `before`, which is at most the end. Positions do not change.
+ * LOST, with nothing erased, if the log that this handle has used has since been erased or lost. */
 HOLDFAST_API holdfast_result holdfast_log_trim(holdfast_log* log, int64_t before);
 HOLDFAST_API void holdfast_log_free(holdfast_log* log);
 

@@ -1,6 +1,6 @@
 # A Zarr chunk that `recover --reset-lost` erased reads as the fill value
 
-Rank: 1. Status: open. Tests: `cases.zarr.chunk_lost_to_reset_reads_as_fill_value`, `cases.zarr.snapshot_after_second_reset_gives_fill_value`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.chunk_lost_to_reset_reads_as_fill_value`, `cases.zarr.snapshot_after_second_reset_gives_fill_value`, `cases.zarr.restored_job_trusts_outdated_mark`, `cases.zarr.lost_attributes_read_as_none`.
 
 **Found by** a model that compared the manual with the promises. The manual warned of it.
 
@@ -13,8 +13,11 @@ A mark is a key below the array or the chunk. It holds the job's count of losses
 
 **Not chosen.** A list of the written chunks would be exact, but doubles every write, and can be lost too. Asking only about the key's own range would miss a block whose fragments were lost elsewhere.
 
-**What remains.** A snapshot does not keep the count. Its generation shows only that some range was reset. So its readers, and a job that restores it, trust every mark, also one from before a second reset: that is the second case.
-By the code, they also cannot see a reset that erased only blocks. Both need the count in the snapshot's manifest. Lost metadata still reads as an absent array or absent attributes.
+**Second fix.** A snapshot did not keep the count, so its readers and the jobs that restored it trusted a mark from before a second reset. It now has a file that names the last reset, and a restored job
+inherits that name through its view (`Resets::last`). A mark counts only if it has the same. The manifest did not change, so earlier releases still read the snapshot.
+The attributes of an array of format 2 are a key of their own, and an array without its scale factor has other values, so those raise `Lost` too. An array whose metadata is gone is an error in Zarr itself.
+
+**Not chosen** for that. Rounding generations up at each reset would need no file, but recoveries and restores raise them too (bugs 2524 and 2549).
 
 **Cost.** A miss, a deletion and a write of an array's metadata each make one more small call. After a reset, a chunk of an older array that was never written raises `Lost` too, until all of it is written.
-So it does in a snapshot of a job in which a range's holders changed 1,024 times, as that looks like a reset.
+So it does in a snapshot of an earlier release whose generation is 1,024 or more, as nothing in it rules a reset out.

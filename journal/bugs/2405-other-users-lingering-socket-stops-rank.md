@@ -1,6 +1,6 @@
 # Another user stops a rank by passing a lingering socket to its board's socket
 
-Rank: 2. Status: open. Tests: `cases.guards.other_users_lingering_socket_stops_rank`.
+Rank: 2. Status: fixed. Tests: `cases.guards.other_users_lingering_socket_stops_rank`.
 
 **Found by** a model testing the fixes of endings and guards.
 
@@ -8,6 +8,9 @@ Rank: 2. Status: open. Tests: `cases.guards.other_users_lingering_socket_stops_r
 
 **Cause.** `NodeBoards::hand_out` takes descriptors before any proof, and their last close waits on the rank's thread. Closing the connection unread, as 1a94ae0c did, waits too.
 
-**Fix.** Every local listener has the kernel refuse passed descriptors (`SO_PASSRIGHTS`). Kernels before 6.16 lack that, which is [bug 2124](2124-old-kernels-hide-socket-owners.md).
+**First fix.** Listeners had the kernel refuse passed descriptors (`SO_PASSRIGHTS`). That needs Linux 6.16, which few clusters have.
 
-**Cost.** None.
+**Fix.** A message is read only if a peek shows the right token. Before it is closed, a local socket is shut for reading. If it then has unread bytes, or a connection in its backlog has, a thread of its own closes it (`ExposedSocket`).
+That needs nothing new of the kernel, and replaces the first fix, so the case tests it on any.
+
+**Cost.** While eight such closes are blocked, the rank hands out no board, and its node's gets go to their primaries.

@@ -3,7 +3,6 @@
 #include "api/boundary.h"
 #include "api/translate.h"
 #include "holdfast/binding.h"
-#include "membership/view/reset.h"
 #include "snapshot/format.h"
 
 using namespace holdfast::core;  // NOLINT(google-build-using-namespace)
@@ -16,16 +15,10 @@ holdfast_result holdfast_was_reset_since(holdfast_store* store, uint64_t mark, u
   return guarded([&] {
     Session& session = *session_of(store);
     session.check_not_forked();
-    uint64_t& losses = required(now, "the place for the mark");
-    bool has_own_losses = false;
-    if (session.call_options().is_snapshot) {
-      losses =
-          read_manifest(session.place().dir).generation.value >= kLeastGenerationOfReset ? 1 : 0;
-    } else {
-      const CrewPtr crew = client_of(store).crew();
-      losses = crew->losses();
-      has_own_losses = crew->has_own_losses();
-    }
-    return numbered(losses != mark && (mark == 0 || has_own_losses) ? 1 : 0);
+    uint64_t& last = required(now, "the place for the mark");
+    const std::string path = session.place().dir;
+    last = session.call_options().is_snapshot ? read_last_reset(path, read_manifest(path))
+                                              : client_of(store).crew()->last_reset();
+    return numbered(last != mark ? 1 : 0);
   });
 }

@@ -15,7 +15,7 @@
 #include "base/memory_reserve.h"
 #include "flow/deadlines.h"
 #include "recipes/hidden_keys.h"
-#include "recipes/ledger_pages.h"
+#include "recipes/recipe_remains.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -58,10 +58,10 @@ class Eraser {
       : endpoint_(endpoint), options_(options), patience_(std::max(patience, options.retry_for)) {}
 
   // The scan goes on while earlier pages are erased, so that all ranges work at once.
-  int64_t run(Scanner& scanner, std::string_view prefix, ArrayRemains& remains) {
+  // Returns how many keys all its runs have erased.
+  int64_t run(Scanner& scanner, absl::FunctionRef<bool(std::string_view)> spares) {
     std::vector<ScannedPage> pages;
     uint64_t pages_read = 0;
-    const std::string ledger_suffix = hidden_key("", "ledger");
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
       if (scanner.pages_read() > pages_read) failing_since_.reset();
       pages_read = scanner.pages_read();
@@ -71,10 +71,7 @@ class Eraser {
         tolerate(status);
       }
       for (ScannedPage& page : pages) {
-        std::erase_if(page.items, [&](const ItemView& item) {
-          has_met_ledger_ |= item.key.ends_with(ledger_suffix);
-          return is_of_shorter_name(item.key, prefix) || remains.take(item.key);
-        });
+        std::erase_if(page.items, [&](const ItemView& item) { return spares(item.key); });
         if (!page.items.empty()) start(std::move(page));
         finish_until(reserve::is_drawn_on() ? 0 : kErasedPagesAtOnce);
       }
@@ -83,10 +80,10 @@ class Eraser {
     return erased_;
   }
 
-  void erase_strays_of_ledgers(Client& client, const std::string& prefix) {
-    while (has_met_ledger_) {
+  void persist(absl::FunctionRef<void()> work) {
+    while (true) {
       try {
-        return LedgerPages::erase_strays(client, prefix);
+        return work();
       } catch (const CallFailed& failed) {
         if (failed.is_interruption || !ran_out_of_time(failed.outcome)) throw;
         tolerate(failed.outcome.status);
@@ -236,7 +233,6 @@ class Eraser {
   Duration patience_;
   std::deque<StartedPage> started_;
   int64_t erased_ = 0;
-  bool has_met_ledger_ = false;
   std::optional<Clock::time_point> failing_since_;  // With no progress in between.
 };
 
@@ -245,18 +241,28 @@ class Eraser {
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
                      const CallOptions& options, Duration patience, ArrayRemains& remains) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint, options, patience).run(scanner, prefix, remains);
+  return Eraser(endpoint, options, patience).run(scanner, [&](std::string_view key) {
+    return is_of_shorter_name(key, prefix) || remains.take(key);
+  });
 }
 
 int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry_for) {
   ArrayRemains remains;
+  RecipeRemains recipes(prefix);
   Scanner scanner(session.endpoint(), session.size(), prefix);
   Eraser eraser(session.endpoint(), session.call_options(),
                 std::max(SessionClient::kPatienceOfTasks, retry_for));
-  const int64_t erased = eraser.run(scanner, prefix, remains);
+  int64_t erased = eraser.run(scanner, [&](std::string_view key) {
+    return is_of_shorter_name(key, prefix) || recipes.defers(key) || remains.take(key);
+  });
   SessionClient client(session, SessionClient::Caller::kTask);
   remains.free(client);
-  eraser.erase_strays_of_ledgers(client, prefix);
+  eraser.persist([&] { recipes.erase_roots(client); });
+  if (recipes.has_deferred()) {
+    Scanner second(session.endpoint(), session.size(), prefix);
+    erased = eraser.run(second, [&](std::string_view key) { return !recipes.was_deferred(key); });
+  }
+  eraser.persist([&] { recipes.erase_strays(client); });
   return erased;
 }
 

@@ -113,7 +113,8 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     if (!restore.problem().empty()) throw SnapshotError(restore.problem());
     if (named_) refuse_side_store(source.path, options_);
     outset.first_generation = restore.first_generation();
-    outset.plan.source = {restore.snapshot_id(), fs::absolute(source.path), source.reason};
+    outset.plan.source = {restore.snapshot_id(), fs::absolute(source.path), source.reason,
+                          restore.last_reset()};
   }
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);

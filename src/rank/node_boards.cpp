@@ -113,7 +113,7 @@ void NodeBoards::begin_fetches() {
   while (next_mate_ < mates_.size() && fetches_.size() < kFetchesAtOnce) {
     const Member mate = mates_[next_mate_++];
     if (boards_.contains(mate) || std::ranges::count(fetches_, mate, &Fetch::mate) > 0) continue;
-    Descriptor socket = connect_locally(name_of(mate));
+    ExposedSocket socket = connect_locally(name_of(mate));
     if (!socket || !reactor_.watch(socket, *this)) continue;
     send_locally(socket, token("ask", mate));
     fetches_.push_back({mate, std::move(socket)});
@@ -123,7 +123,7 @@ void NodeBoards::begin_fetches() {
 void NodeBoards::accept_askers() {
   if (reactor_.now() < accepts_at_) return rest_.set(accepts_at_);
   for (size_t count = 0; count < kAskersAtOnce; ++count) {
-    Descriptor asker = accept_locally(listener_);
+    ExposedSocket asker = listener_.accept();
     if (!asker) return;
     accepts_at_ = reactor_.now() + kRestAfterAskers;
     if (!reactor_.watch(asker, *this) || hand_out(asker)) continue;
@@ -138,10 +138,10 @@ void NodeBoards::accept_askers() {
 
 // Returns whether the asker is done with.
 bool NodeBoards::hand_out(const Descriptor& asker) {
-  const std::optional<LocalMessage> request = receive_locally(asker);
+  const std::optional<LocalMessage> request = receive_locally(asker, token("ask", identity_.self));
   if (!request) return false;
   reactor_.forget(asker);
-  if (same_signature(request->token, token("ask", identity_.self))) {
+  if (request->has_token) {
     send_locally(asker, token("give", identity_.self), own_->memory->file());
     next_mate_ = 0;  // A mate that asks may have only just started.
   }
@@ -150,10 +150,11 @@ bool NodeBoards::hand_out(const Descriptor& asker) {
 
 // Returns whether the fetch is over.
 bool NodeBoards::finish(const Fetch& fetch) {
-  const std::optional<LocalMessage> answer = receive_locally(fetch.socket);
+  const std::optional<LocalMessage> answer =
+      receive_locally(fetch.socket, token("give", fetch.mate));
   if (!answer) return false;
   reactor_.forget(fetch.socket);
-  if (!same_signature(answer->token, token("give", fetch.mate))) return true;
+  if (!answer->has_token) return true;
   auto memory = SharedMemory::map_to_read(answer->passed);
   if (memory && memory->bytes().size() >= Board::kLeastBytes) {
     boards_.emplace(fetch.mate, Mapped{std::move(memory), process_at(fetch.socket)});

@@ -10,6 +10,7 @@
 
 #include "membership/view/view.h"
 #include "runtime/connection.h"
+#include "runtime/exposed_socket.h"
 #include "runtime/shared_memory.h"
 #include "storage/board.h"
 
@@ -48,7 +49,7 @@ class NodeBoards : Watcher {
   };
   struct Fetch {
     Member mate;
-    Descriptor socket;
+    ExposedSocket socket;
   };
 
   void on_events(uint32_t events) override;
@@ -64,13 +65,13 @@ class NodeBoards : Watcher {
   const Identity& identity_;
   std::optional<Mapped> own_;
   std::optional<LifeMark> life_;
-  Descriptor listener_;
+  ExposedSocket listener_;
   absl::flat_hash_map<Member, Mapped> boards_;
   absl::flat_hash_map<Member, pid_t> on_machine_;  // As last listed.
   std::vector<Member> mates_;
   size_t next_mate_ = 0;  // The earlier ones have been tried.
   std::vector<Fetch> fetches_;
-  std::vector<Descriptor> askers_;  // That have yet to send their token. Oldest first.
+  std::vector<ExposedSocket> askers_;  // That have yet to send their token. Oldest first.
   Time accepts_at_;
   Timer rest_{reactor_, [this] { on_events(0); }};
 };

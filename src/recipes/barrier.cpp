@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kBitsPerRank = 3;
 constexpr uint32_t kRanksPerCounter = 20;
 constexpr Duration kLookSpacing = milliseconds(250);
+constexpr Duration kFirstErasureCheck = seconds(1);
+constexpr Duration kLongestErasureCheck = seconds(16);
 
 struct Attendance {
   uint32_t size = 0;
@@ -43,19 +45,20 @@ std::string attendance_key(Client& client, const std::string& name) {
 
 class Barrier {
  public:
-  Barrier(Client& client, const std::string& name, Rank self)
-      : client_(client),
-        prefix_(attendance_key(client, name)),
-        self_(self),
-        attendance_(client, prefix_) {}
-
   enum class IfErased : uint8_t { kWait, kThrow };
 
-  std::optional<std::vector<Rank>> pass(Time deadline, IfErased if_erased) {
+  Barrier(Client& client, const std::string& name, IfErased if_erased)
+      : client_(client),
+        prefix_(attendance_key(client, name)),
+        self_(client.member().value().rank),
+        if_erased_(if_erased),
+        attendance_(client, prefix_) {}
+
+  std::optional<std::vector<Rank>> pass(Time deadline) {
     counters_.resize((client_.crew()->size() + kRanksPerCounter - 1) / kRanksPerCounter);
     arrive();
     while (!is_open()) {
-      if (if_erased == IfErased::kThrow) check_not_erased();
+      check_not_erased();
       if (!is_open() && has_lost_keys()) arrive();
       if (is_open()) break;
       gathers() ? gather(deadline) : stand_by(deadline);
@@ -78,14 +81,14 @@ class Barrier {
 
   [[nodiscard]] bool has_lost_keys() const { return client_.crew()->losses() != losses_; }
 
-  // While a rank was paused or cut off, which changes the view, the others may have passed and
+  // While a rank was paused or cut off, or before its wait arrived, the others may have passed and
   // erased the attendance. The mark is read first, as it also goes when the barrier opens.
   void check_not_erased() {
     const Epoch epoch = client_.crew()->epoch();
-    if (marked_in_ == epoch) return;
+    if (if_erased_ == IfErased::kWait || (marked_in_ == epoch && client_.now() < check_at_)) return;
     try {
       if (has_arrived(client_.get(counter_key(self_.value / kRanksPerCounter)), self_)) {
-        marked_in_ = epoch;
+        note_marked(epoch);
         return;
       }
       attendance_.read();
@@ -96,9 +99,14 @@ class Barrier {
     if (!is_open() && !has_lost_keys()) throw_missing("the barrier in which this rank was waiting");
   }
 
+  void note_marked(Epoch epoch) {
+    marked_in_ = epoch;
+    check_at_ = client_.now() + doubled(kFirstErasureCheck, checks_++, kLongestErasureCheck);
+  }
+
   void arrive() {
     losses_ = client_.crew()->losses();
-    marked_in_ = client_.crew()->epoch();
+    note_marked(client_.crew()->epoch());
     const std::string own = counter_key(self_.value / kRanksPerCounter);
     // Threads that all found no mark would all add one, and carry into the next rank's bits.
     const std::scoped_lock lock(client_.mutex_for(own));
@@ -156,7 +164,7 @@ class Barrier {
                                ? kLookSpacing + kLookSpacing * below / 1000
                                : kLookSpacing * std::max(below, 1U);
     const Time look_at = std::min(client_.now() + delay, deadline);
-    watch({}, look_at, [&] { return gathers() || has_lost_keys(); });
+    watch({}, look_at, [&] { return gathers(); });
     if (!is_open() && client_.now() >= look_at) look();
   }
 
@@ -237,7 +245,10 @@ class Barrier {
 
   void watch(std::vector<Client::Watch> others, Time deadline, absl::FunctionRef<bool()> is_over) {
     others.insert(others.begin(), {attendance_.key()});
-    const auto changed = client_.await(others, deadline, is_over);
+    const auto changed = client_.await(others, deadline, [&] {
+      check_not_erased();
+      return is_open() || has_lost_keys() || is_over();
+    });
     if (changed && changed->first == 0) attendance_.adopt(changed->second);
   }
 
@@ -255,10 +266,13 @@ class Barrier {
   Client& client_;
   const std::string prefix_;
   Rank self_;
+  IfErased if_erased_;
   SharedRecord<Attendance> attendance_;
   std::vector<Outcome> counters_;  // As this rank last read them.
   uint64_t losses_ = 0;            // When it arrived. A reset may have emptied its counter since.
   Epoch marked_in_;                // When it last saw its mark.
+  Time check_at_{};
+  uint32_t checks_ = 0;
   bool fills_counter_ = false;
   std::optional<std::string> made_late_;
   bool has_decided_ = false;
@@ -271,14 +285,12 @@ std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name
   if (!client.member()) {
     throw std::invalid_argument("a barrier is for ranks, and this process is a guest");
   }
-  return Barrier(client, name, client.member().value().rank)
-      .pass(deadline, Barrier::IfErased::kThrow);
+  return Barrier(client, name, Barrier::IfErased::kThrow).pass(deadline);
 }
 
 std::optional<std::vector<Rank>> pass_barrier(Client& client, const std::string& name,
                                               Time deadline) {
-  return Barrier(client, name, client.member().value().rank)
-      .pass(deadline, Barrier::IfErased::kWait);
+  return Barrier(client, name, Barrier::IfErased::kWait).pass(deadline);
 }
 
 bool has_barrier_opened(Client& client, const std::string& name) {

@@ -66,10 +66,8 @@ bool CheckpointSeries::take_on(Record& record, absl::FunctionRef<bool()> is_left
   return false;
 }
 
-void CheckpointSeries::erase_dropped(Record& record) const {
-  if (!take_on(record, [&] { return !record->dropped.empty(); })) return;
-  const std::vector<SavedStep> dropped = record->dropped;
-  for (const SavedStep& step : dropped) {
+void CheckpointSeries::erase_keys_of(std::span<const SavedStep> saves) const {
+  for (const SavedStep& step : saves) {
     std::vector<std::string> keys;
     if (step.only_part) {
       keys.push_back(key_of(step.id, *step.only_part));
@@ -81,6 +79,21 @@ void CheckpointSeries::erase_dropped(Record& record) const {
     }
     erase_arrays_for_good(client_, keys);
   }
+}
+
+void CheckpointSeries::erase() const {
+  for (Record record = read(); record.version() != 0; record.read()) {
+    const CheckpointRecord last = *record;
+    if (!record.erase()) continue;
+    erase_keys_of(last.steps);
+    return erase_keys_of(last.dropped);
+  }
+}
+
+void CheckpointSeries::erase_dropped(Record& record) const {
+  if (!take_on(record, [&] { return !record->dropped.empty(); })) return;
+  const std::vector<SavedStep> dropped = record->dropped;
+  erase_keys_of(dropped);
   change(record, [&](CheckpointRecord& state) {
     state.has_worker = false;
     return state.note_erased(dropped);

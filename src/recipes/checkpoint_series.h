@@ -27,6 +27,7 @@ class CheckpointSeries {
   // Waits for another process to change the record. Returns false at the deadline.
   bool await_change(Record& record, Time deadline) const;
 
+  void erase() const;  // The record, which ends the life, and then the saves that it listed.
   // Erases the keys of dropped saves, or waits for a process that is doing so.
   void erase_dropped(Record& record) const;
   // Erases what a writer of the part stored for those saves after they had been erased. Returns
@@ -38,6 +39,7 @@ class CheckpointSeries {
   [[nodiscard]] bool has_all_parts(const SavedStep& step) const;
 
  private:
+  void erase_keys_of(std::span<const SavedStep> saves) const;
   // For work on every part of a step. Returns false if another process has done it.
   bool take_on(Record& record, absl::FunctionRef<bool()> is_left) const;
 

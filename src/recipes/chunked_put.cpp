@@ -118,10 +118,16 @@ class ChunkedPut {
   void store_chunks() {
     renewed_ = client_.now();
     const std::vector<size_t> earlier = indexes_of(kStored);
+    CrewPtr crew = client_.crew();
     put_missing_chunks();
-    if (earlier.empty()) return;
-    check_chunks(earlier);
+    forget_lost_chunks(earlier);
+    forget_changed_chunks(earlier);
     put_missing_chunks();
+    while (client_.crew()->may_have_lost_writes_since(*crew)) {
+      crew = client_.crew();
+      forget_lost_chunks(indexes_of(kStored));
+      put_missing_chunks();
+    }
   }
 
   void put_missing_chunks() {
@@ -140,8 +146,7 @@ class ChunkedPut {
                     [&] { tidy([&] { renew_if_due(); }); });
   }
 
-  // A chunk counts as missing if the caller has changed its elements, or a recovery has lost it.
-  void check_chunks(const std::vector<size_t>& indexes) {
+  void forget_lost_chunks(const std::vector<size_t>& indexes) {
     const auto ask = [&](size_t place) {
       return Call{Op::kEraseIf, chunk_key(key_, head_.upload, indexes[place]), {}, kVersionOfNoKey};
     };
@@ -149,6 +154,9 @@ class ChunkedPut {
       UploadProgress::Chunk& chunk = progress_.chunks[indexes[place]];
       if (found.version != chunk.version) chunk = {};
     });
+  }
+
+  void forget_changed_chunks(const std::vector<size_t>& indexes) {
     for (const size_t index : indexes) {
       renew_if_due();
       UploadProgress::Chunk& chunk = progress_.chunks[index];

@@ -4,18 +4,16 @@
 #include <set>
 
 #include "kademlia/codes.h"
-#include "membership/view/reset.h"
 
 namespace holdfast::core {
 
 Crew::Crew(const View& view)
     : epoch_(view.epoch()),
+      resets_(view.ranges(), view.block_resets(), view.plan().source),
       size_(view.layout().size()),
       codes_blocks_(view.codes_blocks()),
       ended_well_(view.ended_well()),
       layout_(view.shared_layout()) {
-  Generation youngest;
-  uint64_t births = 0;
   for (Rank rank; rank.value < size_; rank = rank.next()) {
     const RankState& state = view.state(rank);
     if (state.is_down()) down_.push_back(rank);
@@ -26,20 +24,7 @@ Crew::Crew(const View& view)
     if (state.incarnation != Incarnation{}) restarted_.push_back(view.member(rank));
     if (state.standing == Standing::kSilent) silent_.push_back(view.member(rank));
     if (view.is_leaving(rank)) leaving_.push_back(view.member(rank));
-    const Generation born = view.range({rank.value}).born;
-    job_ = std::min(job_, born);
-    youngest = std::max(youngest, born);
-    births += born.value;
   }
-  // A restored job begins above every generation of the one that saved it.
-  if (youngest.value >= kLeastGenerationOfReset || view.block_resets() > 0) {
-    losses_ = (uint64_t{job_.value} << 40) + births + view.block_resets();
-  }
-}
-
-bool Crew::has_own_losses() const {
-  const uint64_t births_at_launch = uint64_t{job_.value} * size_;
-  return losses_ > (uint64_t{job_.value} << 40) + births_at_launch;
 }
 
 Price Crew::price_for(uint64_t size) const {
@@ -65,18 +50,18 @@ Incarnation Crew::incarnation_of(Rank rank) const {
 
 bool Crew::has_died(const Owner& owner) const {
   if (!has_failed(owner)) return false;
-  return owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
+  return owner.job != job() || owner.member.incarnation != incarnation_of(owner.member.rank) ||
          std::ranges::binary_search(dead_, owner.member.rank);
 }
 
 bool Crew::is_gone(const Owner& owner) const {
   return has_died(owner) &&
-         (owner.job != job_ || owner.member.incarnation != incarnation_of(owner.member.rank) ||
+         (owner.job != job() || owner.member.incarnation != incarnation_of(owner.member.rank) ||
           std::ranges::binary_search(gone_, owner.member.rank));
 }
 
 bool Crew::has_failed(const Owner& owner) const {
-  if (owner.job != job_) return true;
+  if (owner.job != job()) return true;
   if (!owner.is_rank) return false;
   const Incarnation current = incarnation_of(owner.member.rank);
   // A later one has joined in a view that is newer than this.
@@ -90,14 +75,15 @@ bool Crew::has_stopped(const Owner& owner) const {
 }
 
 bool Crew::has_ended_unasked(const Owner& owner) const {
-  return owner.job == job_ && owner.is_rank && std::ranges::count(ended_well_, owner.member) == 0 &&
+  return owner.job == job() && owner.is_rank &&
+         std::ranges::count(ended_well_, owner.member) == 0 &&
          (has_died(owner) || std::ranges::binary_search(leaving_, owner.member));
 }
 
 bool Crew::is_up(Rank rank) const { return !std::ranges::binary_search(down_, rank); }
 
 bool Crew::is_silent(const Owner& owner) const {
-  return owner.job == job_ && owner.is_rank && std::ranges::binary_search(silent_, owner.member);
+  return owner.job == job() && owner.is_rank && std::ranges::binary_search(silent_, owner.member);
 }
 
 bool Crew::is_silent_with_neighbours(const Owner& owner) const {
@@ -119,7 +105,7 @@ std::vector<Rank> Crew::ranks_in(DomainId domain) const {
 }
 
 std::optional<DomainId> Crew::domain_of(const Owner& owner) const {
-  if (owner.job != job_ || owner.member.rank.value >= size_) return std::nullopt;
+  if (owner.job != job() || owner.member.rank.value >= size_) return std::nullopt;
   return layout_->domain_of(owner.member.rank);
 }
 

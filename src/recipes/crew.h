@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "kademlia/price.h"
+#include "membership/view/reset.h"
 #include "membership/view/view.h"
 
 namespace holdfast::core {
@@ -23,7 +24,7 @@ class Crew {
   explicit Crew(const View& view);
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
-  [[nodiscard]] Generation job() const { return job_; }
+  [[nodiscard]] Generation job() const { return resets_.job; }
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] uint32_t copies() const { return layout_->copies(); }
   // Of a value of that size on the ranks that are up, where it is dearest.
@@ -41,9 +42,8 @@ class Crew {
   [[nodiscard]] bool is_gone(const Owner& owner) const;  // The same, and it cannot come back.
   // Changes whenever keys may have been lost to a reset. It is 0 until the first, and may also
   // change with a restore.
-  [[nodiscard]] uint64_t losses() const { return losses_; }
-  // Whether some are from this job, and not only from one that it was restored from.
-  [[nodiscard]] bool has_own_losses() const;
+  [[nodiscard]] uint64_t losses() const { return resets_.losses; }
+  [[nodiscard]] uint64_t last_reset() const { return resets_.last; }
 
   // Whether a rank of this job has died or left, other than by a drain or after calling close.
   [[nodiscard]] bool has_ended_unasked(const Owner& owner) const;
@@ -60,15 +60,17 @@ class Crew {
   [[nodiscard]] size_t domains_with_deaths() const;
   // Whether ranks are down or replaced in enough domains to have had all copies of a write.
   [[nodiscard]] bool may_have_lost_writes() const;
+  [[nodiscard]] bool may_have_lost_writes_since(const Crew& earlier) const {
+    return losses() != earlier.losses() || (epoch_ != earlier.epoch_ && may_have_lost_writes());
+  }
 
  private:
   [[nodiscard]] Incarnation incarnation_of(Rank rank) const;
   [[nodiscard]] std::vector<Rank> ranks_in(DomainId domain) const;
 
   Epoch epoch_;
-  Generation job_{UINT32_MAX};
+  Resets resets_;
   uint32_t size_;
-  uint64_t losses_ = 0;
   bool codes_blocks_ = false;
   std::vector<Member> ended_well_;  // Drained, or replaced after their close.
   // Sorted. They list the exceptions, so that a healthy job of any size costs nothing.

@@ -23,6 +23,15 @@ uint64_t LedgerPages::copies() const {
   return std::clamp(count() / kPagesPerHeaderCopy, kLeastHeaderCopies, kMostHeaderCopies);
 }
 
+uint64_t LedgerPages::last_reset() const {
+  return client_.is_snapshot() ? 0 : client_.crew()->last_reset();
+}
+
+Value LedgerPages::as_copy(Header header) const {
+  header.stood_after = had_header_after_;
+  return encode_value(header);
+}
+
 // As an earlier release made it.
 bool LedgerPages::is_without_copies() {
   return shape_.id == 0 && !shape_.finished_when_retired && !client_.is_read_only() &&
@@ -36,7 +45,7 @@ void LedgerPages::write_copies() {
     client_.run_all(
         copies(), kSmallCallWindow,
         [&](size_t index) {
-          return Call{Op::kPut, copy_key(name_, index), encode_value(shape_)};
+          return Call{Op::kPut, copy_key(name_, index), as_copy(shape_)};
         },
         [&](size_t index, Outcome&& put) {
           erases.push_back({Op::kEraseIf, copy_key(name_, index), {}, put.version});
@@ -62,11 +71,16 @@ bool LedgerPages::is_own_copy(const Outcome& got) const {
   return copy && copy->id == shape_.id;
 }
 
+// Of a header that is gone. If that stood after the last reset, it was erased, and nothing counts.
 // The seals are read last, as retiring writes them before it erases a copy.
 std::optional<LedgerPages::Header> LedgerPages::find_copy(Client& client, const std::string& name) {
   std::optional<Header> found;
+  bool was_erased = false;
   const auto take = [&](size_t, Outcome&& got) {
-    if (!found) found = copy_in(got);
+    const std::optional<Header> copy = copy_in(got);
+    was_erased |= copy && copy->stood_after == client.crew()->last_reset();
+    if (!found) found = copy;
+    if (was_erased) found.reset();
   };
   client.run_all(
       kLeastHeaderCopies, kSmallCallWindow,
@@ -86,13 +100,13 @@ std::optional<LedgerPages::Header> LedgerPages::find_copy(Client& client, const 
 
 // The ledger outlives a header that a reset takes.
 std::optional<LedgerPages::Header> LedgerPages::read_header_unless_erased() {
-  const uint64_t before = losses();
+  const uint64_t before = last_reset();
   Header found = header().read();
   if (is_own(found)) {
     had_header_after_ = before;
     return found;
   }
-  if (found.page_tasks != 0 || losses() == had_header_after_) return std::nullopt;
+  if (found.page_tasks != 0 || last_reset() == had_header_after_) return std::nullopt;
   const std::optional<Header> copy = find_copy(client_, name_);
   return copy && copy->id == shape_.id ? std::optional(found) : std::nullopt;
 }
@@ -116,19 +130,23 @@ void LedgerPages::check_not_erased(uint64_t number, const TaskPage& page) {
 
 // A page is made before the check that allows claims in it, so this scan finds each that passed.
 void LedgerPages::erase_strays(Client& client, const std::string& prefix) {
-  std::map<std::pair<std::string, uint64_t>, std::vector<std::string>> by_ledger;
+  std::map<std::pair<std::string, std::optional<uint64_t>>, std::vector<std::string>> by_ledger;
   for (const std::string& key : client.keys_with(prefix)) {
     if (!is_hidden(key) || is_of_shorter_name(key, prefix)) continue;
     const size_t mark = key.find(kHiddenMark);
     const char* end = key.data() + key.size();
     uint64_t id = 0;
     const char* rest = std::from_chars(key.data() + mark + kHiddenMark.size(), end, id, 16).ptr;
-    if (id == 0 || !std::string_view(rest, end).starts_with("/tasks/")) continue;
-    by_ledger[{key.substr(0, mark), id}].push_back(key);
+    if (std::string_view(rest, end).starts_with(id == 0 ? "tasks/" : "/tasks/")) {
+      by_ledger[{key.substr(0, mark), id}].push_back(key);
+    } else if (std::string_view(rest, end).starts_with("header/")) {
+      by_ledger[{key.substr(0, mark), std::nullopt}].push_back(key);
+    }
   }
   for (const auto& each : by_ledger) {
     const auto& [name, id] = each.first;
-    if (copy_in(client.get(hidden_key(name, "ledger"))).value_or(Header{}).id == id) continue;
+    const std::optional<Header> header = copy_in(client.get(hidden_key(name, "ledger")));
+    if (header && header->id == id.value_or(header->id)) continue;
     client.erase_all(each.second.size(), [&](size_t index) { return each.second[index]; });
   }
 }

@@ -102,7 +102,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     state.tasks = tasks;
     state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
                                             kMostPageTasks);
-    if (client.crew()->losses() != 0) {
+    if (client.crew()->last_reset() != 0) {
       const std::optional<Header> copy = find_copy(client, name);
       if (copy && copy->page_tasks != 0) {
         state = *copy;
@@ -386,7 +386,7 @@ void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& h
       count, kSmallCallWindow,
       [&](size_t index) {
         return Call{op, seal_key(name_, shape_.id, index),
-                    index < kSealsWithCopy ? encode_value(copy) : Value{}};
+                    index < kSealsWithCopy ? as_copy(copy) : Value{}};
       },
       [&](size_t index, Outcome&& outcome) {
         has_changed |= op == Op::kPutIf && outcome.status == Status::kOk;  // The seal is new.
@@ -399,7 +399,7 @@ void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& h
     for (Outcome seal = client_.get(key); !is_own_copy(seal); seal = client_.get(key)) {
       read_own_header();
       has_changed |=
-          client_.run({Op::kPutIf, key, encode_value(copy), seal.version}).status == Status::kOk;
+          client_.run({Op::kPutIf, key, as_copy(copy), seal.version}).status == Status::kOk;
     }
   }
 }

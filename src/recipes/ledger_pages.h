@@ -136,12 +136,14 @@ class LedgerPages {
   void write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed);
   void erase_sealed(bool& has_changed);
   void close(std::vector<uint64_t> numbers, bool& has_changed);
+  [[nodiscard]] uint64_t last_reset() const;
+  [[nodiscard]] Value as_copy(Header header) const;
   void make_room(bool& has_changed);
   void erase(const std::vector<std::string>& keys, bool& has_changed);
 
   Client& client_;
   const std::string name_;
-  std::atomic<uint64_t> had_header_after_ = losses();  // These losses did not take it.
+  std::atomic<uint64_t> had_header_after_ = last_reset();  // That did not take it.
   bool has_made_header_ = false;
   const Header shape_;
   const std::string prefix_;                  // Of all that retiring erases, but for the copies.

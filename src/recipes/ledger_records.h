@@ -107,13 +107,16 @@ struct LedgerHeader {
   std::vector<uint64_t> failed_when_retired;
   uint64_t id = 0;  // Random, to tell it from an erased ledger of the same name.
   std::vector<uint64_t> passed_on_when_retired;  // See LedgerPages::note_passed_on.
+  uint64_t stood_after = 0;  // In a copy: a Crew::last_reset that had not taken the header.
 
   static std::optional<LedgerHeader> from_first_format(const Value& value) {
-    const std::optional<LedgerHeader> second = decode_shorter<LedgerHeader>(value, 2);
-    return second ? second : decode_shorter<LedgerHeader>(value, 3);
+    for (const size_t missing : {1, 3, 4}) {
+      if (auto header = decode_shorter<LedgerHeader>(value, missing)) return header;
+    }
+    return std::nullopt;
   }
   HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired, id,
-                  passed_on_when_retired)
+                  passed_on_when_retired, stood_after)
 };
 
 // The news that all tasks which are left have failed. Putting them back makes it out of date, so it

@@ -163,8 +163,8 @@ Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
   // follow.
   if (!risk.may_stop_store && waited >= wait_after(fellows.size())) return kTakeListed;
   // A job that cannot spare two ranks still relieves an owner that hangs, if that risks no data.
-  const bool takes_risk =
-      fellows.size() == 1 && (!risk.may_lose_data || !survives_two_crashes(crew));
+  // With one copy, the owner's own crash would lose some anyway.
+  const bool takes_risk = fellows.size() == 1 && (!risk.may_lose_data || crew.copies() == 1);
   return takes_risk && !risk.has_company ? kTakeListed : kLeave;
 }
 

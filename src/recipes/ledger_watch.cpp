@@ -65,6 +65,7 @@ std::optional<LedgerSeat> LedgerWatch::advance() {
     }
     if (!is_free(*seat)) return std::nullopt;
     const bool is_new = seat.version() == 0;
+    if (is_new) pages_.check_not_erased();  // An erasure ends no wait, but takes the seats.
     if (!take(seat)) continue;
     ++held_;
     expires_at_ = kNever;

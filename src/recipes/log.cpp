@@ -81,7 +81,9 @@ int64_t RecordLog::append(std::string_view record) {
               name_));
     }
     Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
-    return records_in(client_.run(std::move(call), &fate).number);
+    const int64_t counter = client_.run(std::move(call), &fate).number;
+    last_appended_tag_ = log_tag_in(counter);
+    return records_in(counter);
   } catch (const std::exception&) {
     if (fate.may_have_happened() || fate.status == Status::kInvalid) {
       client_.untold_appends().add(hash, fate);
@@ -117,11 +119,13 @@ void RecordLog::check_same_log(Length earlier, Length later, int64_t from) {
   if (get(earlier.records - 1).version > earlier.version) throw_erased();
 }
 
+RecordLog::Length RecordLog::last_seen() {
+  const std::scoped_lock lock(mutex_);
+  return last_read_.records > 0 ? last_read_ : last_end_;
+}
+
 RecordLog::Length RecordLog::await_record(int64_t position, Time deadline) {
-  Length earlier = [&] {
-    const std::scoped_lock lock(mutex_);
-    return last_read_.records > 0 ? last_read_ : last_end_;
-  }();
+  Length earlier = last_seen();
   bool may_wait = !client_.is_snapshot() && client_.now() < deadline;
   // A wait begins with a look at the key, so a reader that has caught up needs no get.
   Length length = may_wait && earlier.records == position ? earlier : read_length();
@@ -188,23 +192,44 @@ int64_t RecordLog::first_below(int64_t limit) {
   return low;
 }
 
-// Each write begins once all records before its own are gone. It spares those that are newer than
-// the length which was read, so a trim that wakes from a pause cannot touch a later log.
 void RecordLog::trim(int64_t before) {
   check_position(before);
+  const Length earlier = last_seen();
+  const int64_t appended_to = last_appended_tag_;
   const Length length = read_length();
+  check_same_log(earlier, length, before);
+  if (before > 0 && earlier.records == 0 && appended_to != 0 && appended_to != length.tag)
+    throw_erased();
   if (before > length.records) {
     throw std::invalid_argument(fmt::format(
         "the log {:?} ends at {}, so it cannot be trimmed to {}", name_, length.records, before));
   }
+  const int64_t first = first_below(before);
+  erase_records(
+      before - first, [&](int64_t index) { return record_key(length_key_, first + index); },
+      length.version);
+}
+
+void RecordLog::erase() {
+  const Outcome erased = client_.run({Op::kErase, length_key_});
+  if (erased.status != Status::kOk) return;
+  const std::vector<std::string> keys = client_.keys_with(length_key_);
+  erase_records(
+      std::ssize(keys), [&](int64_t index) { return keys[index]; }, erased.version);
+}
+
+// Each write begins once all records before its own are gone. It spares those that are newer, so a
+// process that wakes from a pause cannot touch a later log.
+void RecordLog::erase_records(int64_t count, absl::FunctionRef<std::string(int64_t)> key_at,
+                              Version newest) {
   constexpr size_t kMostBytesBesideKey = kPositionBytes + 4;
   const size_t keys_per_write = kLargeValueBytes / (length_key_.size() + kMostBytesBesideKey) - 1;
-  for (int64_t next = first_below(before); next < before;) {
+  for (int64_t next = 0; next < count;) {
     std::vector<Fingerprint> keys;
-    for (; next < before && keys.size() < keys_per_write; ++next) {
-      keys.push_back({record_key(length_key_, next), Fingerprint::kAnyVersion});
+    for (; next < count && keys.size() < keys_per_write; ++next) {
+      keys.push_back({key_at(next), Fingerprint::kAnyVersion});
     }
-    client_.run({Op::kEraseIf, keys.front().key, encode_value(keys), length.version});
+    client_.run({Op::kEraseIf, keys.front().key, encode_value(keys), newest});
   }
 }
 

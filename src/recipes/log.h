@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "recipes/client.h"
@@ -31,6 +32,7 @@ class RecordLog {
   int64_t first() { return first_below(end()); }
   int64_t end();
   void trim(int64_t before);
+  void erase();  // Also beside appends, which then begin another log.
 
  private:
   struct Length {
@@ -45,14 +47,17 @@ class RecordLog {
   [[nodiscard]] Length length_in(const Outcome& got) const;
   Length read_length() { return length_in(client_.get(length_key_)); }
   Outcome get(int64_t position);
+  Length last_seen();
   Length await_record(int64_t position, Time deadline);
   void check_same_log(Length earlier, Length later, int64_t from);
   [[noreturn]] void throw_erased() const;
+  void erase_records(int64_t count, absl::FunctionRef<std::string(int64_t)> key_at, Version newest);
   int64_t first_below(int64_t limit);
 
   Client& client_;
   const std::string name_;
   const std::string length_key_;
+  std::atomic<int64_t> last_appended_tag_ = 0;
   std::mutex mutex_;
   Length last_read_;
   Length last_end_;  // A first read's position may have come from it.

@@ -87,6 +87,14 @@ void Descriptor::reset() {
   errno = earlier_error;
 }
 
+bool Descriptor::is_open() const { return number_ >= 0 && depth_ == fork_depth(); }
+
+int Descriptor::release() {
+  const std::lock_guard lock(registry().mutex);
+  registry().owned[number_] = false;
+  return std::exchange(number_, -1);
+}
+
 int open_at(int directory, const char* name, int flags) {
   return static_cast<int>(TEMP_FAILURE_RETRY(openat(directory, name, flags | O_CLOEXEC, 0666)));
 }

@@ -31,6 +31,11 @@ class Descriptor {
   [[nodiscard]] int get() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }
 
+ protected:
+  [[nodiscard]] bool is_open() const;  // In this process, which may be a forked child.
+  // The caller closes the number, which a child that is forked meanwhile keeps.
+  int release();
+
  private:
   int number_ = -1;
   uint32_t depth_ = 0;

@@ -26,12 +26,13 @@ std::string padded_path(const std::string& name) {
 }
 
 // A new socket to which bind or connect has been applied.
-Descriptor socket_at(const std::string& path, decltype(connect) action) {
-  Descriptor local([] { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+ExposedSocket socket_at(const std::string& path, decltype(connect) action) {
+  ExposedSocket local(
+      [] { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof address.sun_path);
   if (action(local.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    local.reset();
+    local.close();
   }
   return local;
 }
@@ -56,35 +57,21 @@ std::optional<ucred> credentials_at(const Descriptor& socket) {
 
 }  // namespace
 
-Descriptor listen_locally(const std::string& name, const std::string& suffix) {
-  Descriptor listener = socket_at(padded_path(name) + suffix, bind);
-  // Closing a socket that a stranger has passed can block. Linux has this from 6.16.
-  constexpr int kPassRights = 83;
-  constexpr int kOff = 0;
-  setsockopt(listener.get(), SOL_SOCKET, kPassRights, &kOff, sizeof kOff);
+ExposedSocket listen_locally(const std::string& name, const std::string& suffix) {
+  ExposedSocket listener = socket_at(padded_path(name) + suffix, bind);
   if (listener) listen(listener.get(), SOMAXCONN);
   return listener;
 }
 
-Descriptor connect_locally(const std::string& name) {
-  Descriptor link = socket_at(padded_path(name), connect);
+ExposedSocket connect_locally(const std::string& name) {
+  ExposedSocket link = socket_at(padded_path(name), connect);
   const std::optional<ucred> other = credentials_at(link);
-  if (!other || other->uid != geteuid()) link.reset();
+  if (!other || other->uid != geteuid()) link.close();
   return link;
 }
 
 std::vector<uid_t> users_with_name(const std::string& name) {
-  const std::string path = padded_path(name);
-  std::vector<uid_t> users;
-  for (const LocalListener& listener : local_listeners()) {
-    if (listener.path.starts_with(path)) users.push_back(listener.owner);
-  }
-  return users;
-}
-
-Descriptor accept_locally(const Descriptor& listener) {
-  return Descriptor(
-      [&] { return accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC); });
+  return owners_of_local_listeners(padded_path(name));
 }
 
 // A user namespace shows all users that it does not map under one ID, which is then no proof.
@@ -113,12 +100,14 @@ void send_locally(const Descriptor& socket, const Signature& token, const Descri
   sendmsg(socket.get(), &message.header, MSG_NOSIGNAL);
 }
 
-std::optional<LocalMessage> receive_locally(const Descriptor& socket) {
-  bool must_wait = false;
+std::optional<LocalMessage> receive_locally(const Descriptor& socket, const Signature& token) {
+  Signature sent{};
+  if (recv(socket.get(), sent.data(), sent.size(), MSG_PEEK) < 0 && errno == EAGAIN)
+    return std::nullopt;
+  if (!same_signature(sent, token)) return LocalMessage{};
   DescriptorMessage message;
   Descriptor passed([&] {
     const ssize_t bytes = recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC);
-    must_wait = bytes < 0 && errno == EAGAIN;
     const cmsghdr* const control = bytes > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
     int number = -1;
     if (control != nullptr && control->cmsg_type == SCM_RIGHTS) {
@@ -126,8 +115,7 @@ std::optional<LocalMessage> receive_locally(const Descriptor& socket) {
     }
     return number;
   });
-  if (must_wait) return std::nullopt;
-  return LocalMessage{message.token, std::move(passed)};
+  return LocalMessage{true, std::move(passed)};
 }
 
 }  // namespace holdfast::core

@@ -19,7 +19,7 @@ Presence::Presence(const std::string& name) {
   if (users.empty() || std::ranges::count(users, geteuid()) > 0) return;
   // Another user has the name, so this process takes it with a suffix that nobody can foresee.
   socket_ = listen_locally(name, fmt::format("{:x}", random_number()));
-  if (own_holders() > 1) socket_.reset();
+  if (own_holders() > 1) socket_.close();
 }
 
 bool PresenceWatch::exists() const { return tells_users_apart() && may_exist(); }

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "runtime/descriptor.h"
+#include "runtime/exposed_socket.h"
 
 namespace holdfast::core {
 
@@ -14,7 +14,7 @@ class Presence {
   [[nodiscard]] bool is_held() const { return static_cast<bool>(socket_); }  // By this process.
 
  private:
-  Descriptor socket_;
+  ExposedSocket socket_;
 };
 
 // Whether a process of this user holds a name. Any user can take one, so its owner is checked.
@@ -27,7 +27,7 @@ class PresenceWatch {
 
  private:
   std::string name_;
-  mutable Descriptor link_;  // To the holder, which never accepts it. So there is only ever one.
+  mutable ExposedSocket link_;  // To the holder, which never accepts it. So there is only ever one.
 };
 
 }  // namespace holdfast::core

@@ -10,6 +10,7 @@
 #include <linux/unix_diag.h>
 
 #include <cstring>
+#include <filesystem>
 
 #include "base/checksum.h"
 #include "runtime/process_state.h"
@@ -74,6 +75,22 @@ std::optional<uint32_t> inode_listening_at(const Address& address) {
   return struct_at<inet_diag_msg>(found.front()).idiag_inode;
 }
 
+uid_t owner_by_descriptors(uint32_t inode) {
+  namespace fs = std::filesystem;
+  const fs::path wanted = "socket:[" + std::to_string(inode) + "]";
+  std::error_code ignored;
+  for (fs::directory_iterator process("/proc", ignored), end; process != end;
+       process.increment(ignored)) {
+    struct stat status {};
+    if (stat(process->path().c_str(), &status) != 0 || status.st_uid != geteuid()) continue;
+    for (fs::directory_iterator file(process->path() / "fd", ignored); file != end;
+         file.increment(ignored)) {
+      if (fs::read_symlink(*file, ignored) == wanted) return geteuid();
+    }
+  }
+  return static_cast<uid_t>(-1);
+}
+
 }  // namespace
 
 // A namespace's number is used again only once all its sockets have closed.
@@ -100,11 +117,11 @@ bool has_closed(ListenerId listener, const Address& address) {
          inode_listening_at(address).value_or(listener.inode) != listener.inode;
 }
 
-std::vector<LocalListener> local_listeners() {
+std::vector<uid_t> owners_of_local_listeners(std::string_view path_start) {
   const unix_diag_req request{.sdiag_family = AF_UNIX,
                               .udiag_states = 1U << TCP_LISTEN | 1U << TCP_CLOSE,
                               .udiag_show = UDIAG_SHOW_NAME | kShowOwner};
-  std::vector<LocalListener> listeners;
+  std::vector<uid_t> owners;
   for (const std::string& each : sockets_like(request, NLM_F_DUMP)) {
     std::string_view path;
     std::optional<uid_t> owner;
@@ -115,9 +132,11 @@ std::vector<LocalListener> local_listeners() {
       if (head.nla_type == UNIX_DIAG_NAME) path = payload;
       if (head.nla_type == kOwnerAttribute) owner = struct_at<uid_t>(payload);
     }
-    if (owner) listeners.push_back({std::string(path), *owner});
+    if (!path.starts_with(path_start)) continue;
+    owners.push_back(owner ? *owner
+                           : owner_by_descriptors(struct_at<unix_diag_msg>(each).udiag_ino));
   }
-  return listeners;
+  return owners;
 }
 
 }  // namespace holdfast::core

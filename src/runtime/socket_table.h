@@ -22,12 +22,8 @@ ListenerId id_of_listener(const Descriptor& socket);
 // know that: another machine may have the same address.
 bool has_closed(ListenerId listener, const Address& address);
 
-struct LocalListener {
-  std::string path;  // As it was bound.
-  uid_t owner = 0;
-};
-// The Unix sockets that listen, or may be about to. None before Linux 5.3, which does not tell
-// their owners.
-std::vector<LocalListener> local_listeners();
+// One for each Unix socket that listens, or may be about to, at a path that starts so. Before Linux
+// 5.3 all but those of this user's visible processes get an ID that no user has.
+std::vector<uid_t> owners_of_local_listeners(std::string_view path_start);
 
 }  // namespace holdfast::core

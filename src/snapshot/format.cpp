@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "membership/view/reset.h"
 #include "wire/codec.h"
 #include "wire/frame.h"
 
@@ -121,6 +122,8 @@ void SnapshotFileWriter::add(const StoreOwner& owner) { add_frame(owner); }
 
 void SnapshotFileWriter::add(const std::vector<Member>& leavers) { add_frame(leavers); }
 
+void SnapshotFileWriter::add(uint64_t last_reset) { add_frame(last_reset); }
+
 SnapshotPart SnapshotFileWriter::finish() {
   file_.sync_and_close();
   part_.hash = hash_.result();
@@ -193,6 +196,15 @@ std::vector<Member> read_leavers(const fs::path& directory) {
 
 void write_leavers(const fs::path& directory, const std::vector<Member>& leavers) {
   write_record(directory / kLeaversName, leavers);
+}
+
+uint64_t read_last_reset(const fs::path& directory, const SnapshotManifest& manifest) {
+  if (manifest.generation.value < kLeastGenerationOfReset) return 0;
+  return record_if_readable<uint64_t>(directory / kResetName).value_or(1);
+}
+
+void write_last_reset(const fs::path& directory, uint64_t last_reset) {
+  write_record(directory / kResetName, last_reset);
 }
 
 void read_part(const fs::path& directory, const SnapshotPart& part,

@@ -21,6 +21,7 @@ inline constexpr std::string_view kOriginName = "origin";
 inline constexpr std::string_view kTenantName = "tenant";
 inline constexpr std::string_view kOwnerName = "owner";
 inline constexpr std::string_view kLeaversName = "leavers";
+inline constexpr std::string_view kResetName = "reset";
 
 // One range's file.
 struct SnapshotPart {
@@ -57,6 +58,7 @@ class SnapshotFileWriter {
   void add(const Tenant& tenant);
   void add(const StoreOwner& owner);
   void add(const std::vector<Member>& leavers);
+  void add(uint64_t last_reset);
   void sync_if_due() { file_.sync_if_due(); }
   SnapshotPart finish();  // Syncs and closes the file.
 
@@ -88,6 +90,10 @@ void write_owner(const std::filesystem::path& directory, const StoreOwner& owner
 // The processes that had left the store before the snapshot's instant. None if it cannot be read.
 std::vector<Member> read_leavers(const std::filesystem::path& directory);
 void write_leavers(const std::filesystem::path& directory, const std::vector<Member>& leavers);
+
+// Resets::last of the job that saved it. If that is unknown, a value that no reset has.
+uint64_t read_last_reset(const std::filesystem::path& directory, const SnapshotManifest& manifest);
+void write_last_reset(const std::filesystem::path& directory, uint64_t last_reset);
 
 // Hands over the items a page at a time, each checked first. Only the end of the file shows whether
 // it is the one that the manifest lists, so the items count for nothing if this throws.

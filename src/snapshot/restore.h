@@ -33,6 +33,7 @@ class Restore {
 
   // For RankConfig: new versions are above all that the saved job had given out.
   [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
+  [[nodiscard]] uint64_t last_reset() const { return read_last_reset(path_, manifest_); }
   // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
   [[nodiscard]] uint64_t snapshot_id() const;
   void expect(uint64_t id);  // Makes it a problem if this is another snapshot.

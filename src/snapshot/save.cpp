@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "membership/view/reset.h"
 #include "snapshot/collector.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
@@ -94,6 +95,14 @@ SnapshotManifest manifest_of(const SaveProgress& progress) {
     manifest.parts.push_back(report->part);
   }
   return manifest;
+}
+
+// By a new view, as a reset may have come between the save's start and its instant.
+void note_last_reset(Endpoint& endpoint, Duration patience, const fs::path& staging,
+                     const SnapshotManifest& manifest) {
+  if (manifest.generation.value < kLeastGenerationOfReset) return;
+  const ViewImage view = view_to_save(endpoint, patience);
+  write_last_reset(staging, Resets(view.ranges, view.block_resets, view.plan.source).last);
 }
 
 // Removes the range files that are not listed, and makes sure that this node sees those that are.
@@ -205,6 +214,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     const SnapshotManifest manifest = manifest_of(progress);
     sweep(staging, manifest);
     if (!is_whole) continue;
+    note_last_reset(endpoint, patience, staging, manifest);
     if (number_to_record(target, view.plan) > 0) {
       check_right_to_publish(view.plan.series.directory, view.plan);
     }

@@ -45,7 +45,9 @@ struct RestoreSource {
   uint64_t id = 0;   // 0 for none.
   std::string path;  // As rank 0 sees it.
   Reason reason = Reason::kNamed;
-  HOLDFAST_FIELDS(id, path, reason)
+  uint64_t last_reset = 0;         // Resets::last of the job that saved it.
+  Generation first_generation{1};  // Of this job. View::launch sets it.
+  HOLDFAST_FIELDS(id, path, reason, last_reset, first_generation)
 };
 
 // The store that saves itself in a series, and where to ask whether it still runs. It is stored.

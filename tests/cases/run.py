@@ -108,17 +108,6 @@ def judge(code, mark):
     return FAILED, "The fault did not show. If it is fixed, remove the case's mark."
 
 
-def mark_in(text):
-    mark = re.search(r"^# Expected to fail(?: before Linux ([\d.]+))?.*", text, re.MULTILINE)
-    if mark and mark[1] and numbers_in(os.uname().release) >= numbers_in(mark[1]):
-        return None
-    return mark
-
-
-def numbers_in(version):
-    return [int(number) for number in re.findall(r"\d+", version)]
-
-
 def main(name, *arguments):
     script = (CASES / name).with_suffix(".py")
     text = script.read_text()
@@ -126,7 +115,7 @@ def main(name, *arguments):
     if missing := [need for need in needs if lacks(need)]:
         print(f"Not run: it needs {' and '.join(missing)}. See tests/cases/README.md.")
         return SKIPPED
-    mark = mark_in(text)
+    mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
     if "SHARES_CORES" not in os.environ:  # See tests/schedule.
         take_cores(CORES)
     code = play(script, arguments, needs)

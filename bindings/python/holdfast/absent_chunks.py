@@ -7,11 +7,13 @@ chunk is taken for lost. A job that has had no reset stores no marks.
 from __future__ import annotations
 
 import json
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from . import _native
 from .errors import Error, Lost
-from .store import Store
+
+if TYPE_CHECKING:
+    from .store import Store
 
 MARK = "/.holdfast-whole"
 METADATA = {"zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata"}
@@ -19,39 +21,62 @@ METADATA = {"zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata"}
 
 def check_not_lost(store: Store, key: str) -> None:
     """For a key that a get has just missed."""
-    if _name_in(key) in METADATA:
+    folder, _, name = key.rpartition("/")
+    if name in METADATA - {".zattrs"}:
         return
     store.stat(key)  # Brings the handle's view up to that of the key's holders.
     if not _was_reset_since(store, 0):
         return
-    names = key.split("/")
-    for mark in store.get_many(["/".join(names[: n + 1]) + MARK for n in range(len(names))]):
-        if isinstance(mark, Error):
-            raise mark
-        if mark is not None and not _was_reset_since(store, int(mark.value)):
-            return
-    raise Lost(
-        f"the chunk {key!r} is absent, and `recover --reset-lost` may have erased it; "
-        "write all of it again, if only with the fill value"
-    )
+    if any(not _was_reset_since(store, int(mark)) for mark in _along(store, key, MARK)):
+        return
+    if name != ".zattrs":
+        raise Lost(
+            f"the chunk {key!r} is absent, and `recover --reset-lost` may have erased it; "
+            "write all of it again, if only with the fill value"
+        )
+    # Zarr writes them even if empty, and without a scale_factor the values are other ones.
+    if f"{folder}/.zarray" in store:
+        raise Lost(
+            f"the attributes {key!r} are absent, and `recover --reset-lost` may have erased them; "
+            "put that key again, if only as {}"
+        )
+
+
+def metadata_above(store: Store, key: str) -> dict[str, Any]:
+    """Of the chunk's array. Empty unless that has format 3."""
+    found = _along(store, key, "/zarr.json")
+    return json.loads(found[-1]) if found else {}
 
 
 def note_deleted(store: Store, key: str) -> None:
-    if _name_in(key) not in METADATA:
-        _mark_if_absent(store, key, key)
+    if _name_in(key) not in METADATA and (now := _last_reset_if_absent(store, key)):
+        store.put(key + MARK, b"%d" % now)
 
 
 def note_if_new_array(store: Store, key: str, value: Any) -> None:
-    """Before a put."""
-    if _name_in(key) == ".zarray" or (_name_in(key) == "zarr.json" and _describes_array(value)):
-        _mark_if_absent(store, key, key.rpartition("/")[0])
+    """Before a put. An array that still has chunks is an old one, whose metadata was lost."""
+    folder, _, name = key.rpartition("/")
+    if name != ".zarray" and not (name == "zarr.json" and _describes_array(value)):
+        return
+    now = _last_reset_if_absent(store, key)
+    if now and all(_name_in(left) in METADATA for left in store.scan(folder + "/")):
+        store.put(folder + MARK, b"%d" % now)
 
 
-def _mark_if_absent(store: Store, key: str, place: str) -> None:
-    if store.stat(key) is None:
-        was_reset, now = _native.was_reset_since(store._capsule, 0)
-        if was_reset:
-            store.put(place + MARK, b"%d" % now)
+def _last_reset_if_absent(store: Store, key: str) -> int:
+    return _native.was_reset_since(store._capsule, 0)[1] if store.stat(key) is None else 0
+
+
+def _along(store: Store, key: str, suffix: str) -> list[bytes]:
+    """The values at that suffix of the key and of its folders, outermost first."""
+    names = key.split("/")
+    values = []
+    for item in store.get_many(["/".join(names[: n + 1]) + suffix for n in range(len(names))]):
+        if isinstance(item, Error):
+            raise item
+        if item is not None:
+            values.append(item.value)
+    return values
 
 
 def _was_reset_since(store: Store, mark: int) -> bool:

@@ -5,14 +5,17 @@ from __future__ import annotations
 import os
 import pathlib
 from functools import lru_cache
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 from uuid import UUID, uuid4
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from . import _native
 from .errors import Closed, InvalidArgument
-from .opening import attach, open_snapshot
-from .store import Store
+from .paths import encoded
+from .starting import start_guest
+
+if TYPE_CHECKING:
+    from .store import Store
 
 _processes: dict[int, UUID] = {}
 _names: WeakKeyDictionary[Store, UUID] = WeakKeyDictionary()
@@ -37,6 +40,7 @@ class PortableHandle:
         self.is_read_only = read_only
         self._retry_for = retry_for or default_retry_for
         self._own: Store | None = store
+        self._kind = type(store)
         self._process = _this_process()
         self._is_rank = store.rank >= 0
         self._name = _name_of(store)
@@ -58,7 +62,7 @@ class PortableHandle:
             if whole is None and self._is_rank:
                 raise Closed("the rank has closed")
         if whole is None:
-            whole = _opened(_this_process(), self.source, self._retry_for)
+            whole = _opened(_this_process(), self._kind, self.source, self._retry_for)
         return whole.confined(self.prefix, read_only=self.is_read_only)
 
 
@@ -74,16 +78,16 @@ def _name_of(store: Store) -> UUID:
 
 
 @lru_cache(maxsize=8)
-def _opened(_process: UUID, source: Source, retry_for: float) -> Store:
+def _opened(_process: UUID, kind: type[Store], source: Source, retry_for: float) -> Store:
     """This process's guest of the job, or reader of the snapshot. Dask asks once for each task."""
     if not source.directory:
         raise InvalidArgument(
             "the job has no directory, so no other process can attach to it; set HOLDFAST_DIR"
         )
     if source.is_snapshot:
-        store = open_snapshot(source.directory)
+        store = kind(_native.open_snapshot(encoded(source.directory)))
     else:
-        store = attach(source.directory, timeout=retry_for, retry_for=retry_for)
+        store = kind(start_guest(source.directory, retry_for, retry_for))
     if PortableHandle(store, retry_for).source.id != source.id:
         store.close()
         kind = "snapshot" if source.is_snapshot else "job"

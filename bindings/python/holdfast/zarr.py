@@ -11,16 +11,19 @@ import itertools
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from zarr.abc import store as abc
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 from . import _native, absent_chunks
 from .daemons import in_daemon
-from .errors import Conflict, InvalidArgument
+from .errors import Conflict, InvalidArgument, Lost
+from .lost_shards import stand_in_for
 from .sources import PortableHandle
-from .store import Store
+
+if TYPE_CHECKING:
+    from .store import Store
 
 T = TypeVar("T")
 
@@ -93,8 +96,7 @@ class ZarrStore(abc.Store):
                 store.get(key) if byte_range is None else store.get_range(key, *_span(byte_range))
             )
             if item is None:
-                absent_chunks.check_not_lost(store, key)
-                return None
+                return _absent(store, key, is_whole=byte_range is None)
         return (prototype or default_buffer_prototype()).buffer.from_bytes(item.view)
 
     def set_sync(self, key: str, value: Buffer) -> None:
@@ -172,6 +174,17 @@ class ZarrStore(abc.Store):
         names = {key[len(folder) :].partition("/")[0] async for key in self.list_prefix(folder)}
         for name in sorted(names):
             yield name
+
+
+def _absent(store: Store, key: str, *, is_whole: bool) -> Buffer | None:
+    try:
+        absent_chunks.check_not_lost(store, key)
+    except Lost as loss:
+        shard = stand_in_for(absent_chunks.metadata_above(store, key), loss) if is_whole else None
+        if shard is None:
+            raise
+        return shard
+    return None
 
 
 @contextmanager

@@ -52,6 +52,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
     if (std::ranges::count(kernels, kernels[0]) == layout->size()) view->only_kernel_ = kernels[0];
   }
   if (restoring) view->restore_ = restore_of(*layout);
+  plan.source.first_generation = first_generation;
   view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);

@@ -51,6 +51,7 @@ class View {
   [[nodiscard]] std::vector<Change> last_changes(size_t count) const;
   [[nodiscard]] const Layout& layout() const { return *layout_; }
   [[nodiscard]] const std::shared_ptr<const Layout>& shared_layout() const { return layout_; }
+  [[nodiscard]] std::span<const RangeState> ranges() const { return ranges_; }
   [[nodiscard]] const Ring& ring() const { return *ring_; }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] Epoch epoch_after(const Change& change) const;

@@ -9,8 +9,6 @@ only a lease has run out).
 Control: the lease outlasts the task. The same two ranks crash, and nothing is lost.
 """
 
-# Expected to fail: bug 2426.
-
 import time
 
 from job import together

@@ -10,7 +10,6 @@ reach are its own and those of its job.
 """
 
 # Needs: root.
-# Expected to fail before Linux 6.16: bug 2405.
 
 import subprocess
 import sys

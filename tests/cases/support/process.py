@@ -50,8 +50,8 @@ class Process:
         self.start(*request, **given)
         return self.answer()
 
-    def must(self, code):
-        assert (got := self(code)) is None, (code, got)
+    def must(self, code, **given):
+        assert (got := self(code, **given)) is None, (code, got)
 
     def kill(self):
         self.process.kill()

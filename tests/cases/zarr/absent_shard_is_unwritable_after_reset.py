@@ -6,7 +6,6 @@ has plain chunks.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2460.
 
 from job import CONTROL, run
 from zarr_losses import CHUNKS, lose_a_chunk, reader

@@ -5,7 +5,6 @@ a word. The other chunks are still there. With --control the reset spares the me
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2462.
 
 from job import CONTROL, run
 from losing import lose_and_reset

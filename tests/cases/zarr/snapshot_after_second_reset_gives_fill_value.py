@@ -5,7 +5,6 @@ With --control the array is read in the job.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2231.
 
 from job import CONTROL, run
 from zarr_losses import lose_a_chunk, reader

@@ -1,0 +1,69 @@
+#include "recipes/recipe_remains.h"
+
+#include "base/log_keys.h"
+#include "recipes/checkpoint_series.h"
+#include "recipes/hidden_keys.h"
+#include "recipes/ledger_pages.h"
+#include "recipes/log.h"
+
+namespace holdfast::core {
+namespace {
+
+// All of the key up to a ledger's "tasks/", with its ID. Empty for any other key.
+std::string_view task_folder_of(std::string_view key) {
+  const size_t end = key.find("tasks/", user_name_of(key).size());
+  return end == std::string_view::npos ? std::string_view() : key.substr(0, end);
+}
+
+}  // namespace
+
+bool RecipeRemains::was_deferred(std::string_view key) const {
+  return task_folders_.contains(task_folder_of(key));
+}
+
+bool RecipeRemains::defers(std::string_view key) {
+  if (!is_hidden(key) || is_hidden(prefix_)) return false;
+  if (was_deferred(key)) return true;
+  const std::string_view folder = task_folder_of(key);
+  if (!folder.empty()) task_folders_.emplace(folder);
+  const std::string_view name = user_name_of(key);
+  const std::string_view rest = key.substr(name.size() + kHiddenMark.size());
+  if (key.substr(name.size()).starts_with(kLengthSuffix)) {
+    roots_.insert(length_key(name));
+  } else if (rest == "steps" || rest.starts_with("part/") || rest.starts_with("count/")) {
+    roots_.insert(hidden_key(name, "steps"));
+  } else if (rest == "ledger" || !folder.empty()) {
+    roots_.insert(hidden_key(name, "ledger"));
+    has_ledger_ = true;
+  }
+  return !folder.empty();
+}
+
+void RecipeRemains::erase_roots(Client& client) const {
+  const std::vector<std::string> all(roots_.begin(), roots_.end());
+  std::vector<std::string> left;
+  client.run_all(
+      all.size(), kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kGet, all[index]};
+      },
+      [&](size_t index, Outcome&& got) {
+        if (got.status == Status::kOk) left.push_back(all[index]);
+      });
+  for (const std::string& root : left) {
+    const std::string name(user_name_of(root));
+    if (root == length_key(name)) {
+      RecordLog(client, name).erase();
+    } else if (root == hidden_key(name, "steps")) {
+      CheckpointSeries(client, name, 1).erase();
+    } else {
+      client.run({Op::kErase, root});
+    }
+  }
+}
+
+void RecipeRemains::erase_strays(Client& client) const {
+  if (has_ledger_) LedgerPages::erase_strays(client, prefix_);
+}
+
+}  // namespace holdfast::core
