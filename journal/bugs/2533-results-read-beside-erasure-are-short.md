@@ -11,5 +11,6 @@ Rank: 1. Status: fixed. Tests: `cases.coordination.results_read_beside_erasure_a
 Retiring writes its seals before it erases a page, and an erasure has no such first step.
 
 **Fix.** A ledger's pages go in a second scan, after its header and the copies. See [erasing-recipes](../erasing-recipes.md).
+That alone still failed the case, as a reader skipped its check while its last page stood. Now any missing page makes it check.
 
 **Test.** The case passes, also with `--control`.

@@ -67,6 +67,7 @@ std::vector<LedgerPages::NumberedSlot> LedgerPages::settled_among(int64_t first,
   });
   // Retiring writes every seal before it erases a page, so one seal speaks for all.
   if (unused && is_sealed(*unused)) throw_retired();
+  if (unused) check_not_erased();
   return settled;
 }
 
