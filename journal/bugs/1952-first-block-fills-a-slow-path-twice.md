@@ -41,4 +41,4 @@ We also took the second stall for a second full queue. In the one failing run th
 
 **What is left.** A path that slows down within about 0.1 s of carrying blocks still gets one full window. The limit is for a pair of ranks, so many pairs on one slow path add up.
 
-**Open,** for a path that slows while it carries blocks: see bug 2117 and its case.
+**Open,** for a path that slows while it carries blocks between busy or distant ranks: see bug 2117 and its case.

@@ -7,6 +7,8 @@ namespace holdfast::core {
 // How late this rank's timers have lately run, for want of a processor.
 class Lateness {
  public:
+  static constexpr Duration kHarmless = milliseconds(4);
+
   void note(Duration late, Time now) {
     // A longer gap says that the rank was stopped, not that it is short of processor time.
     late = std::min(late, kCallDeadline / 2);
@@ -30,6 +32,10 @@ class Lateness {
   [[nodiscard]] Duration when_busy(Time now) const {
     return std::clamp(at(now), usual_, 8 * usual_);
   }
+  [[nodiscard]] Duration shortage(Time now) const {
+    return std::max(when_busy(now) - kHarmless, Duration{});
+  }
+  [[nodiscard]] bool is_short_of_processors(Time now) const { return when_busy(now) > kHarmless; }
   // An outcome may wait for a processor three times on its way to the caller, then for the lock.
   [[nodiscard]] Duration to_reach_caller(Time now) const { return 3 * at(now) + when_busy(now); }
 

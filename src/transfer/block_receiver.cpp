@@ -202,6 +202,7 @@ void BlockReceiver::on(Member from, const Piece& piece) {
   for (; !block.pulls.empty() && block.pulls.front().end <= received;
        block.pulls.erase(block.pulls.begin())) {
     block.pulls.front().window->window.on_answer(block.pulls.front().ticket, block.heard);
+    paths_.on_answered(block.pulls.front().on_path, block.heard);
     forget_pull(block.pulls.front());
   }
   block.pulled_since = block.pulls.empty() ? kNever : block.heard;
@@ -275,6 +276,7 @@ Time BlockReceiver::tick() {
   if (!blocks_.empty()) {
     windows_.begin_pass(/*is_urgent=*/must_hurry());
     windows_.review();
+    paths_.set_round_trip(windows_.round_trip());
     resume_blocks();
   }
   while (Block* block = next_block()) advance(*block);

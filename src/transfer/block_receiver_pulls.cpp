@@ -117,7 +117,7 @@ PathLimits::Pull BlockReceiver::next_pull(const Block& block) const {
   // A short remainder joins this piece.
   const uint32_t rest = (is_early ? handle.size : handle.ready) - block.asked;
   const auto bytes = static_cast<uint32_t>(rest < piece + kLargeValueBytes ? rest : piece);
-  return {handle.source, bytes, is_early};
+  return {handle.source, bytes, is_early, host_.now()};
 }
 
 // Where all paths are long, a window starts larger, and so may a path.

@@ -34,6 +34,10 @@ const PullWindows::Ptr& PullWindows::of_peers(Member source) const {
   return host_.path_to(source) == 0 ? near_ : far_;
 }
 
+Duration PullWindows::round_trip() const {
+  return bases_->round_trip() + 2 * lateness_.shortage(host_.now());
+}
+
 void PullWindows::begin_pass(bool is_urgent) {
   std::erase_if(slow_, [&](const auto& each) { return host_.now() >= each.second->needed_until; });
   for_each([&](Entry& entry) {

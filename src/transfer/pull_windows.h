@@ -35,6 +35,8 @@ class PullWindows {
   [[nodiscard]] bool waits_for_processor() const {
     return lateness_.at(host_.now()) > 2 * kLeastQueueDelay;
   }
+  // Of a pull to another node that meets no queue.
+  [[nodiscard]] Duration round_trip() const;
   void begin_pass(bool is_urgent);
   Time review();  // As in Window.
 

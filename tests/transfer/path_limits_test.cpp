@@ -28,6 +28,10 @@ class PathLimit : public testing::Test {
   }
 
   void pass(Duration span) { limits_.forget_idle(now_ += span); }
+  void set_round_trip(Duration span) {
+    limits_.set_round_trip(span);
+    limits_.on_answered({.sender = kOne.sender, .sent = now_ - span}, now_);
+  }
 
  private:
   PathLimits limits_;
@@ -38,6 +42,19 @@ TEST_F(PathLimit, GrowsOnlyForTheSenderThatDelivers) {
   answer(kOne, send_all(kOne));
   EXPECT_EQ(send_all(kOne), 8);
   EXPECT_EQ(send_all(kOther), 2);
+}
+
+TEST_F(PathLimit, GrowsNoFurtherThanKeepsThePathBusy) {
+  set_round_trip(milliseconds(1));
+  int owed = 0;
+  for (int step = 0; step < 1000; ++step) {
+    const int sent = send_all(kOne);
+    answer(kOne, 1);
+    pass(milliseconds(1));
+    owed += sent - 1;
+  }
+  EXPECT_GE(owed, 2);
+  EXPECT_LE(owed, 6);
 }
 
 TEST_F(PathLimit, BeginsAnewAfterAPause) {
