@@ -1,6 +1,6 @@
 # Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
 
-Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
+Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `cases.overload.briefly_full_link_is_called_slow`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 
 The seed search found it. All figures are simulated, for `holdfast sim --overload-alone --seeds 500001..503000`.
 
@@ -37,3 +37,19 @@ In three traced suspensions the test of speed read a quarter of the peers' rate 
 
 So no one test makes the suspensions. In seeds 970001509 and 970008391 all links were slowed, and the first complaint came within 0.3 s of their recovery.
 The suspect was probably measured before that, and its controls afterwards.
+
+**Suspensions, traced.** At a9ccf916, 32 of the seeds 1 to 20,000 fail, five of them by a suspension. We printed each probe's wait, and the suspect's counters between two answers.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 609, 9432 | A node of half speed has a full link for 50 ms at a time, and its readings are 60 to 400 ms apart. Its bytes are divided by that whole span, so it seems to do under a third of what its peers do | Fixed |
+| 12891 | Eight of twelve links fall to a quarter. One complaint is made then, and the second compares readings of that time with controls that have recovered or never slowed | The seed passes now, but a complaint still holds for 4 s |
+| 7394, 15233, and 1000000000002207 of the mixed search | A burst overflows a short queue, and TCP backs off. The node has lost packets and carries little, so it is judged as lossy, as in [bug 1852](1852-short-queue-suspends-half-speed-machine.md) | Open |
+| 970008391 | A rank is accused of silence 0.7 s after all links have slowed, though it sends heartbeats throughout | Open |
+| 501996 | Like the first row, but it still failed with the fix | Open, and not traced further |
+
+**Fix** of the first. A late node gets the trial that its controls got, if it was prompt at times, and its bytes divided by the probes' waits alone would clear it.
+A trial for every node that was prompt at times was tried first. It cleared those that stop for 100 ms in each 200, and six tests of stragglers failed.
+A trial for lossy nodes was not built: a lucky 0.1 s would clear one that does lose packets, and there was no time to measure that on real TCP.
+
+**Cost.** Such a node's verdict comes a trial later, which is 0.1 s or more.

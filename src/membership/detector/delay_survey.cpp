@@ -40,7 +40,8 @@ DelaySurvey::DelaySurvey(const Context& context, const Members& panel, Duration 
 void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   const auto subject = std::ranges::find(subjects_, from, &Subject::who);
   if (subject == subjects_.end() || time_of(answer.stamp) != subject->asked) return;
-  const bool had_timeout = subject->round_trip >= kTcpTimeout;
+  const Duration last_round_trip = subject->round_trip;
+  const bool had_timeout = last_round_trip >= kTcpTimeout;
   subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
   if (had_timeout && subject->round_trip < kMostQueueDelay) ++subject->stalls;
   const Activity& latest = *answer.activity;
@@ -48,6 +49,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   subject->processors.note(latest, answer.processors);
   // A late probe waited either before its reading or after it, and so made that span the longer.
   if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
+    subject->late_waits += last_round_trip;
     if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
       subject->while_late.add(*earlier, *previous);
     } else {
@@ -57,6 +59,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   // A fault begins within the first late period, and what the node did before must not acquit it.
   if (subject->late_periods == 1 && !std::exchange(subject->has_dropped_onset, true)) {
     subject->while_late = {};
+    subject->late_waits = {};
   }
   ++subject->answers;
   if (!is_far_later(subject->round_trip, usual_wait_)) return;

@@ -133,8 +133,13 @@ void SpeedTest::end_survey() {
     if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late())) {
       suspects_.push_back(
           {each.who, each.while_late, std::max(each.mean_wait, Duration(1)), each.stalls >= 2});
+      Suspect& suspect = suspects_.back();
       if (context_.remoteness_of(each.who.rank) == Remoteness::kSameMachine) {
-        suspects_.back().effort.forget_link();
+        suspect.effort.forget_link();
+      } else if (each.late_waits > Duration{} && each.late_answers + 1 < each.answers &&
+                 !suspect.keeps_stalling) {
+        suspect.most_understated =
+            Duration(each.while_late.time_us()) / std::chrono::duration<double>(each.late_waits);
       }
     }
     wants_trial = wants_trial || is_tried;
@@ -218,7 +223,31 @@ void SpeedTest::on_control_tried(const Effort& effort) {
     return;
   }
   keep_those_slower_than(effort);
-  if (suspects_.empty() || controls_.empty()) begin_recheck();
+  if (suspects_.empty() || controls_.empty()) begin_defence();
+}
+
+// The suspect that is tried comes first.
+void SpeedTest::begin_defence() {
+  const auto doubtful = std::ranges::find_if(suspects_, [&](const Suspect& each) {
+    return each.most_understated > 1 &&
+           !is_slower(each, peer_speed_.effort, kSlowByFactor * each.most_understated);
+  });
+  if (doubtful == suspects_.end()) return begin_recheck();
+  std::iter_swap(suspects_.begin(), doubtful);
+  step_ = Step::kDefence;
+}
+
+void SpeedTest::on_defence_tried(const Effort& effort) {
+  Suspect& suspect = suspects_.front();
+  suspect.most_understated = 1;
+  if (effort.busier_way(0) > suspect.effort.busier_way(0)) suspect.effort = effort;
+  keep_those_slower_than(peer_speed_.effort);
+  begin_defence();
+}
+
+HoldUp SpeedTest::next_tried() const {
+  if (step_ == Step::kControls) return {controls_.back()};
+  return step_ == Step::kSuspect ? *plan_.tried : HoldUp{suspects_.front().who};
 }
 
 void SpeedTest::begin_recheck() {
@@ -246,6 +275,7 @@ Time SpeedTest::recheck() {
 
 void SpeedTest::on_trial_over(const Effort& effort) {
   if (step_ == Step::kControls) return on_control_tried(effort);
+  if (step_ == Step::kDefence) return on_defence_tried(effort);
   if (effort.is_empty()) {
     // It has cleared itself. Or large packets do not pass, which is for the path tests to report.
     suspects_.resize(is_for_return() ? 1 : 0);
@@ -278,8 +308,7 @@ Time SpeedTest::tick(bool may_try) {
   if (step_ == Step::kRecheck) return recheck();
   if (step_ == Step::kOver) return kNever;
   if (!may_try) return context_.now + kSetbackPause;
-  trial_.emplace(context_, step_ == Step::kControls ? HoldUp{controls_.back()} : *plan_.tried,
-                 std::min(round_trip_, round_trip_without_queue(context_)));
+  trial_.emplace(context_, next_tried(), std::min(round_trip_, round_trip_without_queue(context_)));
   return trial_->ends();
 }
 

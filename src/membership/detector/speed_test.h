@@ -25,7 +25,9 @@ struct PeerSpeed {
 // 1. A survey finds the nodes that answer late, and what each did meanwhile.
 // 2. A node that is not late may only have had little to do. If there is reason, it gets a trial.
 // 3. Prompt nodes, the controls, get the same trial, which shows what a peer can do.
-// 4. A late node must still be so, as all links may have recovered between the survey and the
+// 4. A late node gets the trial too, if its link may have been full only for moments, which the
+// survey's readings are too far apart to show.
+// 5. A late node must still be so, as all links may have recovered between the survey and the
 // trial.
 //
 // A late node whose processors other programs have taken is slow after step 1: see ProcessorShare.
@@ -62,6 +64,8 @@ class SpeedTest {
     Effort effort;
     Duration wait{};  // Zero if it was not late, and the effort is that of a trial.
     bool keeps_stalling = false;
+    // Its link may have been so many times faster while probes waited than between two readings.
+    double most_understated = 1;
     bool is_still_late = false;
   };
   // Returns each starved node once, as soon as the survey is over.
@@ -70,7 +74,7 @@ class SpeedTest {
   [[nodiscard]] const std::vector<Suspect>& slow() const { return suspects_; }
 
  private:
-  enum class Step : uint8_t { kSurvey, kSuspect, kControls, kRecheck, kOver };
+  enum class Step : uint8_t { kSurvey, kSuspect, kControls, kDefence, kRecheck, kOver };
 
   [[nodiscard]] bool is_for_return() const { return plan_.prompt_periods > 0; }
   [[nodiscard]] bool is_out_as_slow() const {
@@ -86,6 +90,9 @@ class SpeedTest {
   void begin_controls();
   void on_trial_over(const Effort& effort);
   void on_control_tried(const Effort& effort);
+  void begin_defence();
+  void on_defence_tried(const Effort& effort);
+  [[nodiscard]] HoldUp next_tried() const;
   void begin_recheck();
   Time recheck();
   void keep_those_slower_than(const Effort& peer);
