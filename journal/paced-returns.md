@@ -34,3 +34,13 @@ The dials did not become fewer: about 5,300 against 6,500. They take the room th
 - Critical rewrites keep to no pace. Where the loss of a domain leaves blocks with no spare fragment, they may still fill the uplinks. That was not tried.
 - A first form of rule 1 drew one random number less at start-up. Two simulated tests then failed, so they pass by their seeds, and each is a lead.
   In `sim.CutReader` 5 of 160 blocks were unread after eight tries. In `sim.SlowPair.LeavesAPlaceForAHealthyWriter` a put had its place at once, but took 0.56 s to reach its keepers, of which two are slow.
+
+Those leads were followed with `HOLDFAST_SCRIPT_SEED` from 2 to 31, in simulation.
+
+| Test | Seeds that fail, of 30 | What they show |
+|---|---|---|
+| `CutReader` | 7 before messages went round bad links, and none since | Up to 15 of 160 blocks were unread after eight tries |
+| `SlowPair.LeavesAPlaceForAHealthyWriter` | 6 | In the one that was traced, the put had its place at once and its scatter took 0.7 s. The test allows 0.4 s, and the manual 2 |
+| `SlowPair.GivesUpMemoryToAHealthyWriterAndStillEnds` | 1 | The healthy writer's first try ends `Unavailable`. Not traced |
+
+With three chassis the return is still a storm: see [bug 2113](bugs/2113-returning-chassis-takes-down-survivors.md).

@@ -1,6 +1,8 @@
 # On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended
 
-Rank: 2. Status: open. There is no test: it has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
+Rank: 2. Status: open. Test: `cases.overload.one_of_three_chassis_returns_in_a_storm`.
+
+It has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
 
 Half of the 451 suspensions came in the 13 s after the chassis had returned. Most were of its own nodes, for silence, and the longest stalls that were logged were of its ranks.
 With 4,096 ranks the same moment stalled a call for 1.6 s at this rate, and for 2.2 s at the full one, but suspended nobody.
@@ -10,3 +12,5 @@ that has not been reached for 30 s, by up to seconds, which after a cut of 45 s 
 
 Most other suspensions struck machines whose host took over half of their processor time for a while. The median machine lost 4%.
 Such a node is rightly taken off the others' path, but it returns and is suspended again, and its own ranks' calls count as stalls.
+
+The test stands in for the first of those causes, on one machine: see [bug 2113](2113-returning-chassis-takes-down-survivors.md). It has no delay of first packets. The job of 500 machines has not been run again.

@@ -1,6 +1,6 @@
 # Some turns of a rank's loop still grow with the data
 
-Rank: 3. Status: open. There is no test: these were read, and none has been shown to silence a rank.
+Rank: 3. Status: open. Tests: `sim.TurnLength.DoesNotGrowWithTheKeysThatAResetKeeps`, `sim.TurnLength.DoesNotGrowWithARangeThatIsRepaired`.
 
 **Found by** a model reading the code for the cause of [bug 2116](2116-many-new-keys-silence-fillers.md).
 
@@ -12,4 +12,6 @@ Rank: 3. Status: open. There is no test: these were read, and none has been show
 | `Cuts::Cut::forget_read_rows`, `Cuts::drop` | Frees all rows that were overwritten during a snapshot |
 
 The first is the likeliest to show, as it does more for each key than the cause of bug 2116 did. A cursor is not enough there: the range would need a state in which it has no role until its table is sifted.
-The simulator does not yet count the rows of a turn.
+
+Tables now count the rows that they find, store, erase or walk over (`storage/row_count.h`), and the tests read that count after each simulated turn. Rows that are only freed, and fragments' names, are not counted.
+A reset that keeps 20,000 keys touches 60,000 rows in one turn, so that test is expected to fail. The repair of as many keys passes. None of the four has been shown to silence a real rank.

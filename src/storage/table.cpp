@@ -2,12 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
+#include <atomic>
 
 #include <set>
 #include <string>
 
 #include "base/upload_keys.h"
 #include "storage/leaf.h"
+#include "storage/row_count.h"
 
 namespace holdfast::core {
 namespace {
@@ -26,7 +28,16 @@ constexpr size_t kIndexEntryBytes = 96;  // Beside its key.
 // The last of the bits that a leaf's positions share. It tells the leaf from its sibling.
 constexpr uint64_t sibling_bit(int depth) { return uint64_t{1} << (64 - depth); }
 
+std::atomic<uint64_t> touched_rows;
+
+// With no locked instruction, which every call would pay for.
+void touch_rows(uint64_t count) {
+  touched_rows.store(rows_touched() + count, std::memory_order_relaxed);
+}
+
 }  // namespace
+
+uint64_t rows_touched() { return touched_rows.load(std::memory_order_relaxed); }
 
 // Nearly every comparison is of two numbers, and then a node is quicker to read than to bisect.
 struct CursorOrder {
@@ -197,12 +208,14 @@ Table& Table::operator=(Table&&) noexcept = default;
 Table::~Table() = default;
 
 std::optional<Row> Table::find(std::string_view key) const {
+  touch_rows(1);
   if (!state_) return std::nullopt;
   const uint64_t position = position_of(key);
   return state_->leaf_of({position, key})->second->find(position, key);
 }
 
 void Table::store(std::string_view key, Version version, const Value& value) {
+  touch_rows(1);
   if (!state_) state_ = std::make_unique<State>();
   state_->index(key);
   state_->unindex_head(key);
@@ -226,6 +239,7 @@ void Table::store(std::string_view key, Version version, const Value& value) {
 }
 
 bool Table::erase(std::string_view key) {
+  touch_rows(1);
   if (!state_) return false;
   state_->unindex(key);
   const uint64_t position = position_of(key);
@@ -240,6 +254,7 @@ bool Table::erase(std::string_view key) {
 
 // From the last key back, so that few slots shift. Each leaf is compacted once.
 void Table::erase_all(std::span<const std::string_view> keys) {
+  touch_rows(keys.size());
   for (auto key = keys.rbegin(); state_ && key != keys.rend();) {
     Cursor at = Cursor::at(*key);
     const auto found = state_->leaf_of(at);
@@ -262,8 +277,12 @@ void Table::erase_all(std::span<const std::string_view> keys) {
 
 void Table::walk(Cursor from, Visitor visit) const {
   if (!state_) return;
+  const auto counted = [&](uint64_t position, const Row& row) {
+    touch_rows(1);
+    return visit(position, row);
+  };
   for (auto next = state_->leaf_of(from); next != state_->leaves.end(); ++next) {
-    if (!next->second->walk(std::max(from, next->first), visit)) return;
+    if (!next->second->walk(std::max(from, next->first), counted)) return;
   }
 }
 

@@ -7,6 +7,16 @@
 #include <iostream>
 
 namespace holdfast::sim {
+namespace {
+
+// HOLDFAST_SCRIPT_SEED gives another, to see whether a test passes by luck.
+uint64_t seed_of_scripts() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no test changes the environment.
+  const char* asked = std::getenv("HOLDFAST_SCRIPT_SEED");
+  return asked != nullptr ? std::stoull(asked) : 1;
+}
+
+}  // namespace
 
 Job Script::job(uint32_t nodes, uint32_t copies) {
   return {.sites = uniform_sites(nodes, 1, 1),
@@ -16,7 +26,7 @@ Job Script::job(uint32_t nodes, uint32_t copies) {
 }
 
 Script::Script(const Job& job)
-    : cluster(job, 1),
+    : cluster(job, seed_of_scripts()),
       faults(cluster, history_, 1),
       invariants_(cluster),
       clients_(cluster, history_, {}, 1),

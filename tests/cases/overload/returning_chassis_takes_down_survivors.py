@@ -21,7 +21,7 @@ import numpy
 from stressed import CONTROL, Keys, MiB, option, run, say
 
 SMALL, PROBES, BLOCKS, OWN = 1, 2, 3, 3
-NODES, PER_NODE, DOMAINS = option("nodes", 32), option("ranks", 5), 4
+NODES, PER_NODE, DOMAINS = option("nodes", 32), option("ranks", 5), option("domains", 4)
 PACKETS, CUT = option("packets", 6000), option("cut", 34)
 
 
