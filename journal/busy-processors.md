@@ -84,6 +84,6 @@ The page does not say whether memory was touched beforehand, as a process cannot
 ## What is left
 
 - A fragment still costs about seven messages, with its inventory and its drop. Blocks under 1 MiB have a tenth of the bytes and half of the fragments, so narrower stripes for them would gain the most.
-- A put that waits for its turn or its rest can end `Unavailable`, and its repeat copies the value again.
+- A put that waits for its rest can end `Unavailable`, and its repeat copies the value again. [Turns no longer cost that](bursts-on-busy-processors.md).
 - Guests never measure their lateness, so their windows and their deadline do not allow for busy processors. That may be why one share of an audit was never read.
 - Copies of whole ranges take no turns and no rests.

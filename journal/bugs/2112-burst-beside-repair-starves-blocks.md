@@ -1,6 +1,6 @@
 # After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s
 
-Rank: 2. Status: open. Tests: `cases.overload.burst_beside_repair_starves_blocks`.
+Rank: 2. Status: fixed. Tests: `cases.overload.burst_beside_repair_starves_blocks`, `sim.BusyProcessors.ARankKeepsItsNodesTurnBetweenTheTriesOfABlock`, `sim.SlowWriter.GoesOnWithItsScatterBetweenTwoTries`, `runtime.Room.ABlockIsNotCopiedBeforeItsNodesTurn`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -24,4 +24,8 @@ The node's turn passes to another rank at once, and the next try codes the block
 The last two ran without the case's check for spare processor time. The first form made `sim.SlowPair.LeavesAPlaceForAHealthyWriter` fail: a slow writer that does not repeat kept its link full for nothing.
 The last run differs in three ways: that limit, busier cores, and the keyed hash that each repeat now costs. Which of them matters is not known, and the simulator's tests had no time to run.
 
-**Next.** Repeat both on quiet cores. Make a caller wait for its node's turn before it copies its value, by `Intake`. And bound the blocks under way across nodes, which nothing does.
+**Fix.** That attempt still copied every block for every try. Now a scatter and its node's turn outlast a failed try, and callers wait for both before they copy again.
+[bursts-on-busy-processors.md](../bursts-on-busy-processors.md) has the rules, and what each gained.
+The case stored none of 228 blocks in 73 s before, and 37,411 small calls failed. It now stores all in 18 s, and 18 fail. Each of the other three tests fails with its rule taken out.
+
+**Cost.** On busy processors, a block's put that follows a failed one may end `Unavailable` without being tried. Bursts from guests, and from callers that never repeat, were not measured.

@@ -1,6 +1,6 @@
 # While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s
 
-Rank: 2. Status: open. Tests: `cases.overload.weak_node_cannot_put_while_all_read`.
+Rank: 2. Status: fixed. Tests: `cases.overload.weak_node_cannot_put_while_all_read`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -12,3 +12,11 @@ Breaks docs/guarantees.md (every key is writable within 30 s) and docs/api.md (t
 
 **Counted.** The weak node sends only about two fragments of its own puts a second, or fewer, and seven of its calls a second end without being sent. So its puts seem to wait for their node's turn, behind its reads.
 Keeping a failed put's turn and scatter, as tried for [bug 2112](2112-burst-beside-repair-starves-blocks.md), did not help: none of 156 tries succeeded.
+
+**Traced.** A put needs 4 to 6 s of that node, and lost its scatter with each try. Its rank had one place in the node's line, which each get that was served gave up.
+And with a place of its own it still waited 14 to 20 s: ranks whose wake-ups were quick for a moment began gets, and any rank with a block under way counted as ahead.
+
+**Fix.** That of bug 2112, with a place each for gets and puts. After 3.2 s a rank no longer waits for those that have passed it. See [bursts-on-busy-processors.md](../bursts-on-busy-processors.md).
+Before, one put succeeded and another had no success for 30.5 s. Now 40 succeed in 150 s, and the longest takes 10.2 s, where the other nodes' take 7.8.
+
+**Cost.** The longest repeated get rose from 4.6 to 9.7 s, in one run each.

@@ -9,6 +9,9 @@ constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
 constexpr Duration kAwaitSlowKeepers = kHoldUp;
 // It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
+// Where processors are short, a keeper may be silent for so many wake-ups. To give up on it would
+// only have the primary do all the work again.
+constexpr int kWakeUpsOfKeeper = 16;
 // A coder counts as the only one while it sends so many times what its node gets from all others.
 constexpr uint64_t kOwnBytesPerByteOfOthers = 4;
 
@@ -22,6 +25,15 @@ Scatter::Scatter(CodingParts& parts, FragmentSender& sender, Task task)
 bool Scatter::serves_stragglers() const {
   return result_ == ScatterResult::kSafe && task_.head.sure.size() < rows_.size() &&
          parts_.context.now < ended_ + kPromisedBound;
+}
+
+// On a slow link, a first try that went on for a caller who does not repeat would only fill it.
+bool Scatter::is_worth_resuming() const {
+  const Context& context = parts_.context;
+  const Head& head = task_.head;
+  if (head.digest == 0 || task_.terms.is_rewrite) return false;
+  if (result_) return result_ == ScatterResult::kSafe && is_safe(*context.view, head, head.sure);
+  return task_.is_repeat || context.lateness.is_short_of_processors(context.now);
 }
 
 bool Scatter::is_slower_than_copies(const Keeper& own_keeper) const {
@@ -157,7 +169,9 @@ Time Scatter::judge() {
     });
   };
   if (!is_safe(*context.view, head, head.sure)) {
-    if (!is_safe(*context.view, head, kept_or_heard_within(kHoldUp + context.slack()))) {
+    const Duration patience = kHoldUp + context.slack() +
+                              slack_for(kWakeUpsOfKeeper, context.lateness.shortage(context.now));
+    if (!is_safe(*context.view, head, kept_or_heard_within(patience))) {
       context.count("scatter_failed");
       end(ScatterResult::kFailed);
     }

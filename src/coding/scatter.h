@@ -31,6 +31,8 @@ class Scatter {
   [[nodiscard]] const Head& head() const { return task_.head; }
   // Whether it has ended well, and a keeper that it left out may yet get its fragment.
   [[nodiscard]] bool serves_stragglers() const;
+  // Whether its put is likely to be repeated if it fails, and would gain by going on from here.
+  [[nodiscard]] bool is_worth_resuming() const;
   // Whether the block would be stored much sooner in whole copies, which cross the coder's link
   // only once. They load the other links more, so that never holds while many ranks put blocks.
   [[nodiscard]] bool is_slower_than_copies(const Keeper& own_keeper) const;

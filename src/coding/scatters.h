@@ -14,7 +14,7 @@ class Scatters {
   Scatters(CodingParts& parts, const Keeper& keeper, BlockSender& blocks)
       : parts_(parts), keeper_(keeper), blocks_(blocks) {}
 
-  // It is given up when the result is dropped, which must not outlive this object.
+  // It is given up soon after the result is dropped, which must not outlive this object.
   [[nodiscard]] std::shared_ptr<const Scatter> begin(Scatter::Task task);
 
   void on(Member from, ScatterOrder&& order);
@@ -34,11 +34,19 @@ class Scatters {
     BlockId block;
     Time deadline;
     std::shared_ptr<const Scatter> scatter;
-    bool has_advised = false;  // That it is slow.
+    bool may_be_put_off = false;  // Its result may be left to the next try.
+    bool has_advised = false;     // That it is slow.
+  };
+  // A scatter goes on for a while after its put's time is up. The next try would otherwise code the
+  // block again, which on busy processors may be all that a try has time for.
+  struct Unfinished {
+    std::shared_ptr<const Scatter> scatter;
+    Time until;
   };
 
   [[nodiscard]] Scatter* find(StripeName name) const;
   bool report(WriteId id, Order& order);
+  bool keep_unfinished(std::shared_ptr<const Scatter> scatter);
   void forget_unwanted();
 
   CodingParts& parts_;
@@ -48,6 +56,7 @@ class Scatters {
   std::vector<std::shared_ptr<Scatter>> line_;
   std::map<StripeName, Scatter*> by_name_;
   std::map<WriteId, Order> orders_;
+  std::map<StripeName, Unfinished> unfinished_;
 };
 
 }  // namespace holdfast::core

@@ -130,7 +130,7 @@ bool CallGate::is_held(const Demand& demand) {
          (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
          (!starves && kind_of(demand) != kBlock &&
           !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority))) ||
-         (!demand.is_write && moves_block(demand) && !is_ready(turns_.ready_at()));
+         (!demand.is_write && moves_block(demand) && !is_ready(turns_.ready_at(NodeTurns::kReads)));
 }
 
 Time CallGate::end_of(bool is_patient, Time deadline) const {
@@ -156,6 +156,10 @@ bool CallGate::has_time(const Demand& demand) const {
     needs = std::clamp(kSlowestPerMean * window_.delay() - grace, needs, 2 * kWayBack);
   }
   const Time deadline = end_of(demand.is_patient, demand.deadline);
+  // A repeat that was slow to copy must not lose its turn, and with that its earlier pieces.
+  if (kind_of(demand) == kBlock && context_.lateness.is_short_of_processors(context_.now) &&
+      blocks_.is_repeat(demand.digest))
+    return context_.now + needs <= deadline;
   return demand.must_try ||
          triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
 }
@@ -191,6 +195,7 @@ void CallGate::withdraw(const Demand& demand) {
   held_calls_ = std::min(held_calls_, deadlines_.size());
   const auto found = lines_.find(id);
   if (found == lines_.end() || found->second.erase(place) == 0) return;
+  if (kind_of(demand) == kBlock) turns_.on_put_withdrawn();
   Line& line = found->second;
   if (!line.empty() && line.begin()->first < place) return;
   auto& heads = heads_[class_of(demand)];
@@ -218,8 +223,9 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
   auto given = limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand);
   if (!given) return given;
   context_.precedence.on_call(traffic_of(demand), context_.now);
-  given->has_turn = moves_block(demand);
-  if (given->has_turn) turns_.on_begun();
+  if (moves_block(demand)) {
+    turns_.on_begun(given->turn.emplace(demand.is_write ? NodeTurns::kWrites : NodeTurns::kReads));
+  }
   return given;
 }
 
@@ -256,7 +262,8 @@ std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
   // A repeat goes on from its earlier pieces, which are kept only for a while.
   const bool is_new = !blocks_.is_repeat(demand.digest);
   const double rest_factor = is_new ? context_.small_call_delay.rest_factor(now) : 0;
-  if (!is_ready(block_rest_.ready_at(rest_factor, now)) || !is_ready(turns_.ready_at()))
+  if (!is_ready(block_rest_.ready_at(rest_factor, now)) ||
+      !is_ready(turns_.ready_at(NodeTurns::kWrites)))
     return std::nullopt;
   if (is_new) block_began_ = now;
   return Permit{.block = blocks_.take(demand.value_bytes, now, demand.digest)};
@@ -272,7 +279,7 @@ uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) co
 }
 
 void CallGate::on_written(Permit& permit, bool in_time) {
-  if (permit.has_turn && in_time) turns_.on_served();
+  if (permit.turn && in_time) turns_.on_served(*permit.turn);
   if (permit.block.charge > 0) {
     block_rest_.begin(context_.now - block_began_, context_.now, context_.random());
   }
@@ -283,7 +290,7 @@ void CallGate::on_written(Permit& permit, bool in_time) {
 }
 
 void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes) {
-  if (permit.has_turn && answer_bytes > 0) turns_.on_served();
+  if (permit.turn && answer_bytes > 0) turns_.on_served(*permit.turn);
   answer_sizes_.note(key_kind, answer_bytes);
   on_heard(permit);
 }
@@ -302,7 +309,7 @@ void CallGate::on_heard(Permit& permit) {
 }
 
 void CallGate::abandon(Permit& permit) {
-  if (std::exchange(permit.has_turn, false)) turns_.on_ended();
+  if (const auto turn = std::exchange(permit.turn, {})) turns_.on_ended(*turn);
   blocks_.abandon(permit.block);
   window_.abandon(permit.ticket);
   permit.share.abandon(context_.now);
@@ -313,9 +320,11 @@ void CallGate::abandon(Permit& permit) {
 Intake CallGate::intake() const {
   const bool stands =
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
-  if (!stands && !is_overloaded()) return {};
+  const bool has_turn = !turns_.awaits_turn_for_repeat();
+  if (!stands && !is_overloaded()) return {.has_turn_for_blocks = has_turn};
   return {.takes_small = deadlines_.size() < held_calls_ + kShortQueueCalls,
           .takes_large = !was_full_[kPulledWrites],
+          .has_turn_for_blocks = has_turn,
           .longest_wait = is_overloaded() ? ample_time() : kCallDeadline,
           .is_unanswered = heard_at_ <= queue_began_};
 }
@@ -330,7 +339,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
   while (!deadlines_.empty() && (first_to_end().first <= now || context_.closed())) {
     caller.on_waited_out(first_to_end().second);
   }
-  if (deadlines_.empty()) return kNever;
+  if (deadlines_.empty()) return turns_.tick();
 
   window_.review(now);
   Pass pass;
@@ -347,7 +356,7 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     queue_seen_ = now;
   }
   if (!deadlines_.empty()) due_at_ = std::min(due_at_, first_to_end().first);
-  return std::min(due_at_, window_.review(now));
+  return std::min({due_at_, window_.review(now), turns_.tick()});
 }
 
 // Among the calls that neither their range nor an older call that found no room holds back.

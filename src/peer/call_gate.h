@@ -47,7 +47,7 @@ class CallGate {
     uint32_t credit = 0;        // As in ReturnPath.
     BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
     bool is_scout = false;
-    bool has_turn = false;
+    std::optional<NodeTurns::Use> turn;
     Time small_call_sent = kNever;
     NodeWindows::Share share;  // Unless a hop does that for it.
   };

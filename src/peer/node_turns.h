@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "membership/context.h"
 
 namespace holdfast::core {
@@ -8,28 +10,50 @@ namespace holdfast::core {
 //
 // If all began at once, as in a checkpoint, every block would be late, and every small call would
 // wait for a processor behind all of them. No measured delay could warn of that in time, so the
-// ranks see each other's turns on their boards. A rank whose mates move no block never waits. See
-// journal/busy-processors.md.
+// ranks see each other's turns on their boards. A rank whose mates move no block never waits.
+//
+// A turn outlasts a try that fails. Otherwise each rank would do a part of its block, and lose that
+// again while the others do theirs. See journal/busy-processors.md.
 class NodeTurns {
  public:
+  // Each has its own place in the node's line, so that neither can use up the other's turns.
+  enum Use : uint8_t { kReads, kWrites, kUses };
+
   explicit NodeTurns(const Context& context) : context_(context) {}
 
   // When to ask again, or Time::min() if a block may begin. The rank that was served longest ago
   // goes first.
-  [[nodiscard]] Time ready_at();
-  void on_begun();
-  void on_served();  // A block that fails keeps its rank's place, for a few tries.
-  void on_ended();
+  [[nodiscard]] Time ready_at(Use use);
+  void on_begun(Use use);
+  void on_served(Use use);
+  void on_ended(Use use);
+
+  // A put has left the gate. If it still lacked its turn, the rank stays in line for its repeat.
+  void on_put_withdrawn();
+  [[nodiscard]] bool awaits_turn_for_repeat() const { return awaits_turn_for_repeat_; }
+  Time tick();
 
  private:
-  [[nodiscard]] bool must_wait() const;
-  void post(uint64_t place, Time until) const;
+  struct Claim {
+    uint64_t place = 1;
+    Time turn_began = kNever;        // Until a block is served.
+    bool is_scattering = false;      // So its tries fail for want of time, and are not stuck.
+    Time ask_at = Time::min();       // While it is refused.
+    Time waits_until = Time::min();  // Its place lapses then.
+    Time kept_until = Time::min();   // It has the turn, though no block may be under way.
+    Time waits_from;
+    Time refused_at = Time::min();
+  };
+
+  [[nodiscard]] int64_t turns_before(const Claim& claim) const;
+  [[nodiscard]] Duration time_to_return() const;
+  void post() const;
 
   const Context& context_;
+  std::array<Claim, kUses> claims_;
   uint32_t blocks_ = 0;  // Under way.
-  uint32_t tries_ = 0;   // From this place.
-  uint64_t place_ = 1;
-  Time refused_at_ = Time::min();
+  Time last_begun_;
+  bool awaits_turn_for_repeat_ = false;
 };
 
 }  // namespace holdfast::core

@@ -124,6 +124,7 @@ class Loop {
                               bool is_last_chance) const;
   [[nodiscard]] bool ends_batch(const CallSource& source, size_t next, Time latest) const;
   [[nodiscard]] bool may_start(const CallSource& source) const;
+  bool await_turn(const CallSource& source, size_t next, Time began, Time latest);
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
   bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,

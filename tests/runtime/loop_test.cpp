@@ -328,6 +328,17 @@ TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankTakesNoneOrWouldTurnItAway) {
   end_all();
 }
 
+TEST_F(Room, ABlockIsNotCopiedBeforeItsNodesTurn) {
+  patience = 10ms;
+  loop.locked([&] { machine.taken = {.has_turn_for_blocks = false}; });
+  EXPECT_EQ(start(2, 256 << 10), 0);
+  EXPECT_EQ(ended[Status::kUnavailable], 2);
+  EXPECT_EQ(start(1, kMostLoggedBytes), 1);
+  retry_for = 30s;
+  EXPECT_EQ(start(1, 256 << 10), 1);
+  end_all();
+}
+
 TEST_F(Room, ALongQueueMakesSmallCallsWaitAndThenLeavesThemToTheRank) {
   patience = 10ms;
   loop.locked([&] { machine.taken = {.takes_small = false}; });

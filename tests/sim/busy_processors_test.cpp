@@ -31,6 +31,17 @@ class BusyProcessors : public testing::Test {
     job.cluster.agenda().after(pause + 1ms, [=, this] { keep_waiting(rank, wait); });
   }
 
+  // Simulated processes have a clock each, and the ranks of a real node share one.
+  void share_clocks() {
+    job.pass(1s);
+    for (const Rank rank : first_ranks(kRanks)) job.start(rank, Op::kGet);
+    job.pass(1ms);
+    for (const Rank rank : first_ranks(kRanks)) {
+      job.cluster.process(rank).jump_clock(Time(2000h) - job.cluster.process(rank).now());
+    }
+    job.pass(20s);
+  }
+
   void keep_calling(Rank rank) {
     if (!job.cluster.process(rank).live()) return;
     const std::string key = fmt::format("small/{}", dice.up_to(1ms).count() % 100);
@@ -70,14 +81,7 @@ TEST_F(BusyProcessors, ARankThatWaitsForOneIsSuspendedOnlyIfThatLasts) {
 }
 
 TEST_F(BusyProcessors, ANodesRanksTakeTurnsAtBlocksOnlyWhileTheyAreShort) {
-  // Simulated processes have a clock each, and the ranks of a real node share one.
-  job.pass(1s);
-  for (const Rank rank : first_ranks(kRanks)) job.start(rank, Op::kGet);
-  job.pass(1ms);
-  for (const Rank rank : first_ranks(kRanks)) {
-    job.cluster.process(rank).jump_clock(Time(2000h) - job.cluster.process(rank).now());
-  }
-  job.pass(20s);
+  share_clocks();
   const auto turns_awaited_in_burst = [&](const Ranks& ranks) {
     stored_at.clear();
     for (const Rank rank : ranks) put_blocks(rank, 4);
@@ -88,6 +92,29 @@ TEST_F(BusyProcessors, ANodesRanksTakeTurnsAtBlocksOnlyWhileTheyAreShort) {
   crowd(20ms);
   EXPECT_EQ(turns_awaited_in_burst({{0}, {2}, {4}}), 0);
   EXPECT_GT(turns_awaited_in_burst(first_ranks(kRanks)), 2 * kRanks);
+}
+
+TEST_F(BusyProcessors, ARankKeepsItsNodesTurnBetweenTheTriesOfABlock) {
+  share_clocks();
+  crowd(60ms);
+  const Rank first{0};
+  const Rank mate = job.cluster.layout().ranks_of(job.cluster.layout().node_of(first)).back();
+  job.faults.narrow_path({first}, job.faults.all_but({first, mate}), 2e6, kForGood);
+  Value block = Value::hollow("large", 4 << 20);
+  block.set_digest(block.checksum());
+  const Call put{Op::kPut, "large", block};
+  auto attempt = job.start(first, put);
+  job.pass(200ms);
+  const auto sent_by_mate = [&] { return job.cluster.process(mate).peer().stats().requests_sent; };
+  const uint64_t sent_before = sent_by_mate();
+  put_blocks(mate, 1);
+  ASSERT_EQ(job.finish(attempt).status, Status::kUnavailable);
+  job.pass(150ms);
+  attempt = job.start(first, put);
+  job.pass(200ms);
+  EXPECT_EQ(sent_by_mate(), sent_before);
+  job.finish(attempt);
+  job.until([&] { return !stored_at.empty(); });
 }
 
 TEST_F(BusyProcessors, AStreamOfBlocksRestsWhileSmallCallsAreSlow) {

@@ -85,6 +85,23 @@ TEST(SlowPair, OfKeepersIsLeftOutOfAStripeThatIsSafeWithoutIt) {
   EXPECT_EQ(job.head().sure.size(), 10);
 }
 
+TEST(SlowWriter, GoesOnWithItsScatterBetweenTwoTries) {
+  Job launched = WritersOfOneKey::job_in(3);
+  launched.settings.memory_budget = 18 << 20;  // Too little to turn to whole copies.
+  WritersOfOneKey job(launched);
+  const Rank slow = job.writers[0];
+  job.faults.narrow_path({slow}, job.faults.all_but({slow}), 3.2e6, kForGood);
+  const Call put = job.put_of(8 << 20);
+  for (int tries = 0; tries < 2; ++tries) {
+    ASSERT_EQ(job.finish(job.start(slow, put)).status, Status::kUnavailable);
+  }
+  job.pass(1800ms);
+  const auto repeat = job.start(slow, put);
+  job.pass(50ms);
+  EXPECT_TRUE(repeat->has_value());
+  EXPECT_EQ(job.finish(repeat).status, Status::kOk);
+}
+
 TEST(DeadWriters, HoldNoPlaceOnceTheyAreSuspended) {
   WritersOfOneKey job;
   const Ranks doomed(job.writers.begin(), job.writers.begin() + 3);

@@ -6,17 +6,12 @@ Before the small calls began, the same blocks were stored in about 10 s, by 24 r
 
 Breaks docs/guarantees.md (every key is writable within 30 s) and docs/guarantees.md (retries make
 no storm).
-Cause, profiled and read, but not traced: some 14,000 tries fail, and keep the cores full. A quarter of the
-time goes on copying, hashing, coding and page faults, and the rest on messages and the loop. Nothing
-bounds the blocks under way across nodes: NodeTurns::must_wait leaves every node a turn, and a repeat
-neither rests (CallGate::permit_pulled) nor pauses (BlockWindow::take). The deaths are not needed.
 --control leaves out the deaths and the burst, and --no-deaths only the deaths.
 Needs root, g++, NumPy and about 8 GB.
 """
 
 # Needs: root.
 # Needs: cores.
-# Expected to fail in some runs: bug 2112.
 
 import os
 import sys

@@ -6,16 +6,12 @@ repeat the put until it succeeds. The same puts from other nodes take 3 to 10 s 
 
 Breaks docs/guarantees.md (every key is writable within 30 s) and docs/api.md (the oldest calls go
 first).
-Cause, profiled but not traced: the node uses up its quota in every period. Two fifths of it go on
-sending and receiving, and a twentieth on copying, hashing and coding. So reads keep it full despite
-ReadShedder::declines (coding/read_shedder.cpp), and its own puts get no share and no precedence.
 --control leaves out the limit and paces the reads. --no-limit and --paced each do one of the two.
 Needs root, g++, NumPy, and the cpu controller of cgroups.
 """
 
 # Needs: root.
 # Needs: cores.
-# Expected to fail in some runs: bug 2114.
 
 import contextlib
 import os
