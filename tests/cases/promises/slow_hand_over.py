@@ -5,4 +5,5 @@
 
 from promised import play
 
-play("slow_hand_over", seed=1, check="scenario")
+# A scenario that is stuck ends before its audit.
+play("slow_hand_over", seed=1, check="scenario", entails=["audited"])
