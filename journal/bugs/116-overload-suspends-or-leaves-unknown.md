@@ -53,3 +53,6 @@ A trial for every node that was prompt at times was tried first. It cleared thos
 A trial for lossy nodes was not built: a lucky 0.1 s would clear one that does lose packets, and there was no time to measure that on real TCP.
 
 **Cost.** Such a node's verdict comes a trial later, which is 0.1 s or more.
+
+**With that fix,** 22 of the fresh seeds 30,001 to 40,000 fail, so the rate is no lower. Three suspend a rank: 31901 and 35328 for loss, and 32778 for silence. None does for delay.
+Eighteen have too many `Unknown` writes. In 36557 a get of the final audit is never sent, as its rank lets one out every 0.8 s. That looks like the closed window of bug 1744.

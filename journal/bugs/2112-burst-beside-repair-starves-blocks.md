@@ -26,6 +26,7 @@ The last run differs in three ways: that limit, busier cores, and the keyed hash
 
 **Fix.** That attempt still copied every block for every try. Now a scatter and its node's turn outlast a failed try, and callers wait for both before they copy again.
 [bursts-on-busy-processors.md](../bursts-on-busy-processors.md) has the rules, and what each gained.
-The case stored none of 228 blocks in 73 s before, and 37,411 small calls failed. It now stores all in 18 s, and 18 fail. Each of the other three tests fails with its rule taken out.
+The case stored none of 228 blocks in 73 s before, and 37,411 small calls failed. In three runs it now stored all in 18, 37 and 23 s, and 18, 215 and 35 small calls failed. The 37 s pass only as the case leaves out each caller's own wait for a processor.
+Two more runs could not be set up, as other programs kept the cores busy. Each of the other three tests fails with its rule taken out.
 
 **Cost.** On busy processors, a block's put that follows a failed one may end `Unavailable` without being tried. Bursts from guests, and from callers that never repeat, were not measured.

@@ -18,6 +18,6 @@ Then the chassis dialed at full speed, and returned after 2 s with most links st
 **Open again.** The case with four chassis passes, but two things are left.
 
 - With 33 nodes in three chassis on the same uplinks, the return left the others 10% of their small calls for 5 s, and under two thirds for 20 s. That was one run, on four cores that were 72 to 94% busy, partly with work of lower priority.
-  Nobody healthy was suspended, and no repeated call took over 9 s. There were about 6,000 dials, and 170 views. The cause was not traced.
+  Nobody healthy was suspended, and no repeated call took over 9 s. There were about 6,000 dials, and 170 views. The cause was not traced. A second run, on later code, left them none for 5 s.
 - Critical rewrites keep to no pace. That run was meant to show them and did not: its codes, 8+8 and 9+8, leave fragments to spare after the loss of a chassis, and next to no call failed during the cut.
   It takes a further loss, or a leave. They were left unpaced, as a rest lengthens the time in which one more crash loses the block, and no run has yet shown what a rest would gain.

@@ -17,6 +17,6 @@ Keeping a failed put's turn and scatter, as tried for [bug 2112](2112-burst-besi
 And with a place of its own it still waited 14 to 20 s: ranks whose wake-ups were quick for a moment began gets, and any rank with a block under way counted as ahead.
 
 **Fix.** That of bug 2112, with a place each for gets and puts. After 3.2 s a rank no longer waits for those that have passed it. See [bursts-on-busy-processors.md](../bursts-on-busy-processors.md).
-Before, one put succeeded and another had no success for 30.5 s. Now 40 succeed in 150 s, and the longest takes 10.2 s, where the other nodes' take 7.8.
+Before, one put succeeded and another had no success for 30.5 s. In two runs of 150 s, 40 and 35 now succeed. The longest takes 10.2 and 15.3 s, where the other nodes' take 7.8 and 7.3.
 
-**Cost.** The longest repeated get rose from 4.6 to 9.7 s, in one run each.
+**Cost.** The longest repeated get rose from 4.6 s to 9.7 and 15.7.

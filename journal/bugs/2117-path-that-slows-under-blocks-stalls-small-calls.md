@@ -24,3 +24,10 @@ The first form knew only the kernel's round trip. `sim.LateBlock.AFollowerThatIs
 
 **What is left.** Where ranks wait for processors, or the path is long, a sender needs megabytes under way, and those still enter the queue. That is the likely cause of the last row, which was not traced.
 A lower limit there would make large blocks late. Small calls would have to go round a path that is slow, as they do round one that is cut.
+
+**Cost.** Calls of 8 MiB a second, by 8 ranks on loopback and four cores of a crowded machine, in alternating runs of 1.5 s. The later build has many other changes too, so the loss may not be this one's.
+
+| | At a9ccf916 | With this fix |
+|---|---|---|
+| Puts | 201, 216, 228 | 197, 207, 198 |
+| Gets | 557, 571, 693 | 495, 512, 542 |
