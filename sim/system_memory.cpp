@@ -27,6 +27,10 @@ void SystemMemory::admit(Envelope& envelope) const {
   if (auto* stage = std::get_if<Stage>(&message)) admit(stage->value);
   if (auto* piece = std::get_if<Piece>(std::get_if<TransferMessage>(&message))) admit(piece->bytes);
   if (auto* keep = std::get_if<Keep>(std::get_if<CodingMessage>(&message))) admit(keep->bytes);
+  if (auto* forwarded = std::get_if<Forwarded>(&message)) {
+    auto* piece = std::get_if<Piece>(std::get_if<TransferMessage>(&forwarded->message));
+    if (piece != nullptr) admit(piece->bytes);
+  }
   if (auto* page = std::get_if<CopyPage>(&message)) {
     for (Item& item : page->items) admit(item.value);
   }

@@ -24,6 +24,9 @@ constexpr Duration kMostDelayOfTinyCalls = 2 * kMostQueueDelay;
 // A window grows only to this multiple of the demand, as room that is never used is untested.
 constexpr uint64_t kHeadroom = 4;
 constexpr Duration kLongestGap = kCallDeadline / 2;  // Between two oversize messages.
+// A window that was unused for so long knows no more than a new one. Doubling back from the least
+// size would take 12 s.
+constexpr Duration kRestToForget = 2 * kPromisedBound;
 
 uint64_t total(Window::Cost cost) { return cost.small + cost.bulk; }
 
@@ -89,8 +92,9 @@ Time Window::review(Time now) {
   }
   if (now - needed_at_ >= kHalfLife) {
     const auto shift = std::min<int64_t>((now - needed_at_) / kHalfLife, 16);
-    resize(size_ > initial() ? std::max(size_ >> shift, initial())
-                             : std::min(size_ << shift, initial()));
+    const bool has_rested = out_.empty() && std::ranges::max(last_sent_) <= now - kRestToForget;
+    resize(size_ > initial() || has_rested ? std::max(size_ >> shift, initial())
+                                           : std::min(size_ << shift, initial()));
     queueing_ /= int64_t{1} << shift;
     needed_at_ = now;
   }
