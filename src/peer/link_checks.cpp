@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMostLinkChecks = 8;
 constexpr size_t kHopsProbed = 3;
+constexpr uint32_t kRanksSearchedForHops = 1024;
+constexpr size_t kHopsLookedUp = 32;  // Each may cost a system call.
 // For a dial and a full-sized probe. TCP may resend a packet once in that time.
 constexpr Duration kTimeForLink = milliseconds(300);
 constexpr int kRoundTripsForLink = 8;
@@ -37,27 +39,34 @@ void LinkChecks::pass_on(Forwarded&& forwarded) const {
   context_.send(to, std::move(forwarded));
 }
 
-// The view may be old, and call most of the dead up. So the first is the one that was heard last.
+// The view may be old, and call most of the dead up, even all contacts. So the first is the rank
+// that was heard last. Every other try is left to chance, or a quick hop that drops large packets
+// would always win.
 Members LinkChecks::hops_to(Member peer) const {
   const Layout& layout = context_.layout();
   Members hops;
-  for (const Rank rank : router_.neighbours()) {
+  const uint32_t first = context_.random() % layout.size();
+  for (uint32_t step = 0; step < std::min<uint32_t>(layout.size(), kRanksSearchedForHops); ++step) {
+    const Rank rank{(first + step) % layout.size()};
     const NodeId node = layout.node_of(rank);
-    if (node != layout.node_of(peer.rank) && node != layout.node_of(context_.self.rank)) {
+    if (context_.view->is_up(rank) && node != layout.node_of(peer.rank) &&
+        node != layout.node_of(context_.self.rank)) {
       hops.push_back(context_.view->member(rank));
     }
   }
   if (hops.empty()) return hops;
   std::ranges::shuffle(hops, context_.random);
-  // Every other try is left to chance, or a quick hop that drops large packets would always win.
-  const bool is_by_chance = detours_.links.at(peer).failed_checks % 2 == 1;
-  if (!is_by_chance) {
-    const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
-    std::swap(hops.front(), *std::ranges::max_element(hops, {}, heard));
+  if (detours_.links.at(peer).failed_checks % 2 == 1) {
+    hops.resize(std::min(hops.size(), kHopsLookedUp));
+    const auto may_run = [&](Member hop) { return !context_.has_exited(hop); };
+    const auto found = std::ranges::find_if(hops, may_run);
+    return found == hops.end() ? Members{} : Members{*found};
   }
-  std::stable_partition(hops.begin(), hops.end(),
-                        [&](Member hop) { return is_by_chance || context_.is_linked(hop.rank); });
-  hops.resize(is_by_chance ? 1 : std::min(hops.size(), kHopsProbed));
+  const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
+  std::swap(hops.front(), *std::ranges::max_element(hops, {}, heard));
+  const auto cold = std::stable_partition(hops.begin(), hops.end(),
+                                          [&](Member hop) { return context_.is_linked(hop.rank); });
+  hops.resize(std::clamp<size_t>(cold - hops.begin(), 1, kHopsProbed));
   return hops;
 }
 

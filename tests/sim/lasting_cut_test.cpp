@@ -90,7 +90,7 @@ class CutJob : public CodedScript {
     pass(span);
     return cluster.network().counts().bytes - before;
   }
-  // Leaves the two ends and one more rank, which are too few for the council.
+  // Leaves the two ends and one more rank, which are too few for a council of seven.
   Ranks kill_all_but(Rank one, Rank other) {
     Ranks dead = faults.all_but({one, other});
     dead.erase(std::ranges::min_element(
@@ -122,14 +122,14 @@ class CutJob : public CodedScript {
 class LastingCut : public testing::TestWithParam<LinkFault> {
  protected:
   // The ends take turns at being `one`, from which a one-way fault runs.
-  static void for_each_pair(absl::FunctionRef<void(CutJob&, Rank one, Rank other)> test) {
-    constexpr uint32_t kNodes = 8;
-    for (uint32_t high = 1; high < kNodes; ++high) {
+  static void for_each_pair(absl::FunctionRef<void(CutJob&, Rank one, Rank other)> test,
+                            uint32_t nodes = 8, uint32_t nodes_per_domain = 1) {
+    for (uint32_t high = 1; high < nodes; ++high) {
       for (uint32_t low = 0; low < high; ++low) {
         const Rank one{(low + high) % 2 == 0 ? low : high};
         const Rank other{low + high - one.value};
-        SCOPED_TRACE(fmt::format("from {} to {}", one.value, other.value));
-        CutJob job(job_for_cuts(kNodes, 1));
+        SCOPED_TRACE(fmt::format("from {} to {} of {}", one.value, other.value, nodes));
+        CutJob job(job_for_cuts(nodes, nodes_per_domain));
         test(job, one, other);
       }
     }
@@ -144,37 +144,47 @@ INSTANTIATE_TEST_SUITE_P(Faults, LastingCut,
                                          LinkFault::kDropsLarge, LinkFault::kDropsLargeOneWay),
                          name_of_fault);
 
+void demand_calls_and_quiet(CutJob& job, Rank one, Rank other) {
+  const uint64_t usual_bytes = job.bytes_sent_in(20s);
+  job.spoil(LastingCut::GetParam(), one, other);
+  const Ranks callers{one, other, job.faults.all_but({one, other}).front()};
+  job.learn_from(callers);
+  EXPECT_EQ(job.failures_of(callers), 0);
+  job.pass(75s);
+  EXPECT_EQ(find_leaked_fragment(job.cluster), "");
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+  // Where the ends are neighbours on the ring, witnesses take the place of heartbeats.
+  EXPECT_LT(job.bytes_sent_in(20s), usual_bytes + 2'000'000);
+  for (const char* kind : {"Append", "Keep", "Pull", "CopyPage"}) {
+    EXPECT_EQ(job.sent_since(kind), 0) << kind;
+  }
+  EXPECT_EQ(job.failures_of(callers), 0);
+}
+
+void demand_restart_leave_and_close(CutJob& job, Rank one, Rank other) {
+  job.spoil(LastingCut::GetParam(), one, other);
+  const Rank third = job.faults.all_but({one, other}).front();
+  job.failures_of(Op::kPut, third);
+  job.faults.apply(FaultKind::kPowerLoss, {third}, 1s);
+  EXPECT_TRUE(job.comes_true([&] { return job.view().state(third).incarnation.value > 0; }));
+  const Rank leaver = job.view().is_up(one) ? other : one;
+  job.departures.leave({leaver}, kForGood);
+  EXPECT_TRUE(job.exits(leaver));
+  EXPECT_TRUE(job.closes());
+}
+
 TEST_P(LastingCut, CallsWorkNothingLeaksAndTheIdleJobIsQuiet) {
-  for_each_pair([](CutJob& job, Rank one, Rank other) {
-    const uint64_t usual_bytes = job.bytes_sent_in(20s);
-    job.spoil(GetParam(), one, other);
-    const Ranks callers{one, other, job.faults.all_but({one, other}).front()};
-    job.learn_from(callers);
-    EXPECT_EQ(job.failures_of(callers), 0);
-    job.pass(75s);
-    EXPECT_EQ(find_leaked_fragment(job.cluster), "");
-    EXPECT_EQ(find_unsafe_block(job.cluster), "");
-    // Where the ends are neighbours on the ring, witnesses take the place of heartbeats.
-    EXPECT_LT(job.bytes_sent_in(20s), 10 * usual_bytes);
-    for (const char* kind : {"Append", "Keep", "Pull", "CopyPage"}) {
-      EXPECT_EQ(job.sent_since(kind), 0) << kind;
-    }
-    EXPECT_EQ(job.failures_of(callers), 0);
-  });
+  for_each_pair(demand_calls_and_quiet);
 }
 
 TEST_P(LastingCut, ARankRestartsOneEndLeavesAndTheRestClose) {
-  for_each_pair([](CutJob& job, Rank one, Rank other) {
-    job.spoil(GetParam(), one, other);
-    const Rank third = job.faults.all_but({one, other}).front();
-    job.failures_of(Op::kPut, third);
-    job.faults.apply(FaultKind::kPowerLoss, {third}, 1s);
-    EXPECT_TRUE(job.comes_true([&] { return job.view().state(third).incarnation.value > 0; }));
-    const Rank leaver = job.view().is_up(one) ? other : one;
-    job.departures.leave({leaver}, kForGood);
-    EXPECT_TRUE(job.exits(leaver));
-    EXPECT_TRUE(job.closes());
-  });
+  for_each_pair(demand_restart_leave_and_close);
+}
+
+TEST_P(LastingCut, SoItIsInSmallerJobsAndInTwoDomains) {
+  for_each_pair(demand_calls_and_quiet, 5, 1);
+  for_each_pair(demand_calls_and_quiet, 8, 4);
+  for_each_pair(demand_restart_leave_and_close, 6, 2);
 }
 
 TEST_P(LastingCut, AThirdRankAndThenOneEndAreDrained) {
@@ -197,12 +207,14 @@ TEST_P(LastingCut, TheJobClosesWithoutItsCouncil) {
 }
 
 TEST_P(LastingCut, OneEndRecoversTheJobAtItsFirstTry) {
-  for_each_pair([](CutJob& job, Rank one, Rank other) {
+  const auto test = [](CutJob& job, Rank one, Rank other) {
     job.spoil(GetParam(), one, other);
     const Recovery recovery{.dead = job.kill_all_but(one, other), .accept_old_values = true};
     job.pass(1s);
     EXPECT_EQ(job.finish(job.start(one, Op::kRecover, encode(recovery))).status, Status::kOk);
-  });
+  };
+  for_each_pair(test);
+  for_each_pair(test, 5, 1);  // The three are a bare majority of this council.
 }
 
 TEST_P(LastingCut, TheDetourOutlivesItsHopAndEndsWithTheFault) {

@@ -176,6 +176,10 @@ void PathTests::on_broken(Member peer) {
 Time PathTests::advance(Test& test) {
   const Time now = context_.now;
   if (test.probed == kNever) {
+    if (!test.voucher && test.purpose != Purpose::kReturn &&
+        context_.detours.leads_to(test.suspect.who)) {
+      test.voucher = context_.detours.links.at(test.suspect.who).hop;
+    }
     if (!test.voucher && !test.suspect.answered_small()) {
       const Time end = test.opened + kResultHolds;
       return now < end ? end : kNever;
@@ -264,8 +268,11 @@ std::optional<PathFault> PathTests::verdict(const Test& test) const {
   if (is_slow || test.works_for_control == false) return PathFault::kSlow;
   const bool delivers =
       suspect.answered_small() || node_last_heard(context_, suspect.who.rank) >= test.probed;
-  if (delivers || !test.works_for_control || !lost_nothing_small(test.control)) return std::nullopt;
-  return PathFault::kCut;
+  if (!test.works_for_control || !lost_nothing_small(test.control)) return std::nullopt;
+  if (!delivers) return PathFault::kCut;
+  // A large round that is sent anew on each connection keeps every small probe from passing.
+  const bool is_clogged = !suspect.answered_small() && context_.detours.leads_to(suspect.who);
+  return is_clogged ? std::optional(PathFault::kLargeCut) : std::nullopt;
 }
 
 Time PathTests::on_late(Test& test) {

@@ -27,6 +27,7 @@ class CouncilClient;
 //   some small probes, twice        loses nothing                  LargeCut
 //   some small probes, or none      drops just large packets       Slow
 //   only a witness                  answers everything at once     Cut
+//   only a detour, but is heard     the same                       LargeCut
 //
 // If the control answers only small probes, it is asked to test this rank.
 class PathTests {

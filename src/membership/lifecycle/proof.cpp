@@ -101,9 +101,10 @@ void Proof::on_testimony(const Testimony& testimony) {
   partner->reach = testimony.finding == Finding::kAnswers ? Reach::kOthersOnly : Reach::kExcused;
 }
 
-// The cut itself may refuse connections, so the other end of one needs a witness.
+// The cut itself may refuse connections, so the other end of one needs a witness. It may also have
+// had this rank taken for dead, and the view then no longer names that end.
 void Proof::on_refused(Member peer) {
-  if (bad_path_ && bad_path_->peer == peer.rank) return;
+  if ((bad_path_ && bad_path_->peer == peer.rank) || context_.view->is_dead(context_.self)) return;
   if (Partner* partner = find(peer)) partner->reach = Reach::kExcused;
 }
 
@@ -212,14 +213,18 @@ void Proof::ask_a_witness(Member partner) {
 
 void Proof::examine() {
   examining_ = true;
+  const std::optional<Member> peer = examiner();
+  if (peer && !carries_large_) {
+    ++tests_asked_;
+    context_.send(*peer, AskPathTest{context_.self});
+    // Each test of speed fills the links of healthy nodes, and the fault may last for good.
+    if (bad_path_ && !slows_whole_node(bad_path_->fault) && tests_asked_ > kAsksOfOneExaminer)
+      return;
+  }
   if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
   for (const Member each : speed_examiners()) {
     if (!contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
   }
-  const std::optional<Member> peer = examiner();
-  if (!peer || carries_large_) return;
-  ++tests_asked_;
-  context_.send(*peer, AskPathTest{context_.self});
 }
 
 Time Proof::tick() {

@@ -259,7 +259,12 @@ void Recoveries::propose() {
   };
   Change change = attempt_->change;
   Electorate electorate = council_electorate(view);
-  if (!council_survives(all)) {
+  if (council_survives(all)) {
+    // It may need every seat that is left, and has no time to wait for TCP to find a link cut.
+    for (const Member seat : view.council()) {
+      if (seat != context_.self && survives(seat, all)) context_.detours.doubt(seat, context_.now);
+    }
+  } else {
     context_.count("recovery_without_council");
     electorate = {.forks = dead_could_have_decided(all, view)};
     if (electorate.forks) {
