@@ -8,6 +8,8 @@ Rank: 3. Status: fixed. Tests: `sim.Faults/LastingCut.SoItIsInSmallerJobsAndInTw
 
 **Cause** (inferred; the fix bears it out). The node's proof needs a full-sized probe to pass, and two tests of its speed. The probe never passed. But the proof went on asking for those tests, in which healthy nodes echo a stream.
 
-**Fix.** After four asks for the probe, the proof asks for no test of speed until the probe has passed. The same jobs of 5 and 8 nodes then sent under 2 MB more than without the fault.
+**Fix.** After 30 s of asking for the probe, the proof asks for no test of speed until the probe has passed. The same jobs of 5 and 8 nodes then sent under 2 MB more than without the fault.
 
-**Cost.** Once the link is mended, the two tests come one after the other.
+A first try stopped them after four asks. Returns after short faults then took too long for two tests in `sim.Seeds/BadLinks`.
+
+**Cost.** If the link is mended later than that, the two tests come one after the other.

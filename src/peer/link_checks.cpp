@@ -39,34 +39,41 @@ void LinkChecks::pass_on(Forwarded&& forwarded) const {
   context_.send(to, std::move(forwarded));
 }
 
-// The view may be old, and call most of the dead up, even all contacts. So the first is the rank
-// that was heard last. Every other try is left to chance, or a quick hop that drops large packets
-// would always win.
+// The view may be old, and call most of the dead up. So the first is the one that was heard last,
+// and if no contact has lately been heard, any rank will do.
 Members LinkChecks::hops_to(Member peer) const {
   const Layout& layout = context_.layout();
   Members hops;
-  const uint32_t first = context_.random() % layout.size();
-  for (uint32_t step = 0; step < std::min<uint32_t>(layout.size(), kRanksSearchedForHops); ++step) {
-    const Rank rank{(first + step) % layout.size()};
+  const auto add = [&](Rank rank) {
     const NodeId node = layout.node_of(rank);
     if (context_.view->is_up(rank) && node != layout.node_of(peer.rank) &&
         node != layout.node_of(context_.self.rank)) {
       hops.push_back(context_.view->member(rank));
     }
+  };
+  const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
+  std::ranges::for_each(router_.neighbours(), add);
+  const bool are_silent =
+      std::ranges::all_of(hops, [&](Member hop) { return heard(hop) < context_.now - kHoldUp; });
+  if (are_silent) {
+    hops.clear();
+    const uint32_t first = context_.random() % layout.size();
+    const uint32_t count = std::min<uint32_t>(layout.size(), kRanksSearchedForHops);
+    for (uint32_t step = 0; step < count; ++step) add({(first + step) % layout.size()});
   }
   if (hops.empty()) return hops;
   std::ranges::shuffle(hops, context_.random);
+  // Every other try is left to chance, or a quick hop that drops large packets would always win.
   if (detours_.links.at(peer).failed_checks % 2 == 1) {
     hops.resize(std::min(hops.size(), kHopsLookedUp));
     const auto may_run = [&](Member hop) { return !context_.has_exited(hop); };
     const auto found = std::ranges::find_if(hops, may_run);
     return found == hops.end() ? Members{} : Members{*found};
   }
-  const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
   std::swap(hops.front(), *std::ranges::max_element(hops, {}, heard));
-  const auto cold = std::stable_partition(hops.begin(), hops.end(),
-                                          [&](Member hop) { return context_.is_linked(hop.rank); });
-  hops.resize(std::clamp<size_t>(cold - hops.begin(), 1, kHopsProbed));
+  std::stable_partition(hops.begin(), hops.end(),
+                        [&](Member hop) { return context_.is_linked(hop.rank); });
+  hops.resize(std::min(hops.size(), kHopsProbed));
   return hops;
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "kademlia/router.h"
 #include "membership/context.h"
 #include "membership/view/view_news.h"
 
@@ -22,8 +23,8 @@ class LinkChecks {
   // Messages that took the old way to the peer may have been lost.
   using OnRerouted = std::function<void(Member peer)>;
 
-  LinkChecks(const Context& context, OnRerouted on_rerouted)
-      : context_(context), on_rerouted_(std::move(on_rerouted)) {}
+  LinkChecks(const Context& context, const Router& router, OnRerouted on_rerouted)
+      : context_(context), router_(router), on_rerouted_(std::move(on_rerouted)) {}
 
   void pass_on(Forwarded&& forwarded) const;  // As the hop.
   // `hop` is `from` if the probe came directly.
@@ -55,6 +56,7 @@ class LinkChecks {
   void set_hop(Member peer, std::optional<Member> hop);
 
   const Context& context_;
+  const Router& router_;
   OnRerouted on_rerouted_;
   Detours& detours_ = context_.detours;
   std::map<Member, Check> checks_;

@@ -438,7 +438,7 @@ class Peer::Parts final : private RouterHost {
     });
   }
 
-  LinkChecks link_checks_{context, [this](Member peer) {
+  LinkChecks link_checks_{context, router, [this](Member peer) {
                             repeat_pieces(peer);
                             repeat_messages(peer);
                           }};

@@ -18,6 +18,8 @@ constexpr Duration kAnswersHold = seconds(3);
 constexpr uint32_t kMostRoundsUnwitnessed = 8;
 constexpr uint32_t kAsksOfOneExaminer = 4;
 constexpr uint32_t kAsksOfOneSpeedExaminer = 16;
+// Both kinds of test run side by side for as long as the rank is expected back.
+constexpr uint32_t kAsksBesideSpeed = kExpectedBack / kLongestRound;
 constexpr size_t kSpeedExaminers = 2;
 constexpr uint32_t kRoundsWorthLogging = 6;
 
@@ -218,8 +220,7 @@ void Proof::examine() {
     ++tests_asked_;
     context_.send(*peer, AskPathTest{context_.self});
     // Each test of speed fills the links of healthy nodes, and the fault may last for good.
-    if (bad_path_ && !slows_whole_node(bad_path_->fault) && tests_asked_ > kAsksOfOneExaminer)
-      return;
+    if (bad_path_ && !slows_whole_node(bad_path_->fault) && tests_asked_ > kAsksBesideSpeed) return;
   }
   if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
   for (const Member each : speed_examiners()) {

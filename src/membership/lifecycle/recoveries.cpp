@@ -24,6 +24,15 @@ bool has_recoveries(const View& view, const std::vector<Recovery>& recoveries, E
                              [&](const Change& change) { return change.recoveries == recoveries; });
 }
 
+// A recovery may need every seat that is left, and has no time to wait for TCP to find a link cut.
+void doubt_links_to_seats(const Context& context, const Recovery& recovery) {
+  for (const Member seat : context.view->council()) {
+    if (seat != context.self && !std::ranges::binary_search(recovery.dead, seat.rank)) {
+      context.detours.doubt(seat, context.now);
+    }
+  }
+}
+
 }  // namespace
 
 void Recoveries::on_call(CallId id, const Call& call) {
@@ -259,12 +268,8 @@ void Recoveries::propose() {
   };
   Change change = attempt_->change;
   Electorate electorate = council_electorate(view);
-  if (council_survives(all)) {
-    // It may need every seat that is left, and has no time to wait for TCP to find a link cut.
-    for (const Member seat : view.council()) {
-      if (seat != context_.self && survives(seat, all)) context_.detours.doubt(seat, context_.now);
-    }
-  } else {
+  doubt_links_to_seats(context_, all);
+  if (!council_survives(all)) {
     context_.count("recovery_without_council");
     electorate = {.forks = dead_could_have_decided(all, view)};
     if (electorate.forks) {
