@@ -35,7 +35,7 @@ For the same reason it does no harm if the answer is late, or if a cut between t
 - The test of an idle job first demanded no views, and under three times the usual bytes. But a suspended rank that runs is reported in a view every 12 s, so that `close` waits for it. And where the ends are neighbours on the ring, witnesses take the place of heartbeats, which made it five to seven times the usual 9 KB/s (simulated). The test demands no round, copy or transfer, and under 100 KB/s more.
 - The first case of a close without a council gave each rank a host of its own. No rank can then prove that another has ended, so it still hung after the fix.
 - All passed on eight nodes, but jobs of other shapes showed bugs [2564](bugs/2564-suspended-end-tests-speed-for-ever.md), [2565](bugs/2565-resetting-link-flaps-end-taken-for-dead.md) and [2566](bugs/2566-clogged-link-stops-range.md). They also showed that a recovery by a bare majority of the council had no time to find its detour.
-- Hops were first drawn from the buckets. With 3 of 24 ranks left and a budget of 8 links, `close` and `recover` then failed. Drawing them always from all ranks failed two tests of full links. So that is done only while no contact is heard.
+- Hops were first drawn from the buckets. With 3 of 24 ranks left and a budget of 8 links, `close` and `recover` then failed. Drawing them always from all ranks failed a test of repair on full links. So that is done only while no contact is heard.
 
 ## The test
 

@@ -13,3 +13,5 @@ Rank: 3. Status: fixed. Tests: `sim.Faults/LastingCut.SoItIsInSmallerJobsAndInTw
 A first try stopped them after four asks. Returns after short faults then took too long for two tests in `sim.Seeds/BadLinks`.
 
 **Cost.** If the link is mended later than that, the two tests come one after the other.
+
+A second try asked for the probe before the tests of speed, and so failed `AMachineThatCannotCarryItsLoadLeavesOnce` in 1 of 12 seeds: a slow node came back. The order is as it was.

@@ -216,16 +216,17 @@ void Proof::ask_a_witness(Member partner) {
 void Proof::examine() {
   examining_ = true;
   const std::optional<Member> peer = examiner();
-  if (peer && !carries_large_) {
-    ++tests_asked_;
-    context_.send(*peer, AskPathTest{context_.self});
-    // Each test of speed fills the links of healthy nodes, and the fault may last for good.
-    if (bad_path_ && !slows_whole_node(bad_path_->fault) && tests_asked_ > kAsksBesideSpeed) return;
-  }
+  const bool awaits_large = peer && !carries_large_;
+  // Each test of speed fills the links of healthy nodes, and large packets may be lost for good.
+  const bool spares_links = awaits_large && bad_path_ && !slows_whole_node(bad_path_->fault) &&
+                            tests_asked_ > kAsksBesideSpeed;
   if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
   for (const Member each : speed_examiners()) {
-    if (!contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
+    if (!spares_links && !contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
   }
+  if (!awaits_large) return;
+  ++tests_asked_;
+  context_.send(*peer, AskPathTest{context_.self});
 }
 
 Time Proof::tick() {
