@@ -15,7 +15,7 @@ Then the chassis dialed at full speed, and returned after 2 s with most links st
 
 **Cost.** A rewrite that is not critical begins up to 50 ms later for each rank of the job, and 8 s at most. Through a full uplink, a rank that the job can do without returns up to 25 s later. Its own calls work meanwhile.
 
-**Open again.** The case with four chassis passes, but two things are left.
+**Open again.** The case with four chassis passes, though its latest run served only 59% in the worst 5 s. Two things are left.
 
 - With 33 nodes in three chassis on the same uplinks, the return left the others 10% of their small calls for 5 s, and under two thirds for 20 s. That was one run, on four cores that were 72 to 94% busy, partly with work of lower priority.
   Nobody healthy was suspended, and no repeated call took over 9 s. There were about 6,000 dials, and 170 views. The cause was not traced. A second run, on later code, left them none for 5 s.
