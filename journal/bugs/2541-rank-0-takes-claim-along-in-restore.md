@@ -1,0 +1,9 @@
+# If rank 0 gives up during a restore, a second job takes the healthy job's series
+
+Rank: 1. Status: open. Tests: `cases.series.rank_0_takes_claim_along_in_restore`.
+
+**Found by** a model testing the operator's tools, at a9ccf916.
+
+**How it showed.** Rank 0 of six got SIGTERM in a restore, which the others finished. A second job then opened on the series, and the first ended without its last snapshot, in 5 of 5 runs and 0 of 3 controls. The promise: while one store saves in a directory, another fails in `open`.
+
+**Cause** (read, not proved by a fix). Since the fix for a failed start, `open_session` calls `Tenancy::keep` after the restore. So rank 0 withdraws the whole job's claim when only its own `open` fails.

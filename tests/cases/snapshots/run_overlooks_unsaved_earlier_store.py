@@ -1,0 +1,34 @@
+"""`run` exits with 0 though the first of two programs left no last snapshot, and the second began without its data.
+
+Each rank runs `model && summary`. The model ends by `_exit(0)`.
+
+Promise: docs/command.md: "A job that lacks its last snapshot exits with 1."
+Control: the model runs alone.
+"""
+
+# Expected to fail: bug 2545.
+
+from saving import CONTROL, main
+
+MODEL = """
+import holdfast, os
+store = holdfast.open()
+store.put("result", b"acknowledged")
+os._exit(0)
+"""
+SUMMARY = "import holdfast; holdfast.open().close()"
+STEPS = f"""
+import subprocess, sys
+for step in {[MODEL] if CONTROL else [MODEL, SUMMARY]!r}: subprocess.check_call([sys.executable, "-Bc", step])
+"""
+
+
+def scenario(place):
+    job = place.run(1, STEPS, **place.saving())
+    code = job.wait(60)
+    print(job.output())
+    is_saved = place.tool("get", "--snapshot", place.saved, "result")[0] == 0
+    return code == 0 and not is_saved and "`run` succeeded, and the model's put is in no snapshot"
+
+
+main(scenario)
