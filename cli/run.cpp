@@ -29,19 +29,6 @@ int shell_code(const tools::Exit& exit) {
   return exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
 }
 
-// That of the store in `directory`, or else those of all ranks' stores elsewhere, newest first.
-std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directory,
-                                            uint64_t earlier_launch, uint32_t size) {
-  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
-  if (own && own->launch().value != earlier_launch) return {*own};
-  std::vector<core::JobRecord> records;
-  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
-    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
-    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
-  }
-  return records;
-}
-
 // For a run that has left no record: whether a store's may have been removed.
 bool may_have_had_store(const std::filesystem::path& directory, uint32_t size) {
   return !is_directory(directory) ||
@@ -65,16 +52,15 @@ class ExitCode {
                         uint32_t size) const {
     if (first_failure_ != 0) return first_failure_;
     if (!any_finished_) return first_kill_;
-    const std::vector<core::JobRecord> records = records_of_job(directory, earlier_launch, size);
+    const std::vector<core::JobRecord> records =
+        tools::records_of_job(directory, earlier_launch, size);
     if (first_kill_ != 0 &&
         (records.empty() ? may_have_had_store(directory, size) : !records.front().finished)) {
       tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
       return first_kill_;
     }
-    for (const core::JobRecord& record : records) {
-      const std::string unsaved = tools::why_unsaved(record, record.secret);
-      if (!unsaved.empty()) throw std::runtime_error(unsaved);
-    }
+    const std::string unsaved = tools::why_any_unsaved(directory, earlier_launch, size);
+    if (!unsaved.empty()) throw std::runtime_error(unsaved);
     return 0;
   }
 
@@ -204,7 +190,7 @@ int run(const Arguments& arguments) {
       !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {
     told.environment[core::kLaunchSeriesVariable] = std::filesystem::absolute(series);
   }
-  core::LauncherMarks(options.directory).forget_elsewhere();
+  core::LauncherMarks(options.directory).forget_earlier_stores();
   tools::Job job(std::move(told));
   if (!quiet) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),

@@ -105,7 +105,7 @@ int status(const Arguments& arguments) {
                         : core::read_job(*job, fetch_view(*job, earlier.view));
     if (!now) {
       const std::string unsaved = tools::why_unsaved(arguments.guest.dir, *earlier.view);
-      if (unsaved.empty()) break;
+      if (unsaved.empty()) return exit_code == kExitNotSaved ? 0 : exit_code;
       tools::say("holdfast: {}\n", unsaved);
       return kExitNotSaved;
     }

@@ -19,6 +19,7 @@ constexpr const char* kElsewhereMark = "elsewhere";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr const char* kPassedOverSuffix = ".passed-over";
+constexpr const char* kUnsavedMark = "unsaved";
 constexpr std::string_view kLeftMark = "left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
@@ -73,7 +74,20 @@ void LauncherMarks::mark_elsewhere(uint32_t size, const std::string& directory) 
   create_directory(directory_ / kMarksFolder, ignored);
   note_series(directory_ / kMarksFolder / kElsewhereMark, size, directory);
 }
-void LauncherMarks::forget_elsewhere() const { forget(kElsewhereMark); }
+
+void LauncherMarks::mark_unsaved(uint64_t launch) const {
+  mark(kUnsavedMark, std::to_string(launch));
+}
+
+bool LauncherMarks::has_unsaved_since(uint64_t earlier_launch) const {
+  const std::string launch = text_of(kUnsavedMark);
+  return !launch.empty() && launch != std::to_string(earlier_launch);
+}
+
+void LauncherMarks::forget_earlier_stores() const {
+  forget(kElsewhereMark);
+  forget(kUnsavedMark);
+}
 
 std::vector<std::string> LauncherMarks::directories_elsewhere(uint32_t size) const {
   std::vector<std::string> directories;

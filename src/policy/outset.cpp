@@ -4,6 +4,7 @@
 
 #include "config/launch_variables.h"
 #include "config/store_owner.h"
+#include "directory/directory.h"
 #include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
@@ -54,6 +55,13 @@ std::string resume_or_heir(const RankOptions& options) {
       .value_or(options.launch_resume);
 }
 
+// The launcher judges by the record, and will find only the new store's.
+void mark_if_unsaved(const std::string& directory) {
+  const std::optional<JobRecord> last = Directory(directory).read_job();
+  if (!last || !last->saving || why_unsaved(*last->saving, last->finished).empty()) return;
+  LauncherMarks(directory).mark_unsaved(last->launch().value);
+}
+
 uint64_t newest_published(const fs::path& series) {
   const std::vector<SeriesEntry> entries = list_series(series);
   const auto newest = std::ranges::find(entries, false, &SeriesEntry::is_partial);
@@ -96,6 +104,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   const SeriesOptions& series = options_.series;
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
+  if (options_.owner && !dead) mark_if_unsaved(options_.config.dir);
   if (series.saves_itself()) {
     // So that a job which could never save fails now, and not hours later.
     std::error_code error;

@@ -25,6 +25,12 @@ class BrokenSnapshot : public SnapshotError {
   using SnapshotError::SnapshotError;
 };
 
+// The file is neither missing nor short, as an unfinished copy's would be, but has wrong bytes.
+class CorruptSnapshot : public BrokenSnapshot {
+ public:
+  using BrokenSnapshot::BrokenSnapshot;
+};
+
 // Throws BrokenSnapshot if `cause` says that the file does not exist, and else SnapshotError.
 [[noreturn]] void throw_read_error(std::string_view action, const std::filesystem::path& path,
                                    std::error_code cause);

@@ -24,8 +24,9 @@ using PreambleBytes = std::array<char, sizeof(Preamble)>;
 // Leaves the restored job half of the generations that a version can hold.
 constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
 
+template <class Error = BrokenSnapshot>
 [[noreturn]] void refuse(const fs::path& path, std::string_view fault) {
-  throw BrokenSnapshot(
+  throw Error(
       fmt::format("the snapshot file {} is damaged: {}; restore from another "
                   "snapshot, or from a good copy of this one",
                   quoted_path(path), fault));
@@ -38,9 +39,9 @@ SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visi
   PreambleBytes start{};
   SnapshotPart found{.bytes = file.read(start)};
   const auto preamble = std::bit_cast<Preamble>(start);
-  if (found.bytes != start.size() || preamble.magic != Preamble().magic) {
-    refuse(path, "it does not start as a snapshot file does");
-  }
+  constexpr std::string_view kBadStart = "it does not start as a snapshot file does";
+  if (found.bytes != start.size()) refuse(path, kBadStart);
+  if (preamble.magic != Preamble().magic) refuse<CorruptSnapshot>(path, kBadStart);
   if (preamble.format != kSnapshotFormat) {
     throw SnapshotError(fmt::format(
         "the snapshot file {} has format {}, and this Holdfast reads format {}; use the version "
@@ -58,7 +59,8 @@ SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visi
     hash.add({buffer.data(), count});
     found.bytes += count;
     if (!reader.received(buffer.first(count), visit)) {
-      refuse(path, fmt::format("a check failed within its first {} bytes", found.bytes));
+      refuse<CorruptSnapshot>(path,
+                              fmt::format("a check failed within its first {} bytes", found.bytes));
     }
   }
   if (reader.mid_frame()) refuse(path, "it ends in the middle of a record");

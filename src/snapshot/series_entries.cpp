@@ -36,6 +36,13 @@ bool is_outdated(const SeriesEntry& entry, const std::vector<SeriesEntry>& all) 
          });
 }
 
+bool is_named_by_user(const fs::path& snapshot) {
+  const std::string name = snapshot.filename();
+  std::error_code ignored;
+  return !series_number(name) && name.find(kPartialMark) == std::string::npos &&
+         exists(snapshot / kManifestName, ignored);
+}
+
 // Only origins can prove it older, as a copy sets the times of files anew.
 bool may_be_newer(const fs::path& named, const fs::path& chosen) {
   try {
@@ -98,7 +105,20 @@ std::vector<SeriesEntry> list_series(const fs::path& directory) {
 
 uint64_t next_number(const fs::path& directory, const Lineage& lineage) {
   const std::vector<SeriesEntry> entries = list_series(directory);
-  return std::max(entries.empty() ? 0 : entries.front().number, lineage.newest_at_launch) + 1;
+  uint64_t next =
+      std::max(entries.empty() ? 0 : entries.front().number, lineage.newest_at_launch) + 1;
+  // One of another name may have drawn its number above a partial one that has since gone.
+  std::error_code ignored;
+  for (fs::directory_iterator file(directory, ignored); file != end(file);
+       file.increment(ignored)) {
+    try {
+      const std::optional<SnapshotOrigin> origin =
+          is_named_by_user(*file) ? read_origin(*file) : std::nullopt;
+      if (origin && origin->lineage.launch == lineage.launch) next = std::max(next, origin->number);
+    } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): a restore reports it.
+    }
+  }
+  return next;
 }
 
 std::string activity_in(const fs::path& directory) {
@@ -162,6 +182,8 @@ std::optional<SeriesEntry> newest_entry(const fs::path& directory, const SeriesS
       if (!is_wanted()) continue;
       if (!is_outdated(entry, entries)) return entry;
       pass_over(entry, "which a run saved after it had been requeued");
+    } catch (const CorruptSnapshot&) {
+      throw;
     } catch (const BrokenSnapshot& fault) {
       if (first_fault.empty()) first_fault = fault.what();
       pass_over(entry, fmt::format("which is not whole: {}", fault.what()));
@@ -177,12 +199,7 @@ void refuse_newer_names(const fs::path& directory, const std::optional<fs::path>
   std::error_code ignored;
   for (fs::directory_iterator file(directory, ignored); file != end(file);
        file.increment(ignored)) {
-    const std::string name = file->path().filename();
-    if (series_number(name) || name.find(kPartialMark) != std::string::npos ||
-        !exists(file->path() / kManifestName, ignored) ||
-        (chosen && !may_be_newer(*file, *chosen))) {
-      continue;
-    }
+    if (!is_named_by_user(*file) || (chosen && !may_be_newer(*file, *chosen))) continue;
     if (is_wanted && !is_wanted(*file)) continue;
     throw SnapshotError(
         fmt::format("{} may be the newest snapshot in its directory, but is not called "

@@ -183,6 +183,7 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orde
   made.path = named.empty() ? parent / ("holdfast-" + made.run_name) : parent;
   make_own_directory(made.path);
   made.claim.emplace(claim_for_launch(made.run_name));
+  core::LauncherMarks(made.path).forget_earlier_stores();
   const core::BatchJob store_job = core::batch_job_of(variable);
   made.store_job = store_job.id;
   if (const std::optional<core::JobRecord> record = core::Directory(made.path).read_job()) {

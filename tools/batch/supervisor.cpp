@@ -79,11 +79,10 @@ std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Ros
 }
 
 // Ranks on lost nodes do not count, so their exit codes alone do not prove that the job is saved.
-void demand_last_snapshot(const std::string& directory, const StoreNews& store, Roster& roster,
+void demand_last_snapshot(const std::string& directory, uint64_t earlier_launch, Roster& roster,
                           std::vector<std::string>& lines) {
-  if (roster.exit_code != 0U || store.launch == 0) return;
-  const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
-  std::string unsaved = job ? why_unsaved(*job, job->secret) : "";
+  if (roster.exit_code != 0U) return;
+  std::string unsaved = why_any_unsaved(directory, earlier_launch, roster.size());
   if (unsaved.empty()) return;
   lines.push_back(std::move(unsaved));
   roster.exit_code = 1;
@@ -386,7 +385,7 @@ bool Supervisor::run_round() {
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);
-  demand_last_snapshot(board_.job_directory(), evidence.store, roster_, lines);
+  demand_last_snapshot(board_.job_directory(), orders_.earlier_launch, roster_, lines);
   check_reach_at_end();
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <thread>
 
+#include "directory/launcher_marks.h"
 #include "runtime/socket.h"
 #include "snapshot/series.h"
 
@@ -42,6 +43,27 @@ std::string why_unsaved(const core::JobRecord& record, const core::Secret& job) 
   }
   if (record.has_saved(job)) return {};
   return "the job has ended, and its last snapshot is not on record; see `holdfast events`";
+}
+
+std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directory,
+                                            uint64_t earlier_launch, uint32_t size) {
+  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
+  if (own && own->launch().value != earlier_launch) return {*own};
+  std::vector<core::JobRecord> records;
+  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
+    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
+    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
+  }
+  return records;
+}
+
+std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
+                            uint32_t size) {
+  for (const core::JobRecord& record : records_of_job(directory, earlier_launch, size)) {
+    if (std::string why = why_unsaved(record, record.secret); !why.empty()) return why;
+  }
+  if (!core::LauncherMarks(directory).has_unsaved_since(earlier_launch)) return {};
+  return "an earlier store of this job ended without its last snapshot; close each store";
 }
 
 bool is_end_recorded(const std::filesystem::path& directory, const core::View& view) {

@@ -5,7 +5,6 @@ Control: the program keeps the directory.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2544.
 
 from slurm import CONTROL, give_up, play, verdict
 

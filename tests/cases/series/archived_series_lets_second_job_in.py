@@ -5,8 +5,6 @@ Promise: docs/snapshots.md: "While one store saves there, another that would sav
 Control: the snapshot is copied instead.
 """
 
-# Expected to fail: bug 2548.
-
 import shutil
 
 from saving import CONTROL, HOLDFAST, main, until

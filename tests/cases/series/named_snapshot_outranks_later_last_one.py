@@ -8,8 +8,6 @@ acknowledged write", so none of that job can be newer.
 Control: the first command finishes.
 """
 
-# Expected to fail: bug 2546.
-
 import time
 
 import slow_disk

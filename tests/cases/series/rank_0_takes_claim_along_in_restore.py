@@ -8,8 +8,6 @@ another that would save there fails in `open`".
 Control: rank 1 gets the signal.
 """
 
-# Expected to fail: bug 2541.
-
 import os
 import signal
 import time

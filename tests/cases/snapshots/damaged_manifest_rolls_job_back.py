@@ -5,8 +5,6 @@ damage fails `open`."
 Control: the bit is in a range's file.
 """
 
-# Expected to fail: bug 2550.
-
 from pathlib import Path
 
 from saving import CONTROL, main

@@ -6,8 +6,6 @@ Promise: docs/command.md: "A job that lacks its last snapshot exits with 1."
 Control: the model runs alone.
 """
 
-# Expected to fail: bug 2545.
-
 from saving import CONTROL, main
 
 MODEL = """

@@ -7,8 +7,6 @@ ends without its last one".
 Control: no save fails.
 """
 
-# Expected to fail: bug 2547.
-
 import os
 
 from saving import CONTROL, HOLDFAST, main, until
