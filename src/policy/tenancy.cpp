@@ -185,8 +185,13 @@ void Tenancy::record(LocalRank& rank, const SavePlan& plan) {
   } catch (const StartError&) {
     withdraw();
   }
-  // Until now its claim has stopped nobody.
-  if (!rank.rejoined()) check_right_to_publish(plan.series.directory, plan);
+  try {
+    // Until now its claim has stopped nobody.
+    if (!rank.rejoined()) check_right_to_publish(plan.series.directory, plan);
+  } catch (const SeriesTakenOver&) {
+    throw;
+  } catch (const SnapshotError&) {  // NOLINT(bugprone-empty-catch): each save checks again.
+  }
 }
 
 // Earlier claims stay until now, so that a paused store keeps its own if this one fails to open.

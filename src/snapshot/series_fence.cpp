@@ -56,7 +56,7 @@ void end_others_saves(const std::filesystem::path& series, const Tenant& own) {
 void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& plan) {
   for (const SeriesEntry& entry : list_series(series)) {
     if (!supersedes(entry, plan.lineage)) continue;
-    throw SnapshotError(
+    throw SeriesTakenOver(
         fmt::format("batch job {} has been requeued, and its later run has taken over {}",
                     plan.lineage.batch_job.id, quoted_path(series)));
   }
@@ -64,7 +64,7 @@ void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& p
   const auto refuse_if_anothers = [&](const std::filesystem::path& folder) {
     const std::optional<Tenant> other = read_tenant(folder);
     if (!other || other == plan.tenant) return;
-    throw SnapshotError(fmt::format(
+    throw SeriesTakenOver(fmt::format(
         "another job, in {}, has taken over {} since this one started; give each store its own "
         "HOLDFAST_SNAPSHOT_DIR, and save this one elsewhere with `holdfast snapshot PATH`",
         quoted_path(other->directory), quoted_path(series)));

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "snapshot/file.h"
 #include "wire/saving.h"
 
 // Only the store that took a series last can add to it, however long an earlier one was silent.
@@ -19,6 +20,11 @@ namespace holdfast::core {
 inline constexpr std::string_view kClaimPrefix = ".tenant.partial-";
 
 std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series);
+
+class SeriesTakenOver : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
 
 // These throw SnapshotError.
 std::vector<uint64_t> launches_in(const std::filesystem::path& series);

@@ -182,7 +182,12 @@ class Periodic(JobTest):
         ranks[0].kill()
         wanted = newest() + 5
         eventually(lambda: newest() >= wanted)
-        eventually(lambda: len(list(series.iterdir())) == 3)
+        eventually(
+            lambda: (
+                sorted(path.name[:8] for path in series.iterdir())
+                == [".tenant.", *["snapshot"] * 3]
+            )
+        )
 
 
 class DeadCouncil(JobTest):
