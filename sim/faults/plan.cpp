@@ -144,7 +144,8 @@ void draw_coding(Plan& plan, uint64_t seed) {
 // of several ranks, routes with hops, a short round trip and small values. With three copies, each
 // holder that fails starts a fill.
 void draw_combined(Plan& plan, uint64_t seed) {
-  if (seed < kFirstCombinedSeed || plan.overload == Overload::kAlone) return;
+  if (seed < kFirstCombinedSeed || seed >= kFirstFullSeed || plan.overload == Overload::kAlone)
+    return;
   Dice dice(seed ^ hash_of("combined"));
   const uint32_t nodes = dice.between(6, 8);
   const uint32_t domains = dice.one_of({1U, 3U, 4U, nodes});
@@ -171,12 +172,15 @@ void draw_combined(Plan& plan, uint64_t seed) {
 
 // The keys would fill about half of the store or more, and are overwritten many times.
 void draw_slow_snapshots(Plan& plan, uint64_t seed) {
+  if (seed < kFirstFullSeed) return;
   Dice dice(seed ^ hash_of("snapshots"));
   plan.time_per_saved_page = dice.magnitude(100ms, 5s);
   plan.cut_patience = dice.one_of<Duration>({0s, 3s, 30s});
   plan.workload.keys = dice.one_of({30, 80, 200});
   plan.workload.hollow = false;  // A page has its values' bytes.
 }
+
+double chance_of_small_budget(uint64_t seed) { return seed >= kFirstFullSeed ? 1 : 0.08; }
 
 // A request that strikes a minute late would take a rank out of the final checks.
 double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
@@ -195,7 +199,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   settings.link_budget = dice.one_of({1, 1, 6, 384});
   settings.repair_delay = dice.one_of<Duration>({1ms, 200ms, 1s, 3s, 30s});
   settings.repair_rate = dice.one_of({1 << 20, 32 << 20});
-  plan.short_of_memory = dice.chance(0.08) || seed >= kFirstFullSeed;
+  plan.short_of_memory = dice.chance(chance_of_small_budget(seed));
   if (plan.short_of_memory) {
     plan.workload.keys = 200;
     plan.workload.skew = 0;
@@ -257,7 +261,8 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.fill_strike_chance = Dice(seed ^ hash_of("fills")).one_of({0.0, 0.0, 0.3, 0.6});
   plan.job.codes_blocks = is_coded;
   draw_coding(plan, seed);
-  seed >= kFirstFullSeed ? draw_slow_snapshots(plan, seed) : draw_combined(plan, seed);
+  draw_combined(plan, seed);
+  draw_slow_snapshots(plan, seed);
   return plan;
 }
 

@@ -22,6 +22,10 @@ bool erases_many(const Request& request) {
   return request.op == Op::kEraseIf && request.value.size() > 0;
 }
 
+bool needs_only_keepers_room(const Entry& entry, Op op, const KeyState& current) {
+  return entry.value.is_head() && (current.version != 0 || op == Op::kRestore);
+}
+
 // The log has kUnavailable only for a write whose key is lost.
 Outcome outcome_of(const WriteResult& result) {
   return {.status = result.status,
@@ -277,7 +281,7 @@ bool Writes::order(Request& request, bool room_is_fresh) {
   } else if (stores(entry.effect) && !services_.context.view->stores_values(request.range)) {
     services_.context.count("write_on_thin_list");
     entry = {entry.generation, entry.id, entry.released, {Status::kFull}};
-  } else if (entry.value.is_head() && (current.version != 0 || request.op == Op::kRestore)) {
+  } else if (needs_only_keepers_room(entry, request.op, current)) {
     services_.context.count("head_overwrote_key");  // Its keepers have judged the block's growth.
   } else if (stores(entry.effect) && awaits_snapshot(request, current)) {
     return false;

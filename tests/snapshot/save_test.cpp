@@ -9,6 +9,7 @@
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::core {
 namespace {
