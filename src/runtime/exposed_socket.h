@@ -18,9 +18,9 @@ class ExposedSocket : public Descriptor {
   // Of a listener. Empty if nobody waits, or while too many closes are blocked.
   [[nodiscard]] ExposedSocket accept() const;
   void close();
-  void reset() = delete;
 
  private:
+  using Descriptor::reset;
   [[nodiscard]] ExposedSocket next_in_backlog() const;
   [[nodiscard]] bool has_bytes_left() const;
 };

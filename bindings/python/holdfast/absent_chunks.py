@@ -45,7 +45,7 @@ def check_not_lost(store: Store, key: str) -> None:
 def metadata_above(store: Store, key: str) -> dict[str, Any]:
     """Of the chunk's array. Empty unless that has format 3."""
     found = _along(store, key, "/zarr.json")
-    return json.loads(found[-1]) if found else {}
+    return dict(json.loads(found[-1])) if found else {}
 
 
 def note_deleted(store: Store, key: str) -> None:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import pathlib
+from collections.abc import Callable
 from functools import lru_cache
 from typing import TYPE_CHECKING, Any, NamedTuple
 from uuid import UUID, uuid4
@@ -40,7 +41,7 @@ class PortableHandle:
         self.is_read_only = read_only
         self._retry_for = retry_for or default_retry_for
         self._own: Store | None = store
-        self._kind = type(store)
+        self._wrap: Callable[[_native.Store], Store] = type(store)
         self._process = _this_process()
         self._is_rank = store.rank >= 0
         self._name = _name_of(store)
@@ -62,7 +63,7 @@ class PortableHandle:
             if whole is None and self._is_rank:
                 raise Closed("the rank has closed")
         if whole is None:
-            whole = _opened(_this_process(), self._kind, self.source, self._retry_for)
+            whole = _opened(_this_process(), self._wrap, self.source, self._retry_for)
         return whole.confined(self.prefix, read_only=self.is_read_only)
 
 
@@ -78,16 +79,18 @@ def _name_of(store: Store) -> UUID:
 
 
 @lru_cache(maxsize=8)
-def _opened(_process: UUID, kind: type[Store], source: Source, retry_for: float) -> Store:
+def _opened(
+    _process: UUID, wrap: Callable[[_native.Store], Store], source: Source, retry_for: float
+) -> Store:
     """This process's guest of the job, or reader of the snapshot. Dask asks once for each task."""
     if not source.directory:
         raise InvalidArgument(
             "the job has no directory, so no other process can attach to it; set HOLDFAST_DIR"
         )
     if source.is_snapshot:
-        store = kind(_native.open_snapshot(encoded(source.directory)))
+        store = wrap(_native.open_snapshot(encoded(source.directory)))
     else:
-        store = kind(start_guest(source.directory, retry_for, retry_for))
+        store = wrap(start_guest(source.directory, retry_for, retry_for))
     if PortableHandle(store, retry_for).source.id != source.id:
         store.close()
         kind = "snapshot" if source.is_snapshot else "job"
