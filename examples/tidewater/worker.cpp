@@ -28,6 +28,11 @@ bool advance(holdfast::Store& store, const Ensemble& ensemble, Task task) {
   while (true) {
     const holdfast::Result saved = states_of(store, task.member).put(task.step + 1, 0, block);
     if (saved.status() == holdfast::Status::kConflict) continue;
+    // A step below the kept ones is refused.
+    if (saved.status() == holdfast::Status::kInvalidArgument &&
+        states_of(store, task.member, 0).latest().number() > task.step + 1) {
+      return false;
+    }
     saved.check();
     return true;
   }
