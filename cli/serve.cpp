@@ -16,8 +16,9 @@
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
 #include "tools/launcher/stand_ins.h"
-#include "tools/launcher/work_watch.h"
+#include "tools/launcher/stop_watch.h"
 #include "tools/system/interrupts.h"
+#include "tools/system/process_tree.h"
 #include "tools/system/say.h"
 
 namespace holdfast::cli::serve_command {
@@ -47,6 +48,10 @@ bool is_gathering(const core::Directory& files) {
 std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gathering) {
   std::optional<core::JobRecord> record = core::Directory(dir).read_job();
   if (is_job_gathering && (!record || record->finished)) return std::nullopt;
+  const auto member = core::start_of_member(dir, core::process_environment);
+  if (member && record && member->launch != record->launch().value) {
+    throw core::StoreReplaced(dir);
+  }
   if (!record || !tools::JobNotes(dir).ask_servers_to_stop()) {
     throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
   }
@@ -57,11 +62,17 @@ void fail_if(const std::string& unsaved) {
   if (!unsaved.empty()) throw std::runtime_error(unsaved);
 }
 
-// So that the next job of a script finds that snapshot. A job in which other ranks still work saves
-// later, and one of them may be the caller.
+bool is_run_by_rank_of(const core::View& view) {
+  const std::string thread = core::name_of_rank_thread({view.plan().lineage.launch});
+  return std::ranges::any_of(tools::ancestors(),
+                             [&](pid_t id) { return tools::has_thread(id, thread); });
+}
+
+// So that the next job of a script finds that snapshot. A rank that runs this command cannot wait,
+// as the snapshot follows its own close, which then gives the verdict.
 void await_last_snapshot(const std::string& dir, core::Endpoint& job, core::ViewPtr view) {
-  if (!view->plan().series.saves_itself()) return;
-  tools::WorkWatch work(job, view->epoch());
+  if (!view->plan().series.saves_itself() || is_run_by_rank_of(*view)) return;
+  tools::StopWatch watch(job, view->epoch());
   for (auto answered = Clock::now();
        !view->closing() && Clock::now() < answered + kTimeToConfirm;) {
     std::this_thread::sleep_for(100ms);
@@ -70,7 +81,7 @@ void await_last_snapshot(const std::string& dir, core::Endpoint& job, core::View
     core::ViewPtr next = tools::view_in(outcome);
     if (!next) continue;
     view = std::move(next);
-    if (work.goes_on(*view)) return;
+    watch.follow(*view);
     answered = Clock::now();
   }
   fail_if(tools::why_unsaved(dir, *view));

@@ -118,6 +118,14 @@ std::unique_ptr<LocalRank> start_rank(const RankConfig& config, const OutsetChoo
   }
 }
 
+std::unique_ptr<Endpoint> start_guest(const GuestConfig& config) {
+  try {
+    return attach(config);
+  } catch (const StoreReplaced& error) {
+    throw Failure(HOLDFAST_CLOSED, error.what());
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_lost) {
@@ -210,8 +218,8 @@ std::shared_ptr<Session> attach_session(const holdfast_options& given, bool know
   const Duration retry_for = retry_for_of(given, process_environment);
   const std::function<bool()> interrupted = config.interrupted;
   auto session = std::make_shared<Session>(
-      noting_interruption(config.interrupted, [&] { return attach(config); }), nullptr, interrupted,
-      config.timeout);
+      noting_interruption(config.interrupted, [&] { return start_guest(config); }), nullptr,
+      interrupted, config.timeout);
   session->set_call_options({.retry_for = retry_for, .knows_lost = knows_lost});
   session->log_to([events = EventLog(config.dir, "guest " + std::to_string(getpid()), config.node)](
                       std::string_view event) { events.add(event); });

@@ -14,16 +14,17 @@ bool is_same_place(const std::filesystem::path& one, const std::filesystem::path
          (plain(one) == plain(other) || equivalent(one, other, ignored));
 }
 
-std::optional<GuestLife> life_of_member(const std::string& directory,
-                                        const Environment& environment) {
+std::optional<MemberStart> start_of_member(const std::string& directory,
+                                           const Environment& environment) {
   const std::vector<std::string> fields =
-      absl::StrSplit(of_own_job(environment)(kLaunchLifeVariable), absl::MaxSplits(':', 2));
-  GuestLife life;
-  if (fields.size() != 3 || !absl::SimpleAtoi(fields[0], &life.member) ||
-      !absl::SimpleAtoi(fields[1], &life.start) || !is_same_place(fields[2], directory)) {
+      absl::StrSplit(of_own_job(environment)(kLaunchLifeVariable), absl::MaxSplits(':', 3));
+  MemberStart start;
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[0], &start.life.member) ||
+      !absl::SimpleAtoi(fields[1], &start.life.start) ||
+      !absl::SimpleAtoi(fields[2], &start.launch) || !is_same_place(fields[3], directory)) {
     return std::nullopt;
   }
-  return life;
+  return start;
 }
 
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {

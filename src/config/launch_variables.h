@@ -25,7 +25,8 @@ inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";
 // The process ID of the rank's task; see policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
-// For a member of an ensemble: its GuestLife and its store's directory, as MEMBER:START:DIRECTORY.
+// For a member of an ensemble: its MemberStart and its store's directory, as
+// MEMBER:START:LAUNCH:DIRECTORY.
 inline constexpr const char* kLaunchLifeVariable = "HOLDFAST_LAUNCH_LIFE";
 
 // From `run` too, beside the series if there is one: the launch that was on record before the ranks
@@ -41,9 +42,16 @@ inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
 // However they are spelt. Neither need exist yet.
 bool is_same_place(const std::filesystem::path& one, const std::filesystem::path& other);
 
-// Nothing unless this process is part of a member of the ensemble whose store is in `directory`.
-std::optional<GuestLife> life_of_member(const std::string& directory,
-                                        const Environment& environment);
+// A member belongs to the one store that it was started for. A later store in the same directory
+// has other data, and members of its own.
+struct MemberStart {
+  GuestLife life;
+  uint64_t launch = 0;  // Of that store.
+};
+
+// Nothing unless this process is part of a member that was started for a store in `directory`.
+std::optional<MemberStart> start_of_member(const std::string& directory,
+                                           const Environment& environment);
 
 // The changes that take back what a launcher has told this process.
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment);

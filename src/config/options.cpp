@@ -327,7 +327,10 @@ GuestConfig guest_options(const holdfast_options& options, const Environment& en
   const Setting node = sources.text("node", options.node);
   config.node = node.given() ? node.as_name() : host_name();
   config.awaits_start = true;
-  config.life = life_of_member(config.dir, environment);
+  if (const std::optional<MemberStart> start = start_of_member(config.dir, environment)) {
+    config.life = start->life;
+    config.launch = start->launch;
+  }
   config.interrupted = interrupted_of(options);
   if (const Setting timeout = sources.number("timeout", options.timeout); timeout.given()) {
     config.timeout = timeout.as_seconds();

@@ -16,8 +16,15 @@ struct GuestConfig {
   Duration timeout = std::chrono::seconds(5);  // For finding the first rank.
   std::function<bool()> interrupted;           // As in RankConfig.
   std::string node;                            // If set, a rank of this node is preferred.
-  bool awaits_start = false;      // Whether to wait even if no rank is starting a job yet.
-  std::optional<GuestLife> life;  // If the guest is part of a member of an ensemble.
+  bool awaits_start = false;       // Whether to wait even if no rank is starting a job yet.
+  std::optional<GuestLife> life;   // If the guest is part of a member of an ensemble.
+  std::optional<uint64_t> launch;  // Of the only store that it may use, likewise.
+};
+
+// The store that answers in the directory is not that of GuestConfig::launch.
+class StoreReplaced : public StartError {
+ public:
+  explicit StoreReplaced(const std::string& dir);
 };
 
 // Attaches to the job in config.dir without storing anything. Calls pass through one live rank,

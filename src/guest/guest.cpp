@@ -33,6 +33,9 @@ bool has_been_removed(const Descriptor& directory) {
 
 }  // namespace
 
+StoreReplaced::StoreReplaced(const std::string& dir)
+    : StartError(fmt::format("this member was started for an earlier store in {:?}", dir)) {}
+
 Guest::Guest(const GuestConfig& config)
     : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)),
       node_(config.node),
@@ -48,6 +51,8 @@ Guest::Guest(const GuestConfig& config)
     };
   }
   await_job(patient, deadline);
+  if (config.launch && *config.launch != job_.launch().value) throw StoreReplaced(config.dir);
+  has_chosen_job_ = true;
   if (config.through) {
     narrow_to(*config.through, config);
   } else if (!config.node.empty()) {
@@ -174,11 +179,11 @@ std::shared_ptr<Guest::RecordNews> Guest::take_news() {
   return news;
 }
 
-// Returns whether they have changed. Until it has attached, the guest is for whichever job runs in
-// the directory.
+// Returns whether they have changed. Until a rank has answered, the guest is for whichever job runs
+// in the directory.
 bool Guest::take_contacts(const RecordNews& news) {
   const bool is_wanted =
-      news.job && (news.job->secret == job_.secret || (!attached_ && !news.job->finished));
+      news.job && (news.job->secret == job_.secret || (!has_chosen_job_ && !news.job->finished));
   if (!is_wanted || pinned_ || *news.job == job_) return false;
   job_ = *news.job;
   return true;

@@ -132,6 +132,7 @@ class Guest final : public Machine {
   std::string node_;
   std::optional<GuestLife> life_;
   JobRecord job_;
+  bool has_chosen_job_ = false;
   bool attached_ = false;
   bool job_ended_ = false;
   bool pinned_ = false;               // To one rank.

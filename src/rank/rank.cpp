@@ -74,8 +74,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     config_.log_later = [this](std::string_view line) { log(line); };
     ViewPtr view = start_up(config_, net_);
     layout_ = view->shared_layout();
-    // By this, a Python process knows which of its children are ranks of its own job.
-    thread_name = fmt::format("holdfast:{:06x}", launch().value % (1 << 24));
+    thread_name = name_of_rank_thread(launch());
     Settings settings = config_.settings;
     const size_t ceiling = LinkPolicy::ceiling_for(socket_allowance());
     settings.link_budget = std::min<size_t>(settings.link_budget, ceiling * 2 / 3);
@@ -373,6 +372,10 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
 };
 
 }  // namespace
+
+std::string name_of_rank_thread(LaunchId launch) {
+  return fmt::format("holdfast:{:06x}", launch.value % (1 << 24));
+}
 
 std::unique_ptr<LocalRank> open_rank(RankConfig config) {
   // The application may change its working directory later.

@@ -29,6 +29,9 @@ class LocalRank : public Endpoint {
   [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
 };
 
+// By this, other processes of the machine know a rank of that launch. The Python package does too.
+std::string name_of_rank_thread(LaunchId launch);
+
 // Starts a rank of a new job together with the others, or rejoins the job that runs in
 // config.dir. Throws StartError.
 std::unique_ptr<LocalRank> open_rank(RankConfig config);

@@ -162,6 +162,19 @@ TEST_F(Dispatch, MembersWaitForTheirStoreToLoadItsSnapshot) {
   EXPECT_EQ(roster.launch, 7);
 }
 
+TEST_F(Dispatch, AMemberThatAResumingStoreTurnsAwayIsRestartedOnlyOnceThatHasLoaded) {
+  start(2);
+  evidence.store.launch = 7;
+  decide();
+  evidence.store = {.is_running = true, .is_loading = true, .launch = 8};
+  evidence.exit_codes[{true, 1, 0}] = 1;
+  evidence.rounds_since_failure[1] = 100;
+  EXPECT_THAT(decide(), IsEmpty());
+  evidence.store.is_loading = false;
+  decide();
+  EXPECT_THAT(roster.members, testing::Each(MemberRun{.attempt = 1}));
+}
+
 TEST_F(Dispatch, AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost) {
   start(2);
   evidence.exit_codes[{true, 1, 0}] = 0;

@@ -176,7 +176,8 @@ class Dispatcher {
   }
 
   // MPI fails as soon as a node does, and srun may exit with 0 without a lost node's tasks. So an
-  // exit code is the member's own only once all its nodes have reported since.
+  // exit code is the member's own only once all its nodes have reported since. Nor is it while
+  // a new store loads, which turns the last one's members away.
   void review_member(uint32_t member) {
     MemberRun& run = roster_.members[member];
     if (run.exit_code) return;
@@ -185,8 +186,9 @@ class Dispatcher {
     const std::optional<uint32_t> code = code_of({true, member, run.attempt});
     const auto since = evidence_.rounds_since_failure.find(member);
     const bool ended_alone =
-        code && !moved_members_.contains(member) && since != evidence_.rounds_since_failure.end() &&
-        since->second > kRoundsToJudge && std::ranges::all_of(slots, [&](const Slot& slot) {
+        code && !evidence_.store.is_loading && !moved_members_.contains(member) &&
+        since != evidence_.rounds_since_failure.end() && since->second > kRoundsToJudge &&
+        std::ranges::all_of(slots, [&](const Slot& slot) {
           return health_of(slot.node) == NodeHealth::kAnswering;
         });
     if (code == 0 && ended_alone) {

@@ -108,8 +108,8 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       cancel_steps_named(name, *orders);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
-    launch.environment[core::kLaunchLifeVariable] =
-        fmt::format("{}:{}:{}", member, life >> 24, board.job_directory().native());
+    launch.environment[core::kLaunchLifeVariable] = fmt::format(
+        "{}:{}:{}:{}", member, life >> 24, roster->launch, board.job_directory().native());
     launch.environment["HOLDFAST_LIFE"] = std::to_string(life += uint64_t{1} << 24);
     const int code = shell_code_of(Process(launch).wait());
     if (code == 0 || !await_controller(*orders)) return code;

@@ -2,14 +2,13 @@
 
 Each member is a script that computes for long, and then stores its state. One node is cut off for 70 s
 while its member computes. The member is restarted on the spare, and that stage ends. The next carries on
-from its snapshot. The old member is never killed, and the new store does not know that it was replaced.
+from its snapshot. The old member is never killed, and the new store did not know that it was replaced.
 
 Promise: docs/slurm.md: "If the old processes return, their calls end with `Closed`."
 Control: the node never returns.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2543.
 
 import re
 

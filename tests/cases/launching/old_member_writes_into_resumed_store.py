@@ -12,7 +12,6 @@ Control: the members are still computing when they are restarted.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2540.
 
 import re
 

@@ -6,8 +6,6 @@ Promise: docs/command.md: `--stop` "closes the job, and fails if its last snapsh
 Control: the file system does not stall.
 """
 
-# Expected to fail: bug 2542.
-
 import os
 import subprocess
 import time

@@ -1,8 +1,10 @@
-#include "tools/launcher/work_watch.h"
+#include "tools/launcher/stop_watch.h"
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
+#include "tools/system/say.h"
 #include "wire/codec.h"
 #include "wire/stats.h"
 
@@ -12,7 +14,6 @@ namespace {
 using core::Rank;
 
 constexpr auto kAskInterval = std::chrono::seconds(2);
-constexpr auto kTimeToFinish = std::chrono::seconds(1);    // For a server that has just woken.
 constexpr auto kTimeToSuspend = std::chrono::seconds(30);  // Even if that takes elections.
 constexpr size_t kMostAsked = 64;
 
@@ -29,7 +30,7 @@ std::vector<Rank> unfinished_ranks(const core::View& view) {
 }  // namespace
 
 // They are asked through the job, as one that is cut off from it may still answer this host.
-bool WorkWatch::have_heard_stop(const std::vector<Rank>& ranks) {
+bool StopWatch::have_heard_stop(const std::vector<Rank>& ranks) {
   std::vector<core::Call> calls;
   calls.reserve(ranks.size());
   for (const Rank rank : ranks) calls.push_back({.op = core::Op::kStats, .target = rank.value});
@@ -41,29 +42,27 @@ bool WorkWatch::have_heard_stop(const std::vector<Rank>& ranks) {
   });
 }
 
-bool WorkWatch::goes_on(const core::View& view) {
+void StopWatch::follow(const core::View& view) {
   const Clock::time_point now = Clock::now();
   if (!std::ranges::equal(suspended_, view.suspended())) {
     suspended_.assign(view.suspended().begin(), view.suspended().end());
     changed_ = asked_ = now;
-    have_answered_ = false;
   }
   std::vector<Rank> ranks = unfinished_ranks(view);
-  if (ranks.empty() || view.closing()) return false;
-  if (have_answered_) return now > asked_ + kTimeToFinish;
-  if (now < asked_ + kAskInterval) return false;
+  if (ranks.empty() || view.closing() || now < asked_ + kAskInterval) return;
 
   for (const core::Member seat : view.council()) {
     if (view.is_up(seat) && !view.state(seat.rank).is_down()) ranks.push_back(seat.rank);
   }
-  have_answered_ = have_heard_stop(ranks);
+  const bool have_answered = have_heard_stop(ranks);
   asked_ = Clock::now();
-  // A server cannot finish while its `open` loads a snapshot.
-  if (have_answered_ && view.restoring()) {
+  if (have_answered) {
     changed_ = asked_;
-    have_answered_ = false;
+    if (!std::exchange(has_said_why_, true)) {
+      say("holdfast: the last snapshot waits for rank {} to close\n", ranks.front().value);
+    }
   }
-  if (have_answered_ || now < changed_ + kTimeToSuspend) return false;
+  if (now < changed_ + kTimeToSuspend) return;
   throw std::runtime_error(
       "the job has yet to save its last snapshot, and ranks that it needs for that do not answer; "
       "see `holdfast status`");
