@@ -1,6 +1,6 @@
 # Once ranks had left, one death cost the job its last snapshot, though others held every key
 
-Rank: 1. Status: open. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`.
+Rank: 1. Status: open. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`, `cases.snapshots.two_crashes_beside_leavers_lose_last_snapshot`, `sim.Leavers.KeepTheLastSnapshotThroughTheCrashOfTheLastTwoRanks`, `sim.Leavers.ThatHaveGoneCouldNotHaveWrittenWithTheDead`, `cases.snapshots.death_of_only_rank_left_loses_later_writes`.
 
 **Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
 
@@ -29,7 +29,21 @@ The thin list dropped silent holders for good, which was [bug 2003](2003-last-sn
 
 **Second fix.** A job that saves itself now also does so 5 s after it has shrunk to two nodes, or to one, unless it is ending. `shrunken_job_is_never_saved` fails before and passes after. It costs those saves.
 
-**Open** for a death before that save is whole, which `death_of_only_rank_left_loses_writes` shows, and for later writes.
+**A wider form.** A model testing the operator's tools saw two crashes beside leavers cost the whole last snapshot in 4 of 302 jobs, with up to eight ranks still running.
+The floor and the council followed the leavers down within milliseconds. In one job all copies had moved to the rank that then died. In three the council had lost its majority.
+Recovery was also refused for no reason, as it counted ranks that had left among the dead that could have written.
+
+**Third fix.** See [the decision](../leavers-hold-a-small-job.md).
+
+- In a job that saves itself, a leaver whose node is among the last five waits 5 s before it confirms its departure. Until then it counts for the floor, and may sit on the council.
+- If fewer than three nodes stay, it also waits until a save that began after its `leave` is whole or has failed, for at most 30 s. That save is now made even if the saver has called `close`.
+- Ranks that have left do not count among the dead that could have written.
+
+`two_crashes_beside_leavers_lose_last_snapshot` and `death_of_only_rank_left_loses_writes` fail before and pass after. The finder's driver then lost nothing in 273 jobs.
+
+**Cost.** In such a job, `leave` and an exit take 5 s longer, and the time of that save, unless the job ends meanwhile.
+
+**Open** for writes that a job of one or two nodes acknowledges after that save, which `death_of_only_rank_left_loses_later_writes` shows.
+Also for a death before a save that takes over 25 s is whole, and after ranks have left with an error, as those are promised to go after 5 s.
 
 **Why no fix is whole.** A job of one node acknowledges writes that are in one memory. To outlive that node it would have to refuse them, or write each to disk first.
-The first 5 s could be closed by keeping leavers until the save is whole. That was not built, as every job whose ranks end one after another would then save three times as it ends.

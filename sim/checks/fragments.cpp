@@ -176,7 +176,7 @@ std::string find_leaked_fragment(Cluster& cluster) {
   return {};
 }
 
-void FragmentRules::on_send(const Process& from, Member /*to*/, const Envelope& envelope) {
+void FragmentRules::on_send(const Process& from, Member to, const Envelope& envelope) {
   if (cluster_.view().has_abandoned(envelope.epoch)) return;
   const Message& message = envelope.message;
   if (const auto* drop = std::get_if<Drop>(std::get_if<CodingMessage>(&message))) {
@@ -185,8 +185,7 @@ void FragmentRules::on_send(const Process& from, Member /*to*/, const Envelope& 
     if (dropped_.size() > before && envelope.epoch <= cluster_.view().epoch())
       check_range(drop->range);
   } else if (const auto* answer = std::get_if<NeedAnswer>(std::get_if<CodingMessage>(&message))) {
-    if (answer->need == KeeperNeed::kNone && !answer->query.is_for_dispute)
-      let_go_.emplace(answer->query.term.range, answer->query.keeper);
+    on_need_answer(to, *answer);
   } else if (const auto* offer = std::get_if<Offer>(std::get_if<TransferMessage>(&message))) {
     if (const auto* put = std::get_if<Request>(&offer->carrier);
         put != nullptr && is_put(put->op)) {
@@ -238,6 +237,7 @@ void FragmentRules::on_way_out(const Process& process) {
 void FragmentRules::on_views_lost() {
   last_ = cluster_.shared_view();
   dropped_.clear();
+  resting_on_leavers_.clear();
   handed_over_.clear();
   removed_.clear();
 }
@@ -263,8 +263,7 @@ void FragmentRules::check_range(RangeId range) {
 }
 
 // A primary cannot know of a death that its view lacks.
-void FragmentRules::check_answer(const Process& primary, const std::string& key,
-                                 Version version) const {
+void FragmentRules::check_answer(const Process& primary, const std::string& key, Version version) {
   const View& view = primary.peer().view();
   const RangeId range = view.layout().range_of(key);
   if (view.primary(range) != primary.member()) return;  // A hop, whose table may lag.
@@ -286,9 +285,49 @@ void FragmentRules::check_answer(const Process& primary, const std::string& key,
            (process == nullptr || dropped_.contains(head.name) ||
             (is_replaced && head.sure.has(each)) || has_fragment(*process, head, each));
   });
-  if (outlives_any_fault(view.layout(), head, counted)) return;
+  const RowSet staying = head.rows_where([&](uint32_t each) {
+    return counted.has(each) && !view.is_leaving(head.rows[each].keeper.rank);
+  });
+  if (outlives_any_fault(view.layout(), head, staying)) return;
+  // Leavers make up for no failure, and check_let_go holds the range to those that it has counted.
+  const RowSet failed = head.rows_where([&](uint32_t each) {
+    const Member keeper = head.rows[each].keeper;
+    const bool has_left =
+        view.is_current(keeper) && view.is_leaving(keeper.rank) && view.is_dead(keeper);
+    return !view.is_up(keeper) && !has_left;
+  });
+  if (failed.size() == 0 && outlives_any_fault(view.layout(), head, counted)) {
+    resting_on_leavers_[head.name] = counted;
+    return;
+  }
   throw Violation("unsafe put", fmt::format("{} is acknowledged with rows {:b}",
                                             describe_block(key, head), counted.bits));
+}
+
+void FragmentRules::on_need_answer(Member to, const NeedAnswer& answer) {
+  if (answer.need != KeeperNeed::kNone || answer.query.is_for_dispute) return;
+  let_go_.emplace(answer.query.term.range, answer.query.keeper);
+  if (to == answer.query.keeper) check_let_go(answer.query.term.range, to);
+}
+
+void FragmentRules::check_let_go(RangeId range, Member leaver) {
+  for (const auto& entry : latest_heads(cluster_, range)) {
+    const Head& head = entry.second;
+    const auto counted = resting_on_leavers_.find(head.name);
+    if (counted == resting_on_leavers_.end()) continue;
+    const RowSet kept = rows_kept(cluster_, head);
+    const RowSet left = head.rows_where([&](uint32_t row) {
+      const Member keeper = head.rows[row].keeper;
+      return keeper != leaver &&
+             (counted->second.has(row) || (kept.has(row) && !let_go_.contains({range, keeper})));
+    });
+    if (std::exchange(counted->second, left) == left || kept.size() < head.data_rows ||
+        outlives_any_fault(cluster_.view().layout(), head, left)) {
+      continue;
+    }
+    throw Violation("unsafe put", fmt::format("{} is let go, though {} was acknowledged on it",
+                                              describe(leaver), describe_block(entry.first, head)));
+  }
 }
 
 // Crashes are left out of the count, as they may have come after the primary gave its word.

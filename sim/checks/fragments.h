@@ -48,7 +48,9 @@ class FragmentRules final : public Observer {
 
  private:
   void check_range(RangeId range);
-  void check_answer(const Process& primary, const std::string& key, Version version) const;
+  void check_answer(const Process& primary, const std::string& key, Version version);
+  void on_need_answer(Member to, const NeedAnswer& answer);
+  void check_let_go(RangeId range, Member leaver);
   void check_removal(const Process& process, bool must_stay_safe);
 
   Cluster& cluster_;
@@ -56,6 +58,8 @@ class FragmentRules final : public Observer {
   std::set<StripeName> dropped_;
   std::map<std::pair<Member, uint64_t>, std::string> puts_;  // Their keys, by origin and number.
   std::set<std::pair<RangeId, Member>> let_go_;  // The range has said that it can do without them.
+  // The rows that count, of each block that was acknowledged as safe only thanks to leavers.
+  std::map<StripeName, RowSet> resting_on_leavers_;
   std::set<Member> handed_over_;
   std::set<Member> removed_;  // Those, and the ones that were released or replaced while they ran.
 };

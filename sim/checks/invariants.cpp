@@ -116,6 +116,27 @@ Floor ListRules::floor_in(const View& view) const {
   return lower_of(floor, spanned_by(staying, view));
 }
 
+// Whether `who` was listed only to keep the log of a thin range, for copies that have all ended or
+// are listed again.
+bool ListRules::keeps_needless_log(RangeId id, Member who) const {
+  const View& view = cluster_.view();
+  const RangeState& before = last_->range(id);
+  const RangeState& now = view.range(id);
+  const auto has_rows = [&](Sequence first) { return !before.thin || first <= before.thin_after; };
+  const auto is_left_out = [&](Member member, Sequence first) {
+    return has_rows(first) && !now.lists(member) && !view.is_gone(member) &&
+           !(now.waived && view.is_dead(member)) && cluster_.find(member) != nullptr;
+  };
+  return !has_rows(before.first_of(who)) &&
+         now.first_among([&](Member each) { return now.lists(each); }) < before.first_of(who) &&
+         std::ranges::none_of(
+             before.list(),
+             [&](Member each) { return is_left_out(each, before.first_of(each)); }) &&
+         std::ranges::none_of(before.reserves, [&](const Reserve& each) {
+           return is_left_out(each.member, each.first);
+         });
+}
+
 void ListRules::on_view(const Process& /*process*/) {
   const View& view = cluster_.view();
   if (view.epoch() == last_->epoch()) return;
@@ -140,7 +161,7 @@ void ListRules::on_view(const Process& /*process*/) {
                                             before.generation.value, describe(now)));
     };
     const bool lost_only_the_dead = std::ranges::all_of(before.list(), [&](Member who) {
-      return view.is_dead(who) || now.lists(who) || last_->is_log_only(id, before.first_of(who));
+      return view.is_dead(who) || now.lists(who) || keeps_needless_log(id, who);
     });
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.list(), view), least) != least;

@@ -34,6 +34,7 @@ class ListRules final : public Observer {
 
  private:
   [[nodiscard]] Floor spanned_by(const Members& members, const View& view) const;
+  [[nodiscard]] bool keeps_needless_log(RangeId id, Member who) const;
   [[nodiscard]] Floor floor_in(const View& view) const;
 
   Cluster& cluster_;

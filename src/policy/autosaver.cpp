@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/checksum.h"
+#include "membership/view/leavers.h"
 #include "peer/peer.h"
 #include "snapshot/save_news.h"
 #include "snapshot/series.h"
@@ -24,10 +24,7 @@ constexpr Duration kLookIntervalNearEnd = std::chrono::milliseconds(20);
 constexpr Duration kFirstRetry = std::chrono::seconds(5);
 constexpr Duration kLastSaveRetry = std::chrono::seconds(2);
 constexpr Duration kLastSavePatience = std::chrono::seconds(20);
-// Ranks that leave within this time of each other are ending the job, which saves it anyway.
-constexpr Duration kTimeToEnd = std::chrono::seconds(5);
 constexpr Duration kDeputyInterval = std::chrono::seconds(2);
-constexpr size_t kSafeNodes = 3;
 constexpr Duration kLongestHang = kMostStalls * kSavePatience;
 
 // The lowest rank that has been up since the launch saves. So one that keeps restarting or pausing
@@ -51,16 +48,6 @@ std::optional<Rank> saver_in(const View& view, std::optional<Rank> saver = std::
     }
   }
   return chosen;
-}
-
-// Counted up to the three on which a write is otherwise acknowledged.
-size_t nodes_left_in(const View& view) {
-  std::set<NodeId> nodes;
-  for (Rank rank; rank.value < view.layout().size() && nodes.size() < kSafeNodes;
-       rank = rank.next()) {
-    if (view.state(rank).counts_for_floor()) nodes.insert(view.layout().node_of(rank));
-  }
-  return nodes.size();
 }
 
 // One that is lost, or is not worth waiting for: its holders seem dead, and every rank is leaving.
@@ -172,7 +159,7 @@ void Autosaver::watch_for_shrinking(const Duty& duty) {
   if (!duty.is_saver) return;
   if (duty.nodes < std::exchange(nodes_, duty.nodes))
     due_for_shrinking_ = steady_clock::now() + kTimeToEnd;
-  if (duty.has_finished) due_for_shrinking_.reset();
+  if (duty.is_sealed) due_for_shrinking_.reset();
 }
 
 void Autosaver::step(const Duty& duty) {

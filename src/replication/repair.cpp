@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "kademlia/placement.h"
+#include "membership/view/leavers.h"
 
 namespace holdfast::core {
 namespace {
@@ -32,6 +33,16 @@ Members those_that(const Members& members, absl::FunctionRef<bool(Member)> quali
   return chosen;
 }
 
+// Drops those that the floor does not need, from the end, but none of the first `kept`.
+Members trimmed_to_floor(const View& view, Members list, size_t kept) {
+  for (size_t index = list.size(); index-- > kept;) {
+    Members fewer = list;
+    fewer.erase(fewer.begin() + index);
+    if (view.meets_floor(fewer)) list = fewer;
+  }
+  return list;
+}
+
 // `list`, and those of `wanted` that stay and that the floor needs. One of those may share a node
 // with a member that is leaving, as the floor may be lower for the ranks that stay.
 Members filled_to_floor(const View& view, Members list, const Members& wanted) {
@@ -40,12 +51,22 @@ Members filled_to_floor(const View& view, Members list, const Members& wanted) {
   for (const Member member : those_that(wanted, stays)) {
     if (on_new_node(view.layout(), those_that(list, stays), member)) list.push_back(member);
   }
-  for (size_t index = list.size(); index-- > kept;) {
-    Members fewer = list;
-    fewer.erase(fewer.begin() + index);
-    if (view.meets_floor(fewer)) list = fewer;
+  return trimmed_to_floor(view, std::move(list), kept);
+}
+
+// `list`, and leavers that bring it to the floor if no others can. Those of `known` come first.
+Members with_leavers(const View& view, RangeId range, const Members& list, Members known,
+                     absl::FunctionRef<bool(Member)> can_learn) {
+  if (view.meets_floor(list) || !needs_leavers(view, range)) return list;
+  const auto can_join = [&](Rank rank) {
+    return may_be_listed(view.state(rank)) && can_learn(view.member(rank));
+  };
+  for (const Rank rank : view.placement(range, can_join)) known.push_back(view.member(rank));
+  Members longer = list;
+  for (const Member who : known) {
+    if (view.is_leaving(who.rank) && on_new_node(view.layout(), longer, who)) longer.push_back(who);
   }
-  return list;
+  return view.meets_floor(longer) ? trimmed_to_floor(view, longer, list.size()) : list;
 }
 
 // `wanted`, and each of `present` for as long as nobody takes its place. One that is leaving stays
@@ -185,7 +206,8 @@ Members Repair::quickest_list(const Members& up, const Members& wanted, bool ski
   }
   std::ranges::copy_if(up, std::back_inserter(candidates), can_learn);
   std::ranges::copy(in_turn(services_.context.self, up, wanted), std::back_inserter(candidates));
-  return filled_to_floor(view, kept, candidates);
+  return with_leavers(view, term_.range, filled_to_floor(view, kept, candidates), candidates,
+                      can_learn);
 }
 
 // Until the range serves, its new members are sent no rows.

@@ -58,7 +58,9 @@ TEST(Drain, RecoverMendsTheLossOfAChassisWhileAnotherIsDrained) {
   job.faults.apply(FaultKind::kPowerLoss, lost, kForGood);
   ASSERT_EQ(job.finish(job.start(stays, Op::kDrain, encode(drained))).status, Status::kOk);
   job.pass(10s);
-  ASSERT_GT(outage_of(job.view()).unavailable, 0);
+  ASSERT_EQ(outage_of(job.view()).unavailable, 0);
+  const auto serves_on = [&](Member who) { return !job.view().has_handed_over(who); };
+  ASSERT_TRUE(std::ranges::any_of(drained.members, serves_on));
 
   const std::string recovery = encode(Recovery{.dead = lost});
   ASSERT_EQ(job.finish(job.start(stays, Op::kRecover, recovery)).status, Status::kOk);

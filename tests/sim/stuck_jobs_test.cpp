@@ -89,11 +89,10 @@ TEST(StuckJob, NoRollEndsAJobUnderARecoveryThatItsRankHasAccepted) {
 }
 
 // A job loses the smaller of its two domains, so no range serves until one of those ranks is back.
-// By then one range has only a filler left, and reserves that have the head of its block. They
-// stay reserves, as they have no memory for a key that they missed.
+// By then one range has only a filler left, and reserves that have the head of its block.
 class StrandedFiller : public testing::Test, public CodedScript {
  public:
-  StrandedFiller() : CodedScript(shape()) {
+  explicit StrandedFiller(bool starves_reserves = false) : CodedScript(shape()) {
     put(block(1));
     EXPECT_EQ(head().data_rows, 6);
     Ranks reserves;
@@ -102,22 +101,28 @@ class StrandedFiller : public testing::Test, public CodedScript {
     }
     faults.apply(FaultKind::kPause, reserves, 3s);
     until([&] { return !state().fillers.empty(); });
-    std::string missed = "missed";
-    while (cluster.layout().range_of(missed) != range()) missed += 'x';
-    const Rank writer = state().holders.front().rank;
-    for (const char* value : {"first", "tells the filler of that commit"}) {
-      finish(start(writer, {Op::kPut, missed, Value::copy_of(value)}));
-    }
-    for (const Rank rank : reserves) cluster.process(rank).memory().limit(0);
+    if (starves_reserves) starve(reserves);
     faults.apply(FaultKind::kPause, first_ranks(kSmallDomain), 20s);
-    pass(5s);
+    const Instant end = cluster.now() + 5s;
+    EXPECT_TRUE(cluster.agenda().run_until([&] { return is_stranded(); }, 5s));
+    pass(end - cluster.now());
+  }
+
+  [[nodiscard]] bool is_stranded() const {
     const auto is_up = [&](Member who) { return view().is_up(who); };
-    EXPECT_EQ(state().first_among(is_up), kWholeLog);
-    EXPECT_TRUE(std::ranges::none_of(state().holders, is_up));
+    return state().first_among(is_up) == kWholeLog && std::ranges::none_of(state().holders, is_up);
   }
 
   void restart_small_domain() {
     for (const Rank rank : first_ranks(kSmallDomain)) cluster.restart(rank, {.patience = 8s});
+  }
+  void pause_more_keepers() {
+    Ranks more;  // With these, only five of the six fragments that a read needs are left.
+    for (const Rank rank : first_ranks(cluster.layout().size())) {
+      const Member who = view().member(rank);
+      if (more.size() < 4 && view().is_up(who) && !state().counts_on(who)) more.push_back(rank);
+    }
+    faults.apply(FaultKind::kPause, more, 14s);
   }
   void give_memory() {
     for (Process& process : cluster.processes()) process.memory().lift();
@@ -127,6 +132,16 @@ class StrandedFiller : public testing::Test, public CodedScript {
 
  private:
   static constexpr uint32_t kSmallDomain = 7;
+
+  void starve(const Ranks& reserves) {
+    std::string missed = "missed";
+    while (cluster.layout().range_of(missed) != range()) missed += 'x';
+    const Rank writer = state().holders.front().rank;
+    for (const char* value : {"first", "tells the filler of that commit"}) {
+      finish(start(writer, {Op::kPut, missed, Value::copy_of(value)}));
+    }
+    for (const Rank rank : reserves) cluster.process(rank).memory().limit(0);
+  }
 
   static Job shape() {
     Job shape = job();
@@ -139,6 +154,29 @@ class StrandedFiller : public testing::Test, public CodedScript {
 
 TEST_F(StrandedFiller, RestartsJoinIfTheReservesBlocksCanSpareTheOldProcesses) {
   restart_small_domain();
+  pass(2s);
+  EXPECT_TRUE(view().suspended().empty());
+  EXPECT_TRUE(reads_block());
+}
+
+TEST_F(StrandedFiller, RestartsWaitIfTheReservesBlocksNeedTheOldProcesses) {
+  pause_more_keepers();
+  pass(2s);
+  restart_small_domain();
+  pass(20s);
+  EXPECT_EQ(count("join_granted"), 0);
+  EXPECT_GT(count("join_kept_from_last_fragments"), 0);
+  EXPECT_TRUE(reads_block());
+}
+
+// The reserves cannot be recalled, as they have no memory for a key that they missed.
+class StarvedReserves : public StrandedFiller {
+ public:
+  StarvedReserves() : StrandedFiller(/*starves_reserves=*/true) { EXPECT_TRUE(is_stranded()); }
+};
+
+TEST_F(StarvedReserves, RestartsJoinIfTheReservesBlocksCanSpareTheOldProcesses) {
+  restart_small_domain();
   const Instant end = cluster.now() + 2s;
   ASSERT_TRUE(cluster.agenda().run_until([&] { return count("join_granted") > 0; }, 2s));
   give_memory();
@@ -147,13 +185,8 @@ TEST_F(StrandedFiller, RestartsJoinIfTheReservesBlocksCanSpareTheOldProcesses) {
   EXPECT_TRUE(reads_block());
 }
 
-TEST_F(StrandedFiller, RestartsWaitIfTheReservesBlocksNeedTheOldProcesses) {
-  Ranks more;  // With these, only five of the six fragments that a read needs are left.
-  for (const Rank rank : first_ranks(cluster.layout().size())) {
-    const Member who = view().member(rank);
-    if (more.size() < 4 && view().is_up(who) && !state().counts_on(who)) more.push_back(rank);
-  }
-  faults.apply(FaultKind::kPause, more, 14s);
+TEST_F(StarvedReserves, RestartsWaitIfTheReservesBlocksNeedTheOldProcesses) {
+  pause_more_keepers();
   pass(2s);
   restart_small_domain();
   pass(10s);  // The restarts have given up.

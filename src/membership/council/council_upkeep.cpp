@@ -1,6 +1,7 @@
 #include "membership/council/council_upkeep.h"
 
 #include "flow/timing.h"
+#include "membership/view/leavers.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -128,11 +129,16 @@ std::vector<Member> CouncilUpkeep::better_council() const {
     }
   }
   // Leavers stay for the last snapshot, so the council need not shrink to the others.
+  bool is_short = false;
   const auto may_sit = [&](Rank rank) {
+    const RankState& state = view.state(rank);
     return view.takes_roles(rank) ||
+           (is_short && view.is_up(rank) && state.counts_for_floor() && !state.drained) ||
            (view.is_sealed() && view.is_up(rank) && view.is_seated(view.member(rank)));
   };
   auto ranks = seat_council(view.layout(), seated, may_sit);
+  is_short = ranks.size() < kNodesForTwoCrashes && view.plan().series.saves_itself();
+  if (is_short) ranks = seat_council(view.layout(), seated, may_sit);
   if (ranks.size() < seated.size() && !staying.empty()) {
     ranks = seat_council(view.layout(), seated, [&](Rank rank) {
       return may_sit(rank) || std::ranges::count(staying, rank) > 0;

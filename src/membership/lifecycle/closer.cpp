@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "flow/timing.h"
 #include "membership/council/council_client.h"
 #include "membership/view/announcements.h"
+#include "membership/view/leavers.h"
 
 namespace holdfast::core {
 namespace {
@@ -17,6 +20,23 @@ constexpr Duration kReleaseRetry = seconds(1);
 // A drained rank gets no answers once it is out. Only a range that is down takes longer than this.
 constexpr Duration kTimeForOpenWrites = seconds(2);
 constexpr Duration kOpenWritesPoll = milliseconds(10);
+constexpr Duration kSavePoll = milliseconds(50);
+
+bool has_tried_to_save(const SaveStats& saves, Duration within) {
+  return (saves.since_saved && *saves.since_saved + saves.took < within) ||
+         (saves.since_failing && *saves.since_failing < within);
+}
+
+// Whether two crashes could cost the job its last snapshot once the leaver's node has gone.
+bool guards_last_save(const View& view, Rank leaver) {
+  if (!view.owes_last_save() || view.state(leaver).drained) return false;
+  std::set<NodeId> staying;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.takes_roles(rank)) staying.insert(view.layout().node_of(rank));
+    if (staying.size() == kNodesForTwoCrashes) return false;
+  }
+  return !staying.contains(view.layout().node_of(leaver));
+}
 
 }  // namespace
 
@@ -26,8 +46,12 @@ void Closer::on_call(CallId id, const Call& call) {
   const bool leaves = call.op == Op::kLeave;
   // A parting rank's program has been told Closed, so its end does not mean that its work is done.
   finished_ = finished_ || !context_.is_parting;
-  if (leaves && !std::exchange(leaving_, true)) report_at_ = context_.now + kExpectedBack;
+  if (leaves && !std::exchange(leaving_, true)) {
+    report_at_ = context_.now + kExpectedBack;
+    waits_since_ = context_.now;
+  }
   if (leaves && call.argument == kAfterError) {
+    waits_since_.reset();
     release_at_ = std::min(release_at_, context_.now + kHandOverAfterError);
   }
   pending_.push_back({id, context_.now + (leaves ? kLongestCloseTimeout
@@ -51,6 +75,8 @@ void Closer::on_view() {
   const RankState& state = view.state(self.rank);
   if (state.drained) asked_ = std::max(asked_, Departure::kAsked);
   if (!leaving_ && !state.drained) return;
+  // A job whose ranks end one after another keeps its floor and its council until it is saved.
+  if (asked_ == Departure::kAsked && waits_since_ && guards_last_save(view, self.rank)) return;
   if (state.departure == asked_ && asked_ < Departure::kConfirmed) {
     asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
     council_client_.request({.leaves = {{self, asked_}}});
@@ -162,6 +188,20 @@ Time Closer::hurry_hand_over() {
   return std::min(release_at_, report_at_);
 }
 
+Time Closer::await_end() {
+  if (!waits_since_) return kNever;
+  const Duration waited = context_.now - *waits_since_;
+  if (waited < kTimeToEnd) return *waits_since_ + kTimeToEnd;
+  // A job that runs on with so few nodes now saves what more of them had acknowledged.
+  if (waited < kExpectedBack && nodes_left_in(*context_.view) < kSafeNodes &&
+      !has_tried_to_save(context_.host.save_stats(), waited)) {
+    return context_.now + kSavePoll;
+  }
+  waits_since_.reset();
+  on_view();
+  return context_.now;  // For the request to be sent.
+}
+
 Time Closer::await_open_writes() {
   if (part_by_ == kNever) return kNever;
   if (context_.has_open_writes && context_.now < part_by_) return context_.now + kOpenWritesPoll;
@@ -194,7 +234,7 @@ Time Closer::tick() {
     next = farewells_.tick();
     if (next == kNever) end_all(Status::kOk);
   } else if (!left_) {
-    next = std::min({next, hurry_hand_over(), await_open_writes()});
+    next = std::min({next, hurry_hand_over(), await_end(), await_open_writes()});
   } else if (!pending_.empty()) {
     const bool released =
         context_.view->state(context_.self.rank).departure == Departure::kReleased;

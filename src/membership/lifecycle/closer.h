@@ -54,6 +54,7 @@ class Closer {
   [[nodiscard]] bool awaits_recovery() const;
   Time look_for_end();
   Time hurry_hand_over();
+  Time await_end();
   Time await_open_writes();
   Time expire_calls();
   void log_absentees() const;
@@ -71,6 +72,7 @@ class Closer {
   Time part_by_ = kNever;     // While a drained rank waits for its open writes.
   Time release_at_ = kNever;  // When a rank that has failed asks to go without one.
   bool finished_ = false;
+  std::optional<Time> waits_since_;  // As a leaver, for the job to end or be saved.
   bool leaving_ = false;
   bool left_ = false;
   bool awaits_rewrites_ = false;  // It has handed over all but its fragments.

@@ -12,6 +12,20 @@ bool is_declared(Rank rank, const Recovery& recovery) {
   return std::ranges::binary_search(recovery.dead, rank);
 }
 
+// By rank: whether it has left, so that no later list can have taken it on (see may_be_listed).
+std::vector<bool> out_for_good(const Recovery& recovery, const View& view) {
+  std::vector<bool> out(view.layout().size());
+  for (const Rank rank : view.suspended()) out[rank.value] = !view.state(rank).counts_for_floor();
+  for (RangeId id; id.value < out.size(); id = id.next()) {
+    for (const Member who : view.range(id).list()) out[who.rank.value] = false;
+    for (const Reserve& each : view.range(id).reserves) out[each.member.rank.value] = false;
+  }
+  for (const Restart& restart : recovery.restarts) {
+    if (is_unseen(restart, view)) out[restart.member.rank.value] = false;
+  }
+  return out;
+}
+
 // Whether the dead could have made a list that spans enough nodes or domains. It takes `needed` of
 // them, or all that are left once other ranks have gone. A survivor that this view does not show
 // leaving has not gone: it would have had to see a view that does.
@@ -20,7 +34,9 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
                       PlaceOf place_of) {
   std::set<uint32_t> dead;
   std::set<uint32_t> staying;
+  const std::vector<bool> is_out = out_for_good(recovery, view);
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (is_out[rank.value]) continue;
     if (is_declared(rank, recovery)) {
       dead.insert(place_of(rank).value);
     } else if (!view.is_leaving(rank)) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/view/leavers.h"
 #include "membership/view/reset.h"
 #include "membership/view/view.h"
 
@@ -53,8 +54,10 @@ void View::apply_promotion(const Promotion& promotion) {
   std::vector<Filler> members;
   Members list;
   const auto add = [&](Member who, Sequence first) {
-    // A rank that is leaving goes once no range counts on it, so none may begin to.
-    if (!is_up(who) || contains(list, who) || (is_leaving(who.rank) && !range.counts_on(who))) {
+    if (!is_up(who) || contains(list, who)) return;
+    // A rank that is leaving goes once no range counts on it, so none begins to without need.
+    if (is_leaving(who.rank) && !range.counts_on(who) &&
+        !(may_be_listed(state(who.rank)) && needs_leavers(*this, id))) {
       return;
     }
     list.push_back(who);

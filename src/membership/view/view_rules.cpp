@@ -220,7 +220,7 @@ Floor View::span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) co
   return span.nodes > 0 ? span : span_of_ranks(counts);
 }
 
-// No list may take on a rank that is leaving, so a floor that counted one could not be met.
+// A floor that counted a rank that is leaving could not be met once it has gone.
 void View::lower_floor() {
   floor_ = lower_of(floor_, span_of_stayers([](const RankState& state) {
                       return state.standing != Standing::kDead;

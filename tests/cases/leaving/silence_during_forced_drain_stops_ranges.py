@@ -1,7 +1,5 @@
 """If a chassis falls silent during a forced drain, ranges stop though four nodes in two domains answer."""
 
-# Expected to fail in some runs: bug 1853.
-
 from draining import drain_beside_silence
 from saving import main
 

@@ -3,8 +3,6 @@
 The job saves itself, but only when it ends. In the control its last rank closes.
 """
 
-# Expected to fail: bug 260.
-
 from job import CONTROL, run
 
 

@@ -1,0 +1,11 @@
+# Two crashes among the last three ranks that stay stop every key, though leavers still run
+
+Rank: 3. Status: open. Tests: `cases.leaving.two_crashes_beside_leavers_stop_all_keys`.
+
+**Found by** the model that fixed [bug 2551](2551-one-crash-beside-leavers-stops-all-keys.md), by reading.
+
+**How it shows.** Nine of twelve ranks leave, and serve on as one of the other three has crashed. After a second crash keys are unavailable until `recover`.
+
+**Cause.** Leavers whose departure is confirmed take copies, but no seats. So the council has two seats, and loses its majority.
+
+**Considered, not built.** Seating them needs the view to know which have failed, as a seat would keep such a rank past its 5 s.

@@ -1,0 +1,9 @@
+# One crash beside leavers still stops keys, if each leaver was once suspended or restarted
+
+Rank: 3. Status: open. Tests: `cases.leaving.once_paused_leavers_take_no_copies`.
+
+**Found by** the model that fixed [bug 2551](2551-one-crash-beside-leavers-stops-all-keys.md), by reading. It is what is left of that bug, and of bug 1853.
+
+**Cause.** `recover` relies on no list taking a rank that has left. The view cannot tell one that left and came back from one that was suspended earlier, so `may_be_listed` refuses both.
+
+**Tried.** A flag in `RankState`, set when a rank returns from the dead with its departure confirmed. It was written, but there was no time to build and test it.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "membership/view/view.h"
+
+// Ranks that are leaving still run, and a job that has too few others may use them.
+namespace holdfast::core {
+
+constexpr size_t kSafeNodes = 3;
+// The fewest nodes whose council outlives two crashes.
+constexpr size_t kNodesForTwoCrashes = 5;
+// Ranks that leave within this time of each other are ending the job.
+constexpr Duration kTimeToEnd = std::chrono::seconds(5);
+
+// Those that are not leaving, counted up to the three on which a write is otherwise acknowledged.
+inline size_t nodes_left_in(const View& view) {
+  std::set<NodeId> nodes;
+  for (Rank rank; rank.value < view.layout().size() && nodes.size() < kSafeNodes;
+       rank = rank.next()) {
+    if (!view.is_leaving(rank)) nodes.insert(view.layout().node_of(rank));
+  }
+  return nodes.size();
+}
+
+// Whether the ranks that are up and stay are too few for a list. The last snapshot needs none.
+inline bool needs_leavers(const View& view, RangeId range) {
+  Members best;
+  for (const Rank rank : view.placement(range, [&](Rank each) { return view.takes_roles(each); })) {
+    best.push_back(view.member(rank));
+  }
+  return !view.is_sealed() && !view.meets_floor(best);
+}
+
+// Whether such a list may take a leaver on. One goes only in a view that has it down and lists it
+// nowhere. `recover` relies on such a view being final, once the departure is confirmed.
+inline bool may_be_listed(const RankState& leaver) {
+  return leaver.standing == Standing::kUp && (leaver.counts_for_floor() || leaver.since == Epoch{});
+}
+
+}  // namespace holdfast::core
