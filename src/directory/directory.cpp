@@ -163,7 +163,8 @@ Contact contact_of(const View& view, Rank rank) {
 SaveState save_state_of(const View& view) {
   const SavePlan& plan = view.plan();
   if (!plan.series.saves_itself()) return {};
-  SaveState state{plan.series.directory, plan.lineage.launch, view.epoch(), view.last_save()};
+  SaveState state{plan.series.directory, plan.lineage.launch, view.epoch(), view.last_save(),
+                  view.restoring()};
   state.last.failure.resize(std::min(state.last.failure.size(), kMaxFailureBytes));
   return state;
 }

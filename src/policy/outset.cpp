@@ -56,10 +56,17 @@ std::string resume_or_heir(const RankOptions& options) {
 }
 
 // The launcher judges by the record, and will find only the new store's.
-void mark_if_unsaved(const std::string& directory) {
+void mark_if_unsaved(const RankOptions& options) {
+  const std::string& directory = options.config.dir;
   const std::optional<JobRecord> last = Directory(directory).read_job();
   if (!last || !last->saving || why_unsaved(*last->saving, last->finished).empty()) return;
-  LauncherMarks(directory).mark_unsaved(last->launch().value);
+  if (last->finished && last->saving->is_restoring) return;  // It never took a write.
+  const std::string launchers = of_own_job(process_environment)(kLaunchDirVariable);
+  const bool is_elsewhere =
+      !launchers.empty() &&
+      std::ranges::count(LauncherMarks(launchers).directories_elsewhere(options.config.size),
+                         options.itself.dir) > 0;
+  LauncherMarks(is_elsewhere ? launchers : directory).mark_unsaved(last->launch().value);
 }
 
 uint64_t newest_published(const fs::path& series) {
@@ -104,7 +111,7 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   const SeriesOptions& series = options_.series;
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
-  if (options_.owner && !dead) mark_if_unsaved(options_.config.dir);
+  if (options_.owner && !dead) mark_if_unsaved(options_);
   if (series.saves_itself()) {
     // So that a job which could never save fails now, and not hours later.
     std::error_code error;

@@ -104,8 +104,9 @@ struct SaveState {
   uint64_t launch = 0;
   Epoch epoch;
   LastSave last;
+  bool is_restoring = false;
   bool operator==(const SaveState&) const = default;
-  HOLDFAST_FIELDS(series, launch, epoch, last)
+  HOLDFAST_FIELDS(series, launch, epoch, last, is_restoring)
 };
 
 // A rank has saved the job as it was sealed in that view, or says why it cannot.

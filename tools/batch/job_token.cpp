@@ -20,7 +20,9 @@ void refuse_anothers_folder(const std::filesystem::path& folder, const core::Bat
   if (job.run > 1 && exists(file)) {
     const std::string noted = read_file(file);
     if (!comment || noted.empty() || noted == comment) return;
-    if (!comment->empty() && (!comment->starts_with(kPrefix) || comment->starts_with(noted)))
+    const size_t end = noted.find_first_not_of("0123456789abcdef", kPrefix.size());
+    const std::string token = noted.substr(0, end);  // The script may have added a note.
+    if (!comment->empty() && (!comment->starts_with(kPrefix) || comment->starts_with(token)))
       return;
     throw std::runtime_error(fmt::format(
         "the job has been requeued, but {:?} is of a job with the same ID and the comment {:?}, "

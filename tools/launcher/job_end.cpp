@@ -35,6 +35,16 @@ std::optional<RecordedEnd> await_end_on_record(const std::filesystem::path& dire
   return std::nullopt;
 }
 
+std::vector<core::JobRecord> records_elsewhere(const std::filesystem::path& directory,
+                                               uint32_t size) {
+  std::vector<core::JobRecord> records;
+  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
+    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
+    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
+  }
+  return records;
+}
+
 }  // namespace
 
 std::string why_unsaved(const core::JobRecord& record, const core::Secret& job) {
@@ -49,17 +59,15 @@ std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directo
                                             uint64_t earlier_launch, uint32_t size) {
   const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
   if (own && own->launch().value != earlier_launch) return {*own};
-  std::vector<core::JobRecord> records;
-  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
-    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
-    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
-  }
-  return records;
+  return records_elsewhere(directory, size);
 }
 
 std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
                             uint32_t size) {
-  for (const core::JobRecord& record : records_of_job(directory, earlier_launch, size)) {
+  std::vector<core::JobRecord> records = records_elsewhere(directory, size);
+  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
+  if (own && own->launch().value != earlier_launch) records.insert(records.begin(), *own);
+  for (const core::JobRecord& record : records) {
     if (std::string why = why_unsaved(record, record.secret); !why.empty()) return why;
   }
   if (!core::LauncherMarks(directory).has_unsaved_since(earlier_launch)) return {};

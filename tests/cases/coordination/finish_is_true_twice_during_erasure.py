@@ -4,7 +4,6 @@ finished tasks again, and `finish` is true a second time.
 In the control the erasure ends first.
 """
 
-
 from job import CONTROL, run
 
 TASKS, KEYS = 200, 200_000
