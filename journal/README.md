@@ -99,6 +99,15 @@ The last column names the entries that supersede a part of one. Read those first
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
 | [places-by-age](places-by-age.md) | Who gets a place for a block | |
+| [a-member-has-one-store](a-member-has-one-store.md) | Tying an ensemble's member to the store that it was started for | |
+| [stop-waits-for-proof](stop-waits-for-proof.md) | When `serve --stop` may exit with 0 | |
+| [bursts-on-busy-processors](bursts-on-busy-processors.md) | Why a burst stored nothing, and what is kept between tries | |
+| [detours](detours.md) | One way round a bad link for every message | |
+| [erasing-recipes](erasing-recipes.md) | Erasing a ledger, checkpoints or a log that is in use | |
+| [ledger-keys](ledger-keys.md) | A ledger's ID in its keys | |
+| [gateway-room](gateway-room.md) | Sharing a gateway's memory among its guests | |
+| [memory-account](memory-account.md) | One account of a rank's memory, and when a write is `Full` | |
+| [leavers-hold-a-small-job](leavers-hold-a-small-job.md) | Leavers that take copies again after a crash | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Calls a second before and after the fixes that follow 1a94ae0c | |
 | [paced-returns](paced-returns.md) | A chassis comes back through a full uplink | |
 

@@ -10,4 +10,17 @@
 | `--value-size 8MiB --gets 1 --in-flight 1 --skew 0` | 1,957 (1,885 to 2,041) | 1,880 (1,793 to 1,882) |
 
 Only large gets fall outside the old range, by 4% at the median. Puts were expected to lose more, as the [parity kernels](symbols.md) are slower by themselves.
-Guests, dials, recipes, Zarr and repair were not timed, nor was any fix alone.
+
+The same was run again once memory was accounted, bad links were routed round, and stored blocks had a checksum for each piece.
+
+| Load | 1a94ae0c | c380d5eb |
+|---|---|---|
+| Small calls | 637,000 (585,000 to 642,000) | 641,000 (577,000 to 667,000) |
+| Puts of 1 MiB | 6,706 (6,579 to 6,977) | 6,535 (6,089 to 6,972) |
+| Puts of 8 MiB | 780 (746 to 823) | 699 (679 to 735) |
+| Gets of 8 MiB | 1,610 (1,603 to 1,854) | 1,550 (1,503 to 1,558) |
+| Milliseconds for a whole `holdfast get`, with its dial and handshake, in a job of three | 7.3 (7.2 to 7.7) | 6.8 (6.8 to 7.4) |
+
+Large puts now lose 10%, and large gets 4%. Both are outside the old range. The last row is the mean of 300 commands in each run, in which the handshake's change does not show.
+
+Slices, guests' blocks, recipes, Zarr and repair were not timed, nor was any fix alone.
