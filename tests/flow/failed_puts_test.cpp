@@ -5,12 +5,12 @@
 namespace holdfast::core {
 namespace {
 
-TEST(FailedPuts, OnlyTheSameBytesGetTheDigestOfAFailedTry) {
+void check_digests_of_repeats(int step_between_keys) {
   const auto [first, second] = colliding_values(2 * kMostLoggedBytes);
   FailedPuts puts;
   int keys = 0;
   const auto digest_of_put = [&](const std::string& bytes, Status status) {
-    Call call{Op::kPut, std::to_string(++keys), Value::copy_of(bytes)};
+    Call call{Op::kPut, std::to_string(keys += step_between_keys), Value::copy_of(bytes)};
     puts.on_begun(1, call);
     call.value.note_offered();
     puts.on_ended(1, status);
@@ -22,6 +22,9 @@ TEST(FailedPuts, OnlyTheSameBytesGetTheDigestOfAFailedTry) {
   EXPECT_EQ(digest_of_put(first, Status::kOk), failed);
   EXPECT_NE(digest_of_put(first, Status::kOk), failed);
 }
+
+TEST(FailedPuts, OnlyTheSameBytesGetTheDigestOfAFailedTry) { check_digests_of_repeats(0); }
+TEST(FailedPuts, SoTheyDoUnderAnotherKey) { check_digests_of_repeats(1); }
 
 }  // namespace
 }  // namespace holdfast::core
