@@ -19,13 +19,19 @@ bool is_evicted(const Roster& roster, const OldRanks& old) {
   return std::ranges::count(roster.evicted, old.node) > 0;
 }
 
-// Those that have been evicted may still be up, and must not count as survivors.
-std::vector<core::Member> going_with(const Roster& roster, const OldRanks& next) {
-  std::vector<core::Member> going = next.members;
-  for (const OldRanks& old : roster.old_ranks) {
-    if (is_evicted(roster, old)) going.insert(going.end(), old.members.begin(), old.members.end());
-  }
-  return going;
+bool is_back(const core::View& view, const OldRanks& old) {
+  return std::ranges::any_of(old.members, [&](core::Member who) { return view.is_up(who); });
+}
+
+// An eviction counts as a crash, so each waits until the last has happened and is repaired.
+bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr& view,
+               const OldRanks& next) {
+  const auto is_going = [&](const OldRanks& old) {
+    return is_evicted(roster, old) && is_back(*view, old);
+  };
+  if (!is_back(*view, next) || std::ranges::any_of(roster.old_ranks, is_going)) return false;
+  const core::Safety safety = core::read_safety(store, view);
+  return safety.is_repaired() && safety.can_lose(next.members);
 }
 
 }  // namespace
@@ -55,11 +61,7 @@ void review_old_ranks(Roster& roster, core::Endpoint* store, const core::Launche
     });
   }
   for (const OldRanks& old : roster.old_ranks) {
-    const auto is_back = [&](core::Member who) { return view->is_up(who); };
-    if (!is_evicted(roster, old) && std::ranges::any_of(old.members, is_back) &&
-        core::read_safety(*store, view).can_lose(going_with(roster, old))) {
-      roster.evicted.push_back(old.node);
-    }
+    if (may_evict(roster, *store, view, old)) roster.evicted.push_back(old.node);
     mark_all(marks, old, is_evicted(roster, old) ? Move::kEvicted : Move::kSpared);
   }
   std::erase_if(roster.old_ranks, [](const OldRanks& old) { return old.members.empty(); });

@@ -6,21 +6,26 @@ read. So the get succeeds, and only a read or a write that needs an old chunk fa
 
 from __future__ import annotations
 
-import math
+import re
 from typing import Any
 
+import numpy
 import zarr
-from zarr.codecs import ShardingCodec
+from zarr.codecs import BytesCodec, ShardingCodec
 from zarr.core.buffer import cpu
 
 from .errors import Lost
 
+NUMBER_BYTES = 8
 
-def stand_in_for(metadata: dict[str, Any], loss: Lost) -> cpu.Buffer | None:
+
+def stand_in_for(key: str, metadata: dict[str, Any], loss: Lost) -> cpu.Buffer | None:
     """None unless the metadata is that of an array with shards."""
     try:
-        return _shard(metadata["codecs"], metadata["chunk_grid"]["configuration"], loss)
-    except KeyError:
+        shape = numpy.array(metadata["chunk_grid"]["configuration"]["chunk_shape"], int)
+        position = [int(number) for number in re.split("[/.]", key)[-len(shape) :]]
+        return _shard(metadata["codecs"], shape, metadata["shape"] - position * shape, loss)
+    except (KeyError, ValueError):
         return None
 
 
@@ -38,39 +43,57 @@ class _Missing(cpu.Buffer):
 
 
 class _Shard(_Missing):
-    def __init__(self, loss: Lost, sample: cpu.Buffer, chunks: range, chunk: _Missing) -> None:
+    """`extent` is how far the array goes on from its start. Chunks beyond that stay absent."""
+
+    def __init__(self, layout: dict[str, Any], shape: Any, extent: Any, loss: Lost) -> None:
         super().__init__(loss)
-        self._sample, self._chunks, self._chunk = sample, chunks, chunk
+        self._codecs, self._extent = layout["codecs"], extent
+        self._chunk_shape = numpy.array(layout["chunk_shape"])
+        self._used = -(-numpy.minimum(extent, shape) // self._chunk_shape)
+        place = layout.get("index_location", "end")
+        self._sample = _sample(
+            shape // self._chunk_shape, self._used, layout["index_codecs"], place
+        )
+        size = NUMBER_BYTES * self._used.prod()
+        first = 0 if place == "end" else len(self._sample) - size
+        self._chunks = range(first, first + size)
 
     def __len__(self) -> int:
         return len(self._sample)
 
     def __getitem__(self, part: slice) -> cpu.Buffer:
         start, stop, _ = part.indices(len(self))
-        is_index = stop <= self._chunks.start or start >= self._chunks.stop
-        return self._sample[part] if is_index else self._chunk
+        if stop <= self._chunks.start or start >= self._chunks.stop:
+            return self._sample[part]
+        if stop - start != NUMBER_BYTES:
+            return _Missing(self._loss)
+        number = int.from_bytes(self._sample[part].to_bytes(), "little") - 1
+        extent = self._extent - numpy.unravel_index(number, self._used) * self._chunk_shape
+        return _shard(self._codecs, self._chunk_shape, extent, self._loss) or _Missing(self._loss)
 
 
-def _shard(codecs: list[Any], outer: dict[str, Any], loss: Lost) -> _Shard | None:
-    if [codec["name"] for codec in codecs] != ["sharding_indexed"]:
-        return None
-    inner = codecs[0]["configuration"]
-    counts = tuple(a // b for a, b in zip(outer["chunk_shape"], inner["chunk_shape"]))
-    place = inner.get("index_location", "end")
-    sample = _sample(counts, inner["index_codecs"], place)
-    first = 0 if place == "end" else len(sample) - math.prod(counts)
-    chunk = _shard(inner["codecs"], inner, loss) or _Missing(loss)
-    return _Shard(loss, sample, range(first, first + math.prod(counts)), chunk)
+def _shard(codecs: list[Any], shape: Any, extent: Any, loss: Lost) -> _Shard | None:
+    is_sharded = [codec["name"] for codec in codecs] == ["sharding_indexed"]
+    return _Shard(codecs[0]["configuration"], shape, extent, loss) if is_sharded else None
 
 
-def _sample(counts: tuple[int, ...], index_codecs: list[Any], place: str) -> cpu.Buffer:
-    """A real shard with that index, and one byte for each chunk."""
+def _sample(counts: Any, used: Any, index_codecs: list[Any], place: str) -> cpu.Buffer:
+    """A real shard with that index, whose first `used` chunks hold their numbers, from 1."""
     keys: dict[str, cpu.Buffer] = {}
+    shape = tuple(counts.tolist())
     codec = ShardingCodec(
-        chunk_shape=(1,) * len(counts), index_codecs=index_codecs, index_location=place
+        chunk_shape=(1,) * len(shape),
+        codecs=[BytesCodec(endian="little")],
+        index_codecs=index_codecs,
+        index_location=place,
     )
     array = zarr.create_array(
-        keys, shape=counts, chunks=counts, dtype="u1", serializer=codec, compressors=None
+        keys,
+        shape=shape,
+        chunks=shape,
+        dtype=f"u{NUMBER_BYTES}",
+        serializer=codec,
+        compressors=None,
     )
-    array[...] = 1
+    array[tuple(map(slice, used.tolist()))] = numpy.arange(1, used.prod() + 1).reshape(used)
     return next(value for key, value in keys.items() if key != "zarr.json")

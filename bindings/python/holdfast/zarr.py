@@ -180,7 +180,9 @@ def _absent(store: Store, key: str, *, is_whole: bool) -> Buffer | None:
     try:
         absent_chunks.check_not_lost(store, key)
     except Lost as loss:
-        shard = stand_in_for(absent_chunks.metadata_above(store, key), loss) if is_whole else None
+        shard = stand_in_for(
+            key, absent_chunks.metadata_above(store, key) if is_whole else {}, loss
+        )
         if shard is None:
             raise
         return shard
