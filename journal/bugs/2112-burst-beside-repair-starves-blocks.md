@@ -1,6 +1,6 @@
 # After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s
 
-Rank: 2. Status: fixed. Tests: `cases.overload.burst_beside_repair_starves_blocks`, `sim.BusyProcessors.ARankKeepsItsNodesTurnBetweenTheTriesOfABlock`, `sim.SlowWriter.GoesOnWithItsScatterBetweenTwoTries`, `runtime.Room.ABlockIsNotCopiedBeforeItsNodesTurn`.
+Rank: 2. Status: open. Tests: `cases.overload.burst_beside_repair_starves_blocks`, `sim.BusyProcessors.ARankKeepsItsNodesTurnBetweenTheTriesOfABlock`, `sim.SlowWriter.GoesOnWithItsScatterBetweenTwoTries`, `runtime.Room.ABlockIsNotCopiedBeforeItsNodesTurn`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -30,3 +30,5 @@ The case stored none of 228 blocks in 73 s before, and 37,411 small calls failed
 Two more runs could not be set up, as other programs kept the cores busy. Each of the other three tests fails with its rule taken out.
 
 **Cost.** On busy processors, a block's put that follows a failed one may end `Unavailable` without being tried. Bursts from guests, and from callers that never repeat, were not measured.
+
+**Open,** as one of those runs still kept a key unwritable for over 30 s.

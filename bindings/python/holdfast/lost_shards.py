@@ -6,6 +6,7 @@ read. So the get succeeds, and only a read or a write that needs an old chunk fa
 
 from __future__ import annotations
 
+import itertools
 import re
 from typing import Any
 
@@ -47,9 +48,9 @@ class _Shard(_Missing):
 
     def __init__(self, layout: dict[str, Any], shape: Any, extent: Any, loss: Lost) -> None:
         super().__init__(loss)
-        self._codecs, self._extent = layout["codecs"], extent
+        self._extent = extent = numpy.minimum(extent, shape)
         self._chunk_shape = numpy.array(layout["chunk_shape"])
-        self._used = -(-numpy.minimum(extent, shape) // self._chunk_shape)
+        self._used = -(-extent // self._chunk_shape)
         place = layout.get("index_location", "end")
         self._sample = _sample(
             shape // self._chunk_shape, self._used, layout["index_codecs"], place
@@ -57,6 +58,12 @@ class _Shard(_Missing):
         size = NUMBER_BYTES * self._used.prod()
         first = 0 if place == "end" else len(self._sample) - size
         self._chunks = range(first, first + size)
+        # Made now, as Zarr slices in its event loop, where it cannot make a sample.
+        at_edge = extent - (self._used - 1) * self._chunk_shape
+        self._by_extent = {
+            inner: _shard(layout["codecs"], self._chunk_shape, inner, loss) or _Missing(loss)
+            for inner in itertools.product(*({*pair} for pair in zip(self._chunk_shape, at_edge)))
+        }
 
     def __len__(self) -> int:
         return len(self._sample)
@@ -69,7 +76,7 @@ class _Shard(_Missing):
             return _Missing(self._loss)
         number = int.from_bytes(self._sample[part].to_bytes(), "little") - 1
         extent = self._extent - numpy.unravel_index(number, self._used) * self._chunk_shape
-        return _shard(self._codecs, self._chunk_shape, extent, self._loss) or _Missing(self._loss)
+        return self._by_extent[tuple(numpy.minimum(extent, self._chunk_shape))]
 
 
 def _shard(codecs: list[Any], shape: Any, extent: Any, loss: Lost) -> _Shard | None:

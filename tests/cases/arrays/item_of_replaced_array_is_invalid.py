@@ -15,7 +15,7 @@ def scenario(job):
     got = []
     for _ in range(5):
         writer("store.put_array('k', numpy.ones(7_000_000))")
-        reader.start("len(store['k'])")
+        reader.start("try: store['k']\nexcept KeyError: pass")  # It may read just after the `del`.
         time.sleep(0.005)
         reader.pause()
         writer(f"del store['k']; store.{'put_array' if CONTROL else 'put'}('k', b'taken')")

@@ -28,7 +28,7 @@ def holds_within(seconds, condition):
 
 def scenario(job):
     def has_returned():
-        return f"back up: node n{SLOW} " in job.events()[since:]
+        return re.search(rf"back up:[^;\n]* node n{SLOW} ", job.events()[since:])
 
     def suspension_after_a_put():
         ranks[0](put_block)
