@@ -35,6 +35,6 @@ A rank that is short of memory, or restoring, codes 4+2 instead, which is exactl
 **Wrong guesses.** Giving readers' old values the caches' whole limit kept five values of 8 MiB in a budget of 64 MiB, where a test allows four. They cannot be trimmed later, so they get half.
 Putting a fragment's bookkeeping into `price_of` counted it twice in `plan`, which adds a tenth for tables.
 
-**Still open.** An overwrite gets credit even at a keeper that never had the old fragment (bug 2500).
+**Credit goes only to keepers that have the old fragment** (bug 2500). The primary says which. If keepers looked for it themselves, the later of two puts of one key would find it gone everywhere.
 
 **Not charged.** Parked messages, blocks in the block room, and a rank's own calls keep their fixed bounds, which the manual lists as buffers or calls under way.

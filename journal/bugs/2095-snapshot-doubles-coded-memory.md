@@ -1,6 +1,6 @@
 # Blocks that are overwritten while a snapshot is saved take every rank far past its budget
 
-Rank: 2. Status: fixed. Tests: `cases.memory.snapshot_doubles_coded_memory`, `cases.memory.full_store_outlives_snapshot_and_faults`, `sim.Search.FullSeedsStayWithinTheirBudgetsWhileSnapshotsAreSlow`.
+Rank: 1. Status: fixed. Tests: `cases.memory.snapshot_doubles_coded_memory`, `cases.memory.full_store_outlives_snapshot_and_faults`, `sim.Search.FullSeedsStayWithinTheirBudgetsWhileSnapshotsAreSlow`.
 
 **Found by** a model testing memory, at 1a94ae0c.
 

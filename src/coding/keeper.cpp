@@ -15,7 +15,9 @@ constexpr uint64_t kBudgetPerRewriteByte = 32;
 
 // A rewrite gets no credit for what it replaces, so it never takes a keeper past its budget.
 uint32_t credit_for(const Keep& keep) {
-  return keep.terms.is_rewrite ? 0 : std::min(keep.size, keep.terms.replaced_bytes);
+  const KeepTerms& terms = keep.terms;
+  if (terms.is_rewrite || !terms.replacing.has(keep.name.row)) return 0;
+  return std::min(keep.size, terms.replaced_bytes);
 }
 
 }  // namespace
@@ -46,7 +48,7 @@ uint64_t Keeper::bytes_put_by_others() const {
 void Keeper::on(Member from, Keep&& keep) {
   const Context& context = parts_.context;
   if (keep.terms.range.value >= context.layout().size() || keep.size == 0 ||
-      keep.size > kMaxValueBytes || keep.kept > keep.size) {
+      keep.size > kMaxValueBytes || keep.kept > keep.size || keep.name.row >= kMostRows) {
     return;
   }
   const FragmentName name = keep.name;

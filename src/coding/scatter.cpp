@@ -84,10 +84,9 @@ void Scatter::note_word(Row& row) {
   row.send_at = context.now + context.backstop();
 }
 
-// The block that was saved may have lacked that keeper too.
 void Scatter::on_full(uint32_t row) {
   with_room_.remove(row);
-  if (!task_.terms.is_restored || !is_safe(*parts_.context.view, task_.head, with_room_)) {
+  if (!task_.terms.may_leave_out_full || !is_safe(*parts_.context.view, task_.head, with_room_)) {
     end(ScatterResult::kFull);
   }
 }

@@ -20,6 +20,14 @@ Head head_for(const CodedWrites::Write& write) {
   return {.size = block.size, .checksum = block.checksum, .digest = block.digest};
 }
 
+Members keepers_of(const Head& head, RowSet rows) {
+  Members keepers;
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    if (rows.has(row)) keepers.push_back(head.rows[row].keeper);
+  }
+  return keepers;
+}
+
 }  // namespace
 
 const CodeChoice* CodedWrites::code() {
@@ -97,13 +105,14 @@ CodedWrites::Stripe CodedWrites::take_failed_try(const std::string& key, const H
 }
 
 // Calm reads use only the data rows, so each stripe begins at another keeper.
-CodedWrites::Stripe CodedWrites::new_stripe(Head block, const CodeChoice& choice) {
+CodedWrites::Stripe CodedWrites::new_stripe(Head block, const Keepers& keepers,
+                                            uint32_t data_rows) {
   const Context& context = services_.context;
   block.name = {context.self, services_.coding.draw_serial()};
-  block.data_rows = choice.code.data;
+  block.data_rows = data_rows;
   const size_t first = context.random();
-  for (size_t row = 0; row < choice.keepers.size(); ++row) {
-    const Rank keeper = choice.keepers[(first + row) % choice.keepers.size()];
+  for (size_t row = 0; row < keepers.size(); ++row) {
+    const Rank keeper = keepers[(first + row) % keepers.size()];
     block.rows.push_back({context.view->member(keeper)});
   }
   Stripes::Hold hold = stripes_.hold(block);
@@ -115,17 +124,35 @@ KeepTerms CodedWrites::terms_for(const Pending& pending) const {
   KeepTerms terms{.range = term_.range,
                   .made_in = pending.stripe.made_in,
                   .is_rewrite = is_rewrite(pending.request.write_id()),
-                  .is_restored = pending.request.op == Op::kRestore};
+                  .may_leave_out_full = pending.request.op == Op::kRestore};
   const std::optional<Row> row = replica_.table.find(pending.request.key);
   if (!row) return terms;
   const std::optional<Head> old = row->head();
   const auto replaced = static_cast<uint32_t>(
       fragment_size(row->whole_size(), old ? old->data_rows : head.data_rows));
   terms.replaced_bytes = replaced;
+  const Members owners = old ? keepers_of(*old, stripes_.confirmed(*old))
+                             : services_.context.view->range(term_.range).holders;
+  terms.replacing = head.rows_where(
+      [&](uint32_t each) { return std::ranges::count(owners, head.rows[each].keeper) > 0; });
   terms.may_use_repair_room = terms.is_rewrite
                                   ? !pending.is_optional || head.fragment_bytes() <= replaced
                                   : head.size <= row->whole_size();
+  // New data stops at the fullest keeper, but what the store has already must stay writable and
+  // safe. An optional rewrite that left keepers out would only be due again.
+  terms.may_leave_out_full |= terms.may_use_repair_room && !pending.is_optional;
   return terms;
+}
+
+// With each data row less, a stripe does without one more keeper. Its cost may double at most.
+bool CodedWrites::may_code_wider(const Pending& pending) const {
+  return pending.request.op != Op::kRestore && choice_ &&
+         pending.stripe.head.data_rows > std::max(2U, (choice_->code.data + 1U) / 2) &&
+         terms_for(pending).may_leave_out_full;
+}
+
+bool CodedWrites::ends_full(const Pending& pending) const {
+  return pending.result == ScatterResult::kFull && !may_code_wider(pending);
 }
 
 void CodedWrites::begin(WriteId id, Pending& pending) {
@@ -141,7 +168,8 @@ void CodedWrites::begin(WriteId id, Pending& pending) {
       pending.result = ScatterResult::kFailed;
       return;
     }
-    stripe = new_stripe(head_for(pending), *choice);
+    stripe = new_stripe(head_for(pending), choice->keepers,
+                        std::min<uint32_t>(choice->code.data, pending.most_data_rows));
   }
   if (pending.offer) {
     context.count("scatter_by_origin");
@@ -199,17 +227,25 @@ bool CodedWrites::has_lost_its_origin(const Pending& pending) const {
          !services_.context.view->is_up(pending.offer->source);
 }
 
-// These two return whether the write has come to an end here.
+// These three return whether the write has come to an end here.
+bool CodedWrites::begin_again(WriteId id, Pending& pending, std::vector<Request>& ready) {
+  services_.context.count("stripe_begun_again");
+  pending.stripe = {};
+  pending.scatter.reset();
+  pending.result.reset();
+  pending.began = kNever;
+  return advance(id, pending, ready);
+}
+
 bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& ready) {
   const Context& context = services_.context;
+  if (pending.result == ScatterResult::kFull) {
+    pending.most_data_rows = pending.stripe.head.data_rows - 1;
+    return begin_again(id, pending, ready);
+  }
   const bool has_stripe = pending.stripe.hold != nullptr;
   if (has_stripe && !is_safe(*context.view, pending.stripe.head, RowSet::all())) {
-    context.count("stripe_begun_again");
-    pending.stripe = {};
-    pending.scatter.reset();
-    pending.result.reset();
-    pending.began = kNever;
-    return advance(id, pending, ready);
+    return begin_again(id, pending, ready);
   }
   if (pending.offer) {
     context.count("scatter_taken_over");
@@ -255,7 +291,7 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
       due_ = std::min(due_, request.expires);
       return false;
     }
-    if (pending.result == ScatterResult::kFull) {
+    if (ends_full(pending)) {
       request.value = Value::refused(pending.stripe.head.size);
     } else if (pending.result == ScatterResult::kSafe && stripes_.is_safe(pending.stripe.head)) {
       request.value.note_stored();  // So that the receiver does not keep it for a repeat.

@@ -62,7 +62,8 @@ class CodedWrites {
     Time began = kNever;                     // When the scatter did, or was last ordered.
     std::shared_ptr<const Scatter> scatter;  // If it runs here.
     std::optional<ScatterResult> result;
-    bool is_slow = false;  // Its origin has said so.
+    bool is_slow = false;                 // Its origin has said so.
+    uint32_t most_data_rows = kMostRows;  // Fewer, once it has met too many full keepers.
   };
   // The stripe of a write that was never ordered. A repeat of the write goes on with it.
   struct FailedTry {
@@ -77,9 +78,12 @@ class CodedWrites {
   };
 
   [[nodiscard]] Stripe take_failed_try(const std::string& key, const Head& block);
-  [[nodiscard]] Stripe new_stripe(Head block, const CodeChoice& choice);
+  [[nodiscard]] Stripe new_stripe(Head block, const Keepers& keepers, uint32_t data_rows);
   [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;
+  [[nodiscard]] bool may_code_wider(const Pending& pending) const;
+  [[nodiscard]] bool ends_full(const Pending& pending) const;
   void begin(WriteId id, Pending& pending);
+  bool begin_again(WriteId id, Pending& pending, std::vector<Request>& ready);
   void keep_for_repeat(Pending& pending);
   [[nodiscard]] bool is_better_whole(const Pending& pending) const;
   void turn_to_copies(Pending& pending, std::vector<Request>& ready);

@@ -29,11 +29,13 @@ constexpr FragmentName fragment_of(BlockId id) {
 struct KeepTerms {
   RangeId range;
   Epoch made_in;                     // The primary's view when it named the stripe.
-  uint32_t replaced_bytes = 0;       // What each keeper frees once the write has committed.
+  uint32_t replaced_bytes = 0;       // What a keeper frees once the write has committed,
+  RowSet replacing;                  // if it has one of these rows.
   bool may_use_repair_room = false;  // Beyond the part of the budget that is for user data.
   bool is_rewrite = false;
-  bool is_restored = false;
-  HOLDFAST_FIELDS(range, made_in, replaced_bytes, may_use_repair_room, is_rewrite, is_restored)
+  bool may_leave_out_full = false;  // Keepers, so long as the stripe is safe without them.
+  HOLDFAST_FIELDS(range, made_in, replaced_bytes, replacing, may_use_repair_room, is_rewrite,
+                  may_leave_out_full)
 };
 
 // Coder to keeper. The coder is the rank that has the whole block: the primary or the origin.
