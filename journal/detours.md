@@ -19,6 +19,7 @@ So one cut link leaked memory, or hung `leave`, `drain`, `close` and `recover`: 
 - **The hop is probed first, with a small message.** Most lost links lead to dead ranks, and that is all that they cost.
 - **Probes try the link again, not calls.** The old detour ended after a time, and calls then paid for finding the fault again.
 - **One end tells the other.** Where large packets are dropped, the receiver's connection never fails.
+- **If no way works, the peer is asked to dial.** A node that takes no new connections takes none from a hop either ([2504](bugs/2504-node-without-new-links-fails-blocks.md)). Asking at every check would add two failed dials to each cut link. Suspending the node would cost one that can serve.
 - **A forwarded message is no sign of life for the detector.** It would end the inquiry that leads to a complaint.
 
 ## Which end goes

@@ -23,6 +23,7 @@ struct Detours {
     Time heard = Time::min();  // By any hop.
     Time forget_at;
     bool is_wanted = false;
+    bool had_no_way = false;  // It outlasts a check that passes, as idle connections are closed.
   };
 
   // The hop that the message is to take, if any.

@@ -31,7 +31,14 @@ struct RefusalFinder {
 
 }  // namespace
 
-void LinkChecks::pass_on(Forwarded&& forwarded) const {
+void LinkChecks::route(Forwarded&& forwarded) const {
+  const Rank to = forwarded.to.rank;
+  context_.send(context_.is_linked(to) ? to : router_.next_hop(to), std::move(forwarded));
+}
+
+void LinkChecks::pass_on(Member sender, Forwarded&& forwarded) const {
+  if (std::holds_alternative<DialBack>(forwarded.message)) return route(std::move(forwarded));
+  if (sender != forwarded.from) return;
   RefusalFinder refusals;
   put(refusals, forwarded);
   if (refusals.found) return context_.count("forwarded_without_memory");
@@ -39,32 +46,58 @@ void LinkChecks::pass_on(Forwarded&& forwarded) const {
   context_.send(to, std::move(forwarded));
 }
 
+bool LinkChecks::can_be_hop(Rank rank, Member peer) const {
+  const Layout& layout = context_.layout();
+  const NodeId node = layout.node_of(rank);
+  return context_.view->is_up(rank) && node != layout.node_of(peer.rank) &&
+         node != layout.node_of(context_.self.rank);
+}
+
+Members LinkChecks::any_hops_to(Member peer) const {
+  const uint32_t size = context_.layout().size();
+  const uint32_t first = context_.random() % size;
+  Members hops;
+  for (uint32_t step = 0; step < std::min(size, kRanksSearchedForHops); ++step) {
+    const Rank rank{(first + step) % size};
+    if (can_be_hop(rank, peer)) hops.push_back(context_.view->member(rank));
+  }
+  return hops;
+}
+
+// One fault often spoils many links, and spares those within a domain.
+Members LinkChecks::likely_hops_to(Member peer) const {
+  Members hops;
+  for (const auto& [other, link] : detours_.links) {
+    if (link.hop && can_be_hop(link.hop->rank, peer)) hops.push_back(*link.hop);
+  }
+  if (!hops.empty()) return hops;
+  const Layout& layout = context_.layout();
+  std::ranges::copy_if(any_hops_to(peer), std::back_inserter(hops), [&](Member hop) {
+    const DomainId domain = layout.domain_of(hop.rank);
+    return domain == layout.domain_of(peer.rank) || domain == layout.domain_of(context_.self.rank);
+  });
+  return hops;
+}
+
 // The view may be old, and call most of the dead up. So the first is the one that was heard last,
 // and if no contact has lately been heard, any rank will do.
 Members LinkChecks::hops_to(Member peer) const {
-  const Layout& layout = context_.layout();
-  Members hops;
-  const auto add = [&](Rank rank) {
-    const NodeId node = layout.node_of(rank);
-    if (context_.view->is_up(rank) && node != layout.node_of(peer.rank) &&
-        node != layout.node_of(context_.self.rank)) {
-      hops.push_back(context_.view->member(rank));
-    }
-  };
+  const uint32_t failures = detours_.links.at(peer).failed_checks;
   const auto heard = [&](Member hop) { return context_.host.last_heard(hop); };
-  std::ranges::for_each(router_.neighbours(), add);
-  const bool are_silent =
-      std::ranges::all_of(hops, [&](Member hop) { return heard(hop) < context_.now - kHoldUp; });
-  if (are_silent) {
-    hops.clear();
-    const uint32_t first = context_.random() % layout.size();
-    const uint32_t count = std::min<uint32_t>(layout.size(), kRanksSearchedForHops);
-    for (uint32_t step = 0; step < count; ++step) add({(first + step) % layout.size()});
+  const auto is_silent = [&](Member hop) { return heard(hop) < context_.now - kHoldUp; };
+  Members hops;
+  for (const Rank rank : router_.neighbours()) {
+    if (can_be_hop(rank, peer)) hops.push_back(context_.view->member(rank));
+  }
+  if (std::ranges::all_of(hops, is_silent)) {
+    hops = any_hops_to(peer);
+  } else if (failures % 4 == 1) {
+    if (Members likely = likely_hops_to(peer); !likely.empty()) hops = std::move(likely);
   }
   if (hops.empty()) return hops;
   std::ranges::shuffle(hops, context_.random);
   // Every other try is left to chance, or a quick hop that drops large packets would always win.
-  if (detours_.links.at(peer).failed_checks % 2 == 1) {
+  if (failures % 2 == 1) {
     hops.resize(std::min(hops.size(), kHopsLookedUp));
     const auto may_run = [&](Member hop) { return !context_.has_exited(hop); };
     const auto found = std::ranges::find_if(hops, may_run);
@@ -98,6 +131,9 @@ void LinkChecks::begin(Member peer) {
   }
   check.due = context_.now + kTimeForLink + slack_for(kRoundTripsForLink, context_.slack());
   for (const Member hop : hops_to(peer)) probe(peer, hop, 0);
+  if (link.had_no_way && context_.view->is_up(peer)) {
+    route({context_.self, peer, context_.view->epoch(), DialBack{stamp_of(context_.now)}});
+  }
 }
 
 void LinkChecks::try_link(Member peer, Check& check, Duration round_trip) {
@@ -120,7 +156,10 @@ void LinkChecks::on(Member from, Member hop, LinkProbe&& probe) {
   const Time sent = time_of(probe.stamp);
   if (found == checks_.end() || sent < found->second.began) return;
   Check& check = found->second;
-  if (hop == from) {
+  if (hop == from && probe.padding.size() < kFullProbeBytes) {
+    // The peer has dialed, which says nothing of large packets.
+    if (probe.padding.size() > 0) this->probe(from, from, kFullProbeBytes);
+  } else if (hop == from) {
     checks_.erase(found);
     set_hop(from, std::nullopt);
     Detours::Link& link = detours_.links.at(from);
@@ -141,6 +180,13 @@ void LinkChecks::on(Member from, Member hop, const DetourTaken& /*taken*/) {
   if (context_.view->is_current(from) && !detours_.note(from, context_.now).hop) {
     take_hop(from, hop);
   }
+}
+
+// An answer for each lane opens it.
+void LinkChecks::on(Member from, const DialBack& ask) const {
+  context_.count("dialed_back");
+  context_.send_directly(from, LinkProbe{ask.stamp, true, {}});
+  context_.send_directly(from, LinkProbe{ask.stamp, true, Value::copy_of("0")});
 }
 
 void LinkChecks::set_hop(Member peer, std::optional<Member> hop) {
@@ -166,6 +212,7 @@ bool LinkChecks::advance(Member peer, Check& check) {
   Detours::Link& link = detours_.note(peer, context_.now);
   if (check.step != Step::kHopPassed) {
     link.check_at = context_.now + doubled(kSetbackPause, link.failed_checks++, kLongestCheckPause);
+    link.had_no_way = true;
     if (link.hop == check.hop) {
       detours_.doubt(peer, context_.now);
       set_hop(peer, std::nullopt);

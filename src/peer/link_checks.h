@@ -17,6 +17,7 @@ namespace holdfast::core {
 //   2. A full-sized probe takes the link itself. Its answer, at any step, clears the link.
 //   3. Another goes by the hop. If only that is answered, both ends take the hop.
 //
+// Where that has found no way before, the peer is also asked to dial from its end.
 // See journal/detours.md.
 class LinkChecks {
  public:
@@ -26,10 +27,11 @@ class LinkChecks {
   LinkChecks(const Context& context, const Router& router, OnRerouted on_rerouted)
       : context_(context), router_(router), on_rerouted_(std::move(on_rerouted)) {}
 
-  void pass_on(Forwarded&& forwarded) const;  // As the hop.
+  void pass_on(Member sender, Forwarded&& forwarded) const;  // As the hop.
   // `hop` is `from` if the probe came directly.
   void on(Member from, Member hop, LinkProbe&& probe);
   void on(Member from, Member hop, const DetourTaken& taken);
+  void on(Member from, const DialBack& ask) const;
   void on_link_lost(Member peer);
   void on_view(const ViewNews& news);
   Time tick();
@@ -46,7 +48,11 @@ class LinkChecks {
     uint32_t repeats = 0;
   };
 
+  [[nodiscard]] bool can_be_hop(Rank rank, Member peer) const;
+  [[nodiscard]] Members any_hops_to(Member peer) const;
+  [[nodiscard]] Members likely_hops_to(Member peer) const;
   [[nodiscard]] Members hops_to(Member peer) const;
+  void route(Forwarded&& forwarded) const;
   void begin(Member peer);
   void probe(Member peer, Member hop, size_t bytes) const;
   void try_link(Member peer, Check& check, Duration round_trip);

@@ -240,15 +240,14 @@ class Peer::Parts final : private RouterHost {
   void handle(Member hop, Epoch /*epoch*/, Forwarded&& forwarded) {
     const Member from = forwarded.from;
     if (!is_rank(from.rank) || !is_rank(forwarded.to.rank)) return;
-    if (forwarded.to != context.self) {
-      if (hop == from) link_checks_.pass_on(std::move(forwarded));
-      return;
-    }
+    if (forwarded.to != context.self) return link_checks_.pass_on(hop, std::move(forwarded));
     membership.on_heard_by_hop(from, forwarded.epoch);
     if (auto* probe = std::get_if<LinkProbe>(&forwarded.message)) {
       link_checks_.on(from, hop, std::move(*probe));
     } else if (const auto* taken = std::get_if<DetourTaken>(&forwarded.message)) {
       link_checks_.on(from, hop, *taken);
+    } else if (const auto* ask = std::get_if<DialBack>(&forwarded.message)) {
+      link_checks_.on(from, *ask);
     } else if (auto message = repacked<Message>(std::move(forwarded.message))) {
       context.detours.note(from, context.now).heard = context.now;
       take(from, {forwarded.epoch, std::move(*message)});

@@ -22,8 +22,15 @@ struct DetourTaken {
   HOLDFAST_FIELDS()
 };
 
-using Forwardable = std::variant<LinkProbe, DetourTaken, Request, Reply, MembershipMessage,
-                                 TransferMessage, CodingMessage>;
+// The sender reaches the receiver neither directly nor by a hop, perhaps only because no dial gets
+// through. So this follows the routes, whose links are open, and asks the receiver to dial.
+struct DialBack {
+  uint64_t stamp = 0;
+  HOLDFAST_FIELDS(stamp)
+};
+
+using Forwardable = std::variant<LinkProbe, DetourTaken, DialBack, Request, Reply,
+                                 MembershipMessage, TransferMessage, CodingMessage>;
 
 // Goes from one end of a bad link to a hop, and from there to the other end.
 struct Forwarded {

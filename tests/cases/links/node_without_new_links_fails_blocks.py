@@ -1,0 +1,57 @@
+"""In a large job, a node that takes no new connections makes calls on its large values fail for good.
+
+A firewall on one node drops new connections, and leaves open ones alone. The node is never suspended, `status`
+says SAFE and small calls work. Healthy ranks cannot get, or put, a value of 60 KB whose primary is there.
+
+Promise: docs/recovery.md (a bad link that holds up calls gets one end suspended, and others are routed around).
+A job of over 192 ranks dials its links for large values only when it needs them. The control has no firewall.
+"""
+
+# Needs: root.
+
+import time
+
+from job import opened
+from lab import CONTROL, get, put, run, say
+from place import HOLDFAST
+
+NODES, PER_NODE, WALLED, CALLERS, SIZE, SECONDS = 52, 4, 50, (0, 17, 89), 60_000, 15
+
+
+def repeat(store, key, writes):
+    end = time.monotonic() + SECONDS
+    while True:
+        got = (put(store, key, SIZE) if writes else get(store, key))[0]
+        if got == "ok" or time.monotonic() > end:
+            return got
+        time.sleep(0.2)
+
+
+def scenario(job):
+    job.wire(NODES)
+    job.size, job.per_node, job.domains = NODES * PER_NODE, PER_NODE, 13
+    job.settings = {"memory": "64MiB"}
+    ranks = [
+        job.spawn(rank, program=None if rank in CALLERS else [HOLDFAST, "serve"])
+        for rank in range(job.size)
+    ]
+    first, writer, reader = opened([ranks[rank] for rank in CALLERS])
+    job.until_safe(job.size)
+    key = job.key_where("key", lambda holders: holders[0] // PER_NODE == WALLED)
+    assert first(repeat, key, True) == "ok"
+    time.sleep(5)  # Ranks open their lasting links after the start.
+    if not CONTROL:
+        rule = 'iifname "eth0" tcp flags & (syn | ack) == syn drop'
+        chain = f"chain c {{ type filter hook input priority 0; {rule}; }};"
+        job.hosts[WALLED].nft(f"table ip wall {{ {chain} }}\n")
+    writer.start(repeat, key, True)
+    reader.start(repeat, key, False)
+    endings = [writer.answer(), reader.answer()]
+    assert set(endings) <= {"ok", "Unknown", "Unavailable"}, endings
+    say(f"the job is {job.status()['verdict']}; the last put and get ended {endings}")
+    if endings != ["ok", "ok"]:
+        return f"after {SECONDS} s of repeats, a put and a get ended {endings}"
+
+
+if __name__ == "__main__":
+    run(scenario)
