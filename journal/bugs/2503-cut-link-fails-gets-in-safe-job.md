@@ -18,6 +18,6 @@ With [detours](../detours.md) the longest outage is 9 to 10 s (2 runs). In the 2
 | Change | Longest outage |
 |---|---|
 | A rank that takes a hop takes it for all ranks of the peer's node | 8 and 7 s |
-| That, and a primary checks a link as soon as an answer is lost on it | 7 s |
+| That, and a primary checks a link as soon as an answer is lost on it | 7 s, twice |
 
 So the wait seems not to be at the primary. The next suspect is a reader's first hop on the far node: each contact there has its first loss forgiven. Counting losses by node has not been tried.
