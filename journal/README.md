@@ -193,6 +193,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [peers](peers.md) | Other systems, run or read about | |
 | [release-checks-0.6.0](release-checks-0.6.0.md) | A new user's first steps, earlier releases' programs, and old faults on shared cores | |
 | [manual](manual.md) | Rewriting the manual, and where each fact went | |
+| [dropped-promises](dropped-promises.md) | Promises that the rewrite dropped or weakened: where each is now, and its test | |
 | [promises](promises.md) | The promises, checked from outside | |
 | [eased-tests](eased-tests.md) | Fault tests that had been eased, and what became of each | |
 | [promises-checked](promises-checked.md) | Coded blocks, walks and fills, checked from outside | |
