@@ -14,63 +14,36 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
-| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
 | [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
 | [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
 | [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
 | [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
-| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
-| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
 | [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
-| [2125](2125-damage-in-memory-goes-unseen.md) | 1 | A slice returns bytes that were damaged in memory, and a damaged fragment counts as safe |
-| [2231](2231-chunk-lost-to-reset-reads-as-fill-value.md) | 1 | A Zarr chunk that `recover --reset-lost` erased reads as the fill value |
-| [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
-| [2426](2426-slow-bad-task-takes-both-copies.md) | 1 | In a job of two nodes, one bad task that outlasts its lease kills both holders of a range |
-| [2450](2450-unseen-healthy-job-loses-its-series.md) | 1 | A second job takes the series of a healthy one whose directory it cannot see |
-| [2462](2462-required-array-hides-lost-chunks.md) | 1 | If a reset takes a Zarr array's metadata, `require_array` makes its lost chunks read as the fill value |
-| [2463](2463-dead-guests-block-lands-late.md) | 1 | A dead guest's block is committed long after its death, over what its restart has saved |
+| [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
+| [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
+| [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
+| [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
 | [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
-| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
-| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
-| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
-| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
 | [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
-| [2084](2084-cut-link-fills-keeper.md) | 2 | With one link cut, a keeper of fragments grows without bound while blocks are overwritten |
-| [2085](2085-cut-link-makes-coded-store-full.md) | 2 | With one link cut, an empty store refuses puts, for as long as the cut lasts |
-| [2086](2086-cut-link-after-lost-domain-keeps-blocks-unreadable.md) | 2 | After the loss of a domain, one cut link keeps blocks unreadable for as long as it lasts |
-| [2088](2088-cut-link-hangs-drain.md) | 2 | With one link cut between two nodes, which all others reach, `holdfast drain` of one never ends |
-| [2089](2089-cut-link-hangs-leave.md) | 2 | With one link cut between two nodes, which all others reach, `leave` on one of them never returns |
-| [2090](2090-suspended-rank-cannot-leave.md) | 2 | A rank that is suspended for one cut link never returns from `leave`, with nothing to hand over |
-| [2091](2091-large-cut-fails-medium-gets.md) | 2 | If one link drops large packets, a reader's gets of 32 to 128 KiB fail for as long as that lasts |
-| [2095](2095-snapshot-doubles-coded-memory.md) | 2 | Blocks that are overwritten while a snapshot is saved take every rank far past its budget |
-| [2096](2096-planned-store-is-full-after-two-crashes.md) | 2 | A store with the memory that `holdfast plan` sets is Full, and stays unsafe, after two node crashes |
-| [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
-| [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
-| [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
-| [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
-| [2124](2124-old-kernels-hide-socket-owners.md) | 2 | On older kernels, another user can still stall a rank, or hide a launch's local sockets |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
+| [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
-| [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
-| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
-| [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
-| [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
-| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
-| [2405](2405-other-users-lingering-socket-stops-rank.md) | 2 | Another user stops a rank by passing a lingering socket to its board's socket |
-| [2425](2425-keeper-of-thin-log-never-leaves.md) | 2 | After one crash in a job without room, a rank that has only a range's log can never leave |
-| [2460](2460-absent-shard-is-unwritable-after-reset.md) | 2 | After `recover --reset-lost`, an absent shard of an older Zarr array can never be written |
-| [2461](2461-queued-writes-are-refused-for-ever.md) | 2 | A live guest whose own puts fill a slow link gets hardly any of them stored |
+| [2500](2500-overwrites-overfill-restarted-rank.md) | 2 | Overwrites of blocks take a restarted rank to many times its budget, if that is smaller than the others' |
+| [2501](2501-small-restart-stops-repair-of-blocks.md) | 2 | One rank that has restarted with less memory stops the repair of blocks for good |
+| [2744](2744-snapshot-beside-erasure-has-step-without-parts.md) | 2 | A snapshot that is taken beside an erasure has whole steps with no parts |
+| [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -81,46 +54,32 @@ Numbers are not consecutive. All testers were models.
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
-| [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
 | [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
-| [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
-| [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
-| [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
-| [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
-| [2076](2076-busy-gateway-voids-guests-ticket.md) | 3 | At a gateway with 930 guests, a ticket is void after 100 more writing guests, not about 1,000 |
-| [2092](2092-link-that-drops-fragments-fails-calls.md) | 3 | One link that drops large packets makes calls on coded blocks fail for as long as it lasts, on all ranks |
-| [2093](2093-cut-link-fails-suspended-ranks-blocks.md) | 3 | A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end |
-| [2094](2094-cut-links-rewrite-blocks-for-ever.md) | 3 | With a primary cut off from two keepers, an idle job rewrites that primary's blocks every 10 s, for ever |
-| [2101](2101-snapshot-makes-coded-store-full.md) | 3 | Puts that fit without a snapshot end Full while one is being saved |
-| [2102](2102-full-coded-restore-fails-if-rank-dies.md) | 3 | The restore of a rather full store of coded blocks fails on every rank if one rank dies during it |
-| [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
-| [2104](2104-coded-writer-gets-full-with-room-to-spare.md) | 3 | A checkpoint writer that is one step ahead gets Full, though the store has room for four more steps |
-| [2105](2105-woken-keeper-makes-empty-store-full.md) | 3 | After a pause of two ranks, puts of blocks end Full in a store that is nearly empty |
-| [2106](2106-small-limit-gives-store-half-of-memory.md) | 3 | With many ranks on a node, the store's default budget is half of the job's memory, not a quarter |
-| [2107](2107-copy-of-part-is-never-given-back.md) | 3 | After `put_fields` has returned, the process keeps the part's size in memory for good, also after close |
-| [2108](2108-forked-guest-never-frees-memory.md) | 3 | A guest that is opened in a rank's forked child never gives back the memory of its values |
 | [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
 | [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
 | [2211](2211-some-turns-still-grow-with-the-data.md) | 3 | Some turns of a rank's loop still grow with the data |
-| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
-| [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
-| [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
-| [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
-| [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
-| [2453](2453-repeat-of-done-finish-ends-full.md) | 3 | In a full store, the repeat of a finish that has happened ends Full |
+| [2502](2502-one-slow-writer-shuts-fuller-range.md) | 3 | Where holders have little room, one writer on a slow link keeps all blocks of its size out of a range |
+| [2531](2531-record-is-refused-for-good-after-reset.md) | 3 | After a reset, a process can never again append a record whose append was `Unknown` |
+| [2532](2532-parts-outlive-their-lost-record.md) | 3 | If a reset takes the record of some checkpoints, their parts stay in memory for good |
+| [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
+| [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
+| [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
+| [2680](2680-two-crashes-beside-leavers.md) | 3 | Two crashes among the last three ranks that stay stop every key, though leavers still run |
+| [2681](2681-once-paused-leavers-take-no-copies.md) | 3 | One crash beside leavers still stops keys, if each leaver was once suspended or restarted |
+| [2743](2743-snapshot-after-reset-has-no-ledger.md) | 3 | After a reset, the reader of a snapshot is told that a finished ledger is not there |
+| [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 
 ## Fixed
 
@@ -267,6 +226,7 @@ Numbers are not consecutive. All testers were models.
 | [147](147-member-with-lost-task-is-success.md) | 1 | A member that had lost a task with its node counted as done |
 | [148](148-members-given-up-during-restore.md) | 2 | Members were given up while their store was still loading its snapshot |
 | [149](149-restore-option-beats-requeue.md) | 1 | After a requeue, `open`'s `restore` option took the job back to its first snapshot |
+| [150](150-returning-node-beats-spare.md) | 1 | A lost node that returned shut its spare's rank out, and was then killed |
 | [151](151-run-dies-when-it-cannot-log.md) | 1 | `run` died, with all ranks, when it could not write a line |
 | [152](152-saver-in-close-blocks-barrier.md) | 2 | In a job that saves itself, barriers and ledgers waited for a rank 0 that had called `close` |
 | [153](153-seeded-series-never-advances.md) | 1 | A series that began as a copy of a snapshot always resumed from that copy |
@@ -416,6 +376,7 @@ Numbers are not consecutive. All testers were models.
 | [469](469-returning-node-beats-spare-of-small-job.md) | 2 | In a small job, a lost node that returned shut its spare's rank out |
 | [471](471-drained-rank-respawns-on-its-node.md) | 1 | With `--respawn`, a drained rank was restarted on the drained node after it had moved |
 | [472](472-second-lost-node-never-moves.md) | 2 | If all ranks died over two lost nodes, only one moved to a spare |
+| [473](473-empty-restarts-keep-dead-store-alive.md) | 2 | Restarts that had rejoined but had no copies yet kept a job from resuming |
 | [474](474-cut-off-node-ends-suspended-job.md) | 1 | A node that was cut off ended the whole job, unsaved, when Slurm suspended the others |
 | [475](475-stage-ahead-takes-snapshots.md) | 1 | A stage lost the snapshots of a run to one that had run ahead of it |
 | [476](476-lost-half-never-moves.md) | 2 | If all ranks died over the loss of half the nodes, `launch` used neither its spares nor `--requeue` |
@@ -500,6 +461,7 @@ Numbers are not consecutive. All testers were models.
 | [707](707-float128-passes-for-long-double.md) | 1 | C++ stored an array of `__float128` as one of `long double` |
 | [708](708-mpi-open-without-working-directory.md) | 2 | With MPI, if one rank's working directory was gone, the others hung in `open` |
 | [709](709-guests-evict-each-other.md) | 3 | Guests threw each other out of a rank, and their writes ended `Unknown` in a calm job |
+| [710](710-guest-misses-end-without-directory.md) | 3 | A guest's calls never ended `Closed` if the finished job's directory was removed |
 | [711](711-scratch-store-of-other-guests.md) | 1 | A guest that named its directory, or a forked worker, saved a scratch store in the job's series |
 | [712](712-guest-close-hangs.md) | 2 | A guest's `close` sometimes never returned, if another thread waited for a ledger's task |
 | [720](720-caretaker-races-with-open.md) | 3 | A rank's caretaker read the store's options while `open` still wrote them |
@@ -513,6 +475,7 @@ Numbers are not consecutive. All testers were models.
 | [747](747-failed-start-uses-up-all-respawns.md) | 3 | After one start that timed out, the restarts of `--respawn` failed at once with its error, and used up their tries |
 | [748](748-here-document-is-dropped.md) | 3 | `launch` gave its ranks an empty input in place of a here-document, and said nothing |
 | [749](749-launches-side-by-side-share-a-store.md) | 3 | Two launches that a script started side by side made one store out of ranks of both programs |
+| [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
 | [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
 | [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
 | [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
@@ -520,6 +483,8 @@ Numbers are not consecutive. All testers were models.
 | [764](764-killed-first-task-hides-failures.md) | 1 | `launch` exited with 0 after a node's first task was killed, whatever that node's ranks did |
 | [765](765-slow-reader-cancels-job.md) | 2 | A slow reader of `launch`'s output got a healthy job cancelled |
 | [766](766-cut-off-spare-is-never-replaced.md) | 3 | Ranks that had moved to a spare with no network never moved on |
+| [767](767-cut-off-batch-node-keeps-finished-job.md) | 2 | A finished job held its nodes if its batch node was cut off but kept the file system |
+| [768](768-spare-without-a-task-hangs-job.md) | 2 | A job never closed if a rank moved to a spare one of whose tasks had been killed |
 | [769](769-early-leaver-on-lost-node-blocks-resume.md) | 2 | A job did not resume from its snapshot if a rank had ended early and its node was then lost |
 | [770](770-comment-after-word-splits-rack.md) | 1 | `rack 1 top #4711` and `rack 1 top #4712` counted as two domains, as did `1` and `1.0 #2024 new fan` |
 | [771](771-nested-series-is-not-restored.md) | 1 | A second store started empty if `HOLDFAST_RESTORE` named another series in the job's folder |
@@ -573,6 +538,7 @@ Numbers are not consecutive. All testers were models.
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
@@ -648,6 +614,7 @@ Numbers are not consecutive. All testers were models.
 | [1410](1410-cleared-folder-mixes-stages.md) | 1 | If the job's folders were cleared, a requeued stage resumed from another store's snapshot |
 | [1411](1411-launch-loads-srun-step.md) | 1 | A requeued launch started from the snapshot of an `srun` step |
 | [1412](1412-restart-loads-earlier-stage.md) | 1 | Restarted ranks with no job on record resumed from an earlier stage's snapshot |
+| [1413](1413-owner-is-still-inferred.md) | 1 | A store that recorded no stage could still be taken for another of its batch job |
 | [1430](1430-orderly-end-drops-background-put.md) | 1 | A model that ended without `close` lost its last background put, and exited with 0 |
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
@@ -655,6 +622,7 @@ Numbers are not consecutive. All testers were models.
 | [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
 | [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
 | [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |
+| [1438](1438-many-background-puts-are-refused.md) | 3 | While 64 handles have background puts under way, another's is refused despite `retry_for` |
 | [1460](1460-lost-block-comes-back.md) | 1 | A coded block that had been called `Lost` could be read again later |
 | [1461](1461-cut-off-writer-changes-coder.md) | 3 | A large put from a rank that kept being cut off never ended once blocks were coded |
 | [1462](1462-full-keepers-stay-unsafe.md) | 2 | A full store that lost a domain stayed unsafe after the domain was back |
@@ -676,6 +644,7 @@ Numbers are not consecutive. All testers were models.
 | [1741](1741-one-examiner-keeps-a-rank-out.md) | 3 | One examiner that always failed a healthy rank kept it suspended |
 | [1742](1742-recovery-revives-an-ended-job.md) | 2 | A recovery revived a job that had already ended on some ranks |
 | [1743](1743-answers-go-to-a-dropped-connection.md) | 3 | Long after a firewall had reset a rank's connections, answers to it were lost on them |
+| [1744](1744-get-crawls-after-slow-links-heal.md) | 3 | A large get can time out some seconds after slow links have healed |
 | [1745](1745-thin-list-waits-for-a-silent-rank.md) | 3 | A list below the floor waited 30 s for a silent rank |
 | [1746](1746-simulated-rank-keeps-its-old-link.md) | 3 | A simulated rank that restarted on another node kept its old node's link |
 | [1747](1747-two-false-alarms-of-the-search.md) | 3 | Two checks of the seed search objected to correct behaviour |
@@ -684,11 +653,14 @@ Numbers are not consecutive. All testers were models.
 | [1821](1821-keeper-is-late-by-an-empty-window.md) | 3 | Gets on full links threw away fragments that had nearly arrived |
 | [1825](1825-detour-is-cut-too.md) | 3 | A rank that was cut off from many nodes kept taking a detour that was cut too |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
+| [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
+| [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
 | [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range |
 | [1900](1900-starved-machine-stays.md) | 2 | 1900: A machine that other programs starved stayed in |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
 | [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
 | [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
@@ -766,6 +738,7 @@ Numbers are not consecutive. All testers were models.
 | [2073](2073-erase-of-librarys-key-is-not-refused.md) | 3 | `erase` accepts the library's own keys, and so damages a log, checkpoint or ledger |
 | [2074](2074-dtype-of-other-byte-order-is-ignored.md) | 3 | `get_array(key, dtype=">f8")` gives little-endian elements with OK: neither that type, nor a refusal |
 | [2075](2075-slice-of-field-moves-whole-field.md) | 3 | Reading one column of a checkpoint's field, 16 KB of 32 MB, moves the whole field over the network |
+| [2076](2076-busy-gateway-voids-guests-ticket.md) | 3 | At a gateway with 930 guests, a ticket is void after 100 more writing guests, not about 1,000 |
 | [2077](2077-put-command-gives-up-before-30-s.md) | 3 | `holdfast put` exits with 4, "the write may have happened", after 26 s instead of 30 |
 | [2078](2078-two-keys-are-shown-alike.md) | 3 | `scan` prints one text for two different keys, and `status --prometheus` gives them one series twice |
 | [2079](2079-dead-ranks-port-opens-job-to-other-user.md) | 2 | Another local user who listens on a dead rank's old port is admitted to the job as a guest |
@@ -773,18 +746,42 @@ Numbers are not consecutive. All testers were models.
 | [2081](2081-board-is-handed-to-unmapped-user.md) | 2 | A rank that runs as `nobody` in a user namespace hands its board to any other local user |
 | [2082](2082-other-user-stalls-rank-at-board-socket.md) | 2 | Another local user stalls a rank by connecting to its board's socket again and again |
 | [2083](2083-other-user-hides-running-launch.md) | 3 | Another user's connections make a running `launch` pass for gone, so that a second runs beside it |
+| [2084](2084-cut-link-fills-keeper.md) | 2 | With one link cut, a keeper of fragments grows without bound while blocks are overwritten |
+| [2085](2085-cut-link-makes-coded-store-full.md) | 2 | With one link cut, an empty store refuses puts, for as long as the cut lasts |
+| [2086](2086-cut-link-after-lost-domain-keeps-blocks-unreadable.md) | 2 | After the loss of a domain, one cut link keeps blocks unreadable for as long as it lasts |
 | [2087](2087-cut-link-keeps-returned-holder-out.md) | 2 | One cut link keeps a range's only whole copy out of use, though all other nodes reach its holder |
+| [2088](2088-cut-link-hangs-drain.md) | 2 | With one link cut between two nodes, which all others reach, `holdfast drain` of one never ends |
+| [2089](2089-cut-link-hangs-leave.md) | 2 | With one link cut between two nodes, which all others reach, `leave` on one of them never returns |
+| [2090](2090-suspended-rank-cannot-leave.md) | 2 | A rank that is suspended for one cut link never returns from `leave`, with nothing to hand over |
+| [2091](2091-large-cut-fails-medium-gets.md) | 2 | If one link drops large packets, a reader's gets of 32 to 128 KiB fail for as long as that lasts |
+| [2092](2092-link-that-drops-fragments-fails-calls.md) | 3 | One link that drops large packets makes calls on coded blocks fail for as long as it lasts, on all ranks |
+| [2093](2093-cut-link-fails-suspended-ranks-blocks.md) | 3 | A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end |
+| [2094](2094-cut-links-rewrite-blocks-for-ever.md) | 3 | With a primary cut off from two keepers, an idle job rewrites that primary's blocks every 10 s, for ever |
+| [2095](2095-snapshot-doubles-coded-memory.md) | 2 | Blocks that are overwritten while a snapshot is saved take every rank far past its budget |
+| [2096](2096-planned-store-is-full-after-two-crashes.md) | 2 | A store with the memory that `holdfast plan` sets is Full, and stays unsafe, after two node crashes |
+| [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
+| [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
+| [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2100](2100-dead-guests-call-keeps-gateways-room.md) | 2 | A killed guest's put keeps its gateway's room while its range is down, which shuts out the other guests |
+| [2101](2101-snapshot-makes-coded-store-full.md) | 3 | Puts that fit without a snapshot end Full while one is being saved |
+| [2102](2102-full-coded-restore-fails-if-rank-dies.md) | 3 | The restore of a rather full store of coded blocks fails on every rank if one rank dies during it |
+| [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
+| [2104](2104-coded-writer-gets-full-with-room-to-spare.md) | 3 | A checkpoint writer that is one step ahead gets Full, though the store has room for four more steps |
+| [2105](2105-woken-keeper-makes-empty-store-full.md) | 3 | After a pause of two ranks, puts of blocks end Full in a store that is nearly empty |
+| [2106](2106-small-limit-gives-store-half-of-memory.md) | 3 | With many ranks on a node, the store's default budget is half of the job's memory, not a quarter |
+| [2107](2107-copy-of-part-is-never-given-back.md) | 3 | After `put_fields` has returned, the process keeps the part's size in memory for good, also after close |
+| [2108](2108-forked-guest-never-frees-memory.md) | 3 | A guest that is opened in a rank's forked child never gives back the memory of its values |
 | [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
 | [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
 | [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
-| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
+| [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
 | [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
 | [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
 | [2120](2120-stranger-relays-rendezvous.md) | 2 | A stranger who had the rendezvous port before rank 0 was admitted to the start |
 | [2121](2121-restart-declares-neighbour-gone.md) | 1 | A restart with a cut-off machine's address declared that machine's other ranks gone |
 | [2122](2122-programs-yaml-cpp-reads-topology.md) | 3 | A program's own yaml-cpp would read topology files for the library |
+| [2125](2125-damage-in-memory-goes-unseen.md) | 1 | A slice returns bytes that were damaged in memory, and a damaged fragment counts as safe |
 | [2130](2130-joiner-without-memory-stops-range.md) | 2 | A new member that has no memory for a block keeps its range down for good |
 | [2150](2150-second-tries-crash-needed-keepers.md) | 1 | The ledger's second tries crashed ranks whose fragments were needed |
 | [2170](2170-late-thread-of-child-drops-background-put.md) | 1 | A thread that outlasts a child's `run` drops its background put, and the child exits with 0 |
@@ -801,6 +798,7 @@ Numbers are not consecutive. All testers were models.
 | [2196](2196-old-handle-works-on-next-ledger-after-reset.md) | 1 | After a reset, the handle of an erased ledger still works on the next one of its name |
 | [2210](2210-two-slow-keepers-make-every-put-late.md) | 3 | Two keepers on slow links make every large put of their crew late |
 | [2230](2230-numpy-true-as-index-reads-row-1.md) | 1 | An index of `numpy.True_` reads row 1 |
+| [2231](2231-chunk-lost-to-reset-reads-as-fill-value.md) | 1 | A Zarr chunk that `recover --reset-lost` erased reads as the fill value |
 | [2232](2232-lazy-rows-store-the-last-row.md) | 1 | A sequence that gives its rows in one buffer is stored with the last row in every place |
 | [2233](2233-get-file-misses-open-file-with-name.md) | 1 | `get_file` to /dev/fd/N leaves that path as it was, also if the file has a name |
 | [2234](2234-copy-of-zarr-store-outlives-its-handle.md) | 3 | A copy of a Zarr store writes after its handle has closed, in the same process |
@@ -808,6 +806,11 @@ Numbers are not consecutive. All testers were models.
 | [2270](2270-broken-step-evicts-intact-one-before-reset.md) | 1 | Between a loss and its reset, a step that has lost a part pushes out an intact one |
 | [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
 | [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
+| [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
+| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
+| [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
+| [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
+| [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
 | [2330](2330-late-followers-never-read-log.md) | 2 | Followers that are far behind in a log never get a record |
 | [2331](2331-results-that-grow-cannot-be-read.md) | 2 | A ledger's results cannot be read if the later ones are much larger |
 | [2332](2332-guest-never-reads-chunked-array.md) | 2 | A guest on a slow link never reads an array that has chunks |
@@ -818,12 +821,18 @@ Numbers are not consecutive. All testers were models.
 | [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
 | [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
 | [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
+| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
+| [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
+| [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
 | [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |
+| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
+| [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
 | [2400](2400-python-atexit-close-hides-failed-last-save.md) | 1 | A close in Python's atexit turns a failed save into exit code 0 |
 | [2401](2401-signalled-child-drops-background-put.md) | 1 | A child whose end is interrupted by sys.exit(0) drops its background put in silence |
 | [2402](2402-rendezvous-refuses-masqueraded-ranks.md) | 2 | A rendezvous refuses ranks whose connections are masqueraded |
 | [2403](2403-status-watch-outlives-killed-job.md) | 2 | On another host, `status --watch` never ends if the job is killed |
 | [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 1 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
+| [2405](2405-other-users-lingering-socket-stops-rank.md) | 2 | Another user stops a rank by passing a lingering socket to its board's socket |
 | [2406](2406-watch-takes-superseded-snapshot-for-the-last.md) | 1 | The snapshot of an abandoned close passes for the job's last one |
 | [2407](2407-exit-handler-hides-failed-put.md) | 1 | Some exit handlers swallow a background put's failure, and the exit code stays 0 |
 | [2408](2408-failed-loop-over-generator-never-exits.md) | 2 | A rank that fails in a loop over a generator hangs in a full store, with no traceback |
@@ -839,6 +848,8 @@ Numbers are not consecutive. All testers were models.
 | [2422](2422-task-of-two-hung-owners-is-never-taken.md) | 2 | A task whose first two owners hang is never taken over |
 | [2423](2423-slow-bad-task-stops-five-nodes.md) | 2 | One bad task that outlasts its lease kills three of five nodes, and stops the store |
 | [2424](2424-pause-of-keepers-fails-innocent-task.md) | 3 | A pause of some keepers fails a healthy task, whose one owner has been killed |
+| [2425](2425-keeper-of-thin-log-never-leaves.md) | 2 | After one crash in a job without room, a rank that has only a range's log can never leave |
+| [2426](2426-slow-bad-task-takes-both-copies.md) | 1 | In a job of two nodes, one bad task that outlasts its lease kills both holders of a range |
 | [2427](2427-dropped-takeover-holds-up-next-ledger.md) | 3 | A takeover that was dropped, as `renew` said that the task was finished, holds up later ones |
 | [2440](2440-paused-job-saves-over-rolled-back-series.md) | 1 | A paused job saves over its successor, if the series was rolled back |
 | [2441](2441-snapshot-command-puts-old-branch-on-top.md) | 1 | `holdfast snapshot` saves a job from an old snapshot on top of a newer run's |
@@ -850,5 +861,55 @@ Numbers are not consecutive. All testers were models.
 | [2447](2447-failed-start-fences-paused-job.md) | 1 | A job whose `open` fails takes a paused job's series for good |
 | [2448](2448-respawn-passes-over-named-snapshot.md) | 3 | After all ranks have died, a job passes over its newest snapshot if the program named it |
 | [2449](2449-next-job-spoils-last-save.md) | 1 | A job that starts just before another's last snapshot is done makes that fail, and starts empty |
+| [2450](2450-unseen-healthy-job-loses-its-series.md) | 1 | A second job takes the series of a healthy one whose directory it cannot see |
+| [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
 | [2452](2452-requeue-passes-over-named-snapshot.md) | 1 | A requeued job starts empty beside a snapshot that its program has named |
+| [2453](2453-repeat-of-done-finish-ends-full.md) | 3 | In a full store, the repeat of a finish that has happened ends Full |
 | [2454](2454-short-timeout-never-outlasts-removed-record.md) | 3 | Once an ended job's record is removed, a start with a short timeout fails and gives no reason |
+| [2460](2460-absent-shard-is-unwritable-after-reset.md) | 2 | After `recover --reset-lost`, an absent shard of an older Zarr array can never be written |
+| [2461](2461-queued-writes-are-refused-for-ever.md) | 2 | A live guest whose own puts fill a slow link gets hardly any of them stored |
+| [2462](2462-required-array-hides-lost-chunks.md) | 1 | If a reset takes a Zarr array's metadata, `require_array` makes its lost chunks read as the fill value |
+| [2463](2463-dead-guests-block-lands-late.md) | 1 | A dead guest's block is committed long after its death, over what its restart has saved |
+| [2505](2505-snapshot-under-memory-limit-loses-blocks.md) | 1 | With no fault, a snapshot gets so many ranks killed by their memory limit that acknowledged blocks are lost |
+| [2520](2520-old-reader-trims-next-log.md) | 1 | The reader of an erased log trims unread records of the next one |
+| [2521](2521-slow-rank-hangs-in-erased-barrier.md) | 2 | With no failure, a rank hangs in a barrier that the others have passed and erased |
+| [2522](2522-idle-workers-hear-late-of-erasure.md) | 3 | Idle workers of an erased ledger are told at a rate of one a second |
+| [2523](2523-workers-outlive-erasure-of-old-ledger.md) | 1 | Workers outlive the erasure of a ledger of 0.6.0, and after a reset the next ledger has their results |
+| [2524](2524-recover-makes-saved-array-unreadable.md) | 2 | After a `recover` that lost nothing, saved Zarr arrays with a chunk of fill values cannot be read |
+| [2525](2525-erased-ledger-stays-over.md) | 1 | A ledger that is erased as its last task finishes stays over, and the next of its name runs nothing |
+| [2526](2526-erasure-leaves-gaps-in-log.md) | 3 | A log that is erased beside appends stays, with gaps |
+| [2527](2527-erasure-leaves-step-without-parts.md) | 2 | Checkpoints that are erased beside a put keep a whole step that has no parts |
+| [2528](2528-two-resets-split-barrier.md) | 2 | Once resets have taken every range, barriers hang and a guest claims one task for ever |
+| [2529](2529-next-ledger-is-born-retired.md) | 1 | In a job that has had a reset, the ledger after an erased one can be retired from the start |
+| [2530](2530-put-across-reset-commits-lost-chunks.md) | 1 | A large `put_array` that spans a reset ends OK, and replaces a sound array with a lost one |
+| [2533](2533-results-read-beside-erasure-are-short.md) | 1 | A ledger's results that are read beside its erasure are short, with no error |
+| [2534](2534-put-across-reset-is-dropped-with-ok.md) | 1 | A checkpoint's put that spans a reset discards its own step, and ends OK |
+| [2535](2535-finish-is-true-twice-during-erasure.md) | 1 | While a ledger's erasure is paused, its finished tasks are claimed and finished again |
+| [2540](2540-old-member-writes-into-resumed-store.md) | 1 | A member writes into the store that has gone back to a snapshot, and the job succeeds without some results |
+| [2541](2541-rank-0-takes-claim-along-in-restore.md) | 1 | If rank 0 gives up during a restore, a second job takes the healthy job's series |
+| [2542](2542-stop-takes-stalled-server-for-worker.md) | 1 | `serve --stop` exits with 0 before any last snapshot, if one node's file system stalls |
+| [2543](2543-old-member-writes-into-next-stage.md) | 1 | A member that was replaced in one stage writes into the next stage's store |
+| [2544](2544-launch-misjudges-store-in-other-directory.md) | 1 | `launch` exits with 0 for an unsaved store whose program chose its own directory |
+| [2545](2545-run-overlooks-unsaved-earlier-store.md) | 1 | `run` exits with 0 though the first of two stores left no last snapshot |
+| [2546](2546-named-snapshot-outranks-later-last-one.md) | 3 | A named snapshot is taken to be newer than its job's later last snapshot, which stops the chain |
+| [2547](2547-watch-fails-job-that-saved-in-the-end.md) | 3 | `status --watch` exits with 3, in silence, for a job that ended with its last snapshot |
+| [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
+| [2549](2549-long-chain-passes-for-reset.md) | 3 | After 512 runs of a chain, a Zarr array's unwritten chunks are `Lost` |
+| [2550](2550-damaged-manifest-rolls-job-back.md) | 3 | One wrong bit in the newest manifest rolls a chain back |
+| [2551](2551-one-crash-beside-leavers-stops-all-keys.md) | 2 | One crash while most ranks hand over stops every key, though the leavers still run |
+| [2560](2560-cut-links-hang-close-without-council.md) | 2 | In a job that has lost its council, cut links keep `close` from returning |
+| [2561](2561-cut-links-fail-recovery.md) | 2 | `recover` fails if a link between two survivors is cut |
+| [2562](2562-cut-links-hang-last-snapshot.md) | 2 | After the loss of a domain, bad links keep a job from its last snapshot, and `close` hangs |
+| [2564](2564-suspended-end-tests-speed-for-ever.md) | 3 | A node that is out for a link that drops large packets has its speed tested for ever |
+| [2565](2565-resetting-link-flaps-end-taken-for-dead.md) | 3 | The suspended end of a link that resets connections returns every 2 s, if it is taken for dead |
+| [2566](2566-clogged-link-stops-range.md) | 2 | A link that drops large packets only towards a follower can stop a range for good |
+| [2640](2640-slow-squeue-leaves-ending-job-unsaved.md) | 1 | A job that ends with its batch node is not saved if `squeue` is slow |
+| [2660](2660-old-member-shuts-out-next-stages-member.md) | 3 | An earlier stage's member shut out the next stage's healthy one |
+| [2661](2661-stop-succeeds-beside-working-rank.md) | 1 | `serve --stop` exited with 0 with nothing saved, if one rank ran a program |
+| [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
+| [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
+| [2760](2760-unsaved-store-elsewhere-is-overlooked.md) | 1 | `run` exits with 0 though an earlier store in its own directory left no last snapshot |
+| [2761](2761-second-try-at-restore-fails-job.md) | 3 | A saved job exits with 1 if its program tried `open` again after a failed restore |
+| [2765](2765-changed-note-after-token-fails-requeue.md) | 3 | A requeued job is refused though its comment still has its token |
+| [2767](2767-eviction-leaves-one-copy.md) | 1 | `launch` evicts returned holders down to one copy, so one crash loses a range |
+| [2800](2800-late-put-ends-tidewater-rank.md) | 2 | A rank of the Tidewater example failed if it paused just before a put |
