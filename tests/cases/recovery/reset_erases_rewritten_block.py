@@ -14,6 +14,7 @@ Needs root, ip, tc, nsenter, libxxhash and 2 GB.
 
 import ctypes
 import itertools
+import re
 import time
 
 from lab import CONTROL, MiB, run, say
@@ -45,7 +46,8 @@ def read(store):
     return item.value if item else "not found"
 
 
-def scenario(job):
+def lose_blocks_in_rewrite(job):
+    """Returns the primary once its rewrite has ended, or None if it was suspended before that."""
     ranks = job.launch(NODES, domains=4, wired=True, memory="1GiB")
     primary, *_ = holders = job.holders(LARGE)
     assert ranks[primary](stock, job.locate(LARGE)["range"]) is None
@@ -71,7 +73,22 @@ def scenario(job):
     say(job.tool("recover", "--dead", *(f"n{node}" for node in first + second)))
     say("a get gives", got := reader(read))
     assert got != b"LLLL", "the rewrite ended too soon"
-    until(lambda: reader(read) == b"LLLL", "the end of the rewrite", 20)
+
+    def is_suspended():
+        return re.search(rf"now suspended, as .*: node n{primary} ", job.events())
+
+    until(lambda: reader(read) == b"LLLL" or is_suspended(), "the end of the rewrite", 20)
+    return None if is_suspended() else reader
+
+
+def scenario(job):
+    # The link that makes the rewrite last can also get its node suspended as slow.
+    for attempt in range(5):
+        job.dir = f"{job.root}/job{attempt}"
+        if reader := lose_blocks_in_rewrite(job):
+            break
+        job.kill_all()
+    assert reader, "the primary was suspended in each try"
     say("a get gives the value")
     time.sleep(5 if CONTROL else 0)
     say(job.tool("recover", "--reset-lost"))
