@@ -49,6 +49,7 @@ def read(store):
 def lose_blocks_in_rewrite(job):
     """Returns the primary once its rewrite has ended, or None if it was suspended before that."""
     ranks = job.launch(NODES, domains=4, wired=True, memory="1GiB")
+    since = len(job.events())
     primary, *_ = holders = job.holders(LARGE)
     assert ranks[primary](stock, job.locate(LARGE)["range"]) is None
     job.until_safe(NODES)
@@ -75,10 +76,10 @@ def lose_blocks_in_rewrite(job):
     assert got != b"LLLL", "the rewrite ended too soon"
 
     def is_suspended():
-        return re.search(rf"now suspended, as .*: node n{primary} ", job.events())
+        return re.search(rf"now suspended, as .*: node n{primary} ", job.events()[since:])
 
     until(lambda: reader(read) == b"LLLL" or is_suspended(), "the end of the rewrite", 20)
-    return None if is_suspended() else reader
+    return reader if reader(read) == b"LLLL" else None
 
 
 def scenario(job):
