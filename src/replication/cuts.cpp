@@ -109,10 +109,11 @@ uint64_t Cuts::memory_bytes() const {
   return bytes;
 }
 
-bool Cuts::give_way(Time now, Time read_at) {
+bool Cuts::give_way(Time now, const std::map<std::string, Time>& read_at) {
   const auto is_given_up = [&](Cut& cut) {
     if (cut.replaced.size() == 0 || cut.forget_read_rows()) return false;
-    return now >= read_at + cut.patience &&
+    const auto read = read_at.find(cut.name);
+    return (read == read_at.end() || now >= read->second + cut.patience) &&
            now >= cut.taken + std::min(cut.patience, kAwaitFirstRead);
   };
   return cuts_.remove_if(is_given_up) > 0;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <set>
 #include <string>
 
@@ -38,8 +39,8 @@ class Cuts {
   [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
   [[nodiscard]] uint64_t memory_bytes() const;
   // Frees the rows that have been read, and else the cuts whose patience is over. `read_at` is when
-  // this rank last saved a page. Returns whether it gave a cut up.
-  bool give_way(Time now, Time read_at);
+  // this rank last saved a page of each. Returns whether it gave a cut up.
+  bool give_way(Time now, const std::map<std::string, Time>& read_at);
   [[nodiscard]] bool is_idle() const { return cuts_.empty() && hold_ends_ == kNever; }
   Time tick(Time now, bool is_short_of_memory);
 

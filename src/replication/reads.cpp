@@ -18,6 +18,14 @@ Outcome outcome_with(const auto& page, Version version) {
   return {.version = version, .value = std::move(value)};
 }
 
+void note_cut_read(const Services& services, const std::string& name) {
+  constexpr Duration kBeyondAnyPatience = seconds(60);
+  const Time now = services.context.now;
+  std::erase_if(services.cuts_read_at,
+                [&](const auto& each) { return now >= each.second + kBeyondAnyPatience; });
+  services.cuts_read_at[name] = now;
+}
+
 }  // namespace
 
 // A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole
@@ -146,7 +154,7 @@ Outcome Reads::page(const Request& request) {
     return true;
   };
   Version cut = 0;
-  if (exports && !request.key.empty()) services_.cut_read_at = services_.context.now;
+  if (exports && !request.key.empty()) note_cut_read(services_, request.key);
   if (!exports || request.key.empty()) {
     replica_.table.walk(from, add);
   } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
@@ -196,7 +204,7 @@ void Reads::on_commit(const Entry& entry) {
 }
 
 void Reads::make_cuts_give_way() {
-  if (replica_.cuts.give_way(services_.context.now, services_.cut_read_at)) {
+  if (replica_.cuts.give_way(services_.context.now, services_.cuts_read_at)) {
     services_.context.count("cut_given_up_for_room");
   }
 }

@@ -77,7 +77,8 @@ struct Services {
   std::function<uint64_t()> largest_value = [] { return 0; };  // Likewise.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
-  mutable Time cut_read_at = Time::min();  // When a snapshot last read a page of any range here.
+  // When a page of each cut was last read, in any range here.
+  mutable std::map<std::string, Time> cuts_read_at;
   // For the old values that readers are still pulling.
   mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 

@@ -238,14 +238,13 @@ Version Writes::version_of(const Entry& next, const KeyState& current) const {
   return services_.context.view->version_at(generation_, replica_.last() + 1);
 }
 
-// The table has only the block's head, but the write frees its fragments too.
+// The table has only the block's head, but the write frees its fragments too. Each holder
+// takes a whole copy, and frees one fragment, so the job's total would not bound any rank.
 bool Writes::replaces_dearer_block(const Request& request, const KeyState& current) const {
   const std::optional<Row> row = replica_.table.find(request.key);
   const std::optional<Head> old =
       row && row->version() == current.version ? row->head() : std::nullopt;
-  const uint32_t copies = services_.context.layout().copies();
-  return old && price_of(request.value.size(), copies, std::nullopt).total() <=
-                    price_of(old->size, copies, old->code()).total();
+  return old && request.value.size() <= old->fragment_bytes();
 }
 
 // Whether a cut would keep the old value, and this rank has no room for that.
