@@ -14,3 +14,5 @@ Promise: the manual (in a full store, writes that take no more room succeed).
 **Test.** The case shows the fault at 1a94ae0c, and passes now, also with `--control`.
 
 **Cost.** None.
+
+That rule let holders overfill (bug 2704). A value now needs no room only if it is no larger than one fragment, as a larger one does take more of each holder.

@@ -1,6 +1,6 @@
 # When all others died, a rank that had left and still worked was killed if it was a restart
 
-Rank: 1. Status: fixed. Tests: `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
+Rank: 1. Status: open. Tests: `cases.respawning.drained_rank_is_killed_before_it_hears`, `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
 
 **Found by** a model that tried to break the fix of [bug 750](750-living-leaver-blocks-resume.md). It is older than that fix.
 
@@ -18,3 +18,6 @@ The mark names the launch and the incarnation, and counts only if the rank's new
 A snapshot lists drained ranks among its leavers. `drained_restart_is_killed_at_work` fails before and passes after.
 
 A restart that is still inside `leave` is a rank of the dead store, and is run again like the others. The marks need room in `HOLDFAST_DIR`, as do the launcher's own notes.
+
+**Open.** The case still failed in 5 of 30 runs. `drain` ends once the council has released the rank, which itself hears of that some tens of milliseconds later, and only then leaves its mark.
+If all others die in between, it never does. That form, which is the case as it first was, is expected to fail; the other cases now wait for the mark. Having `drain` wait until the rank has heard has not been tried.

@@ -19,10 +19,12 @@ Numbers are not consecutive. All testers were models.
 | [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
 | [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
 | [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
+| [2702](2702-primary-reads-its-damaged-value.md) | 1 | On a key's primary, a get and a large slice return bytes that were damaged in memory |
 | [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
 | [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
@@ -40,8 +42,13 @@ Numbers are not consecutive. All testers were models.
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
-| [2500](2500-overwrites-overfill-restarted-rank.md) | 2 | Overwrites of blocks take a restarted rank to many times its budget, if that is smaller than the others' |
-| [2501](2501-small-restart-stops-repair-of-blocks.md) | 2 | One rank that has restarted with less memory stops the repair of blocks for good |
+| [2503](2503-cut-link-fails-gets-in-safe-job.md) | 2 | With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end |
+| [2700](2700-slow-host-shuts-out-other-guests.md) | 2 | Several guests on one slow link make the block calls of their gateway's other guests fail |
+| [2701](2701-small-rank-and-small-keys-do-not-restore.md) | 2 | A store of blocks and small keys does not fit its own settings again if one rank has less memory |
+| [2720](2720-cut-link-stops-job-of-three.md) | 2 | With three nodes up, one cut link makes most keys unavailable, while `status` says SAFE |
+| [2721](2721-lossy-link-gets-no-detour.md) | 2 | A link that loses some of its packets is not routed around, and calls keep failing |
+| [2722](2722-cut-link-hangs-leave-in-job-of-four.md) | 2 | In a job of four nodes with one cut link, `leave` on the end that is up never returns |
+| [2724](2724-detour-keeps-its-slow-hop.md) | 2 | A detour keeps a hop whose path has slowed, and puts fail though other hops are fast |
 | [2744](2744-snapshot-beside-erasure-has-step-without-parts.md) | 2 | A snapshot that is taken beside an erasure has whole steps with no parts |
 | [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
@@ -78,6 +85,7 @@ Numbers are not consecutive. All testers were models.
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
 | [2680](2680-two-crashes-beside-leavers.md) | 3 | Two crashes among the last three ranks that stay stop every key, though leavers still run |
 | [2681](2681-once-paused-leavers-take-no-copies.md) | 3 | One crash beside leavers still stops keys, if each leaver was once suspended or restarted |
+| [2703](2703-guest-misses-end-if-directory-is-moved.md) | 3 | A guest without a rank never ends `Closed` if the finished job's directory is renamed or emptied |
 | [2743](2743-snapshot-after-reset-has-no-ledger.md) | 3 | After a reset, the reader of a snapshot is told that a finished ledger is not there |
 | [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 
@@ -538,7 +546,6 @@ Numbers are not consecutive. All testers were models.
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
-| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
@@ -757,7 +764,7 @@ Numbers are not consecutive. All testers were models.
 | [2092](2092-link-that-drops-fragments-fails-calls.md) | 3 | One link that drops large packets makes calls on coded blocks fail for as long as it lasts, on all ranks |
 | [2093](2093-cut-link-fails-suspended-ranks-blocks.md) | 3 | A rank that is suspended for one cut link soon fails most of its gets of blocks from the other end |
 | [2094](2094-cut-links-rewrite-blocks-for-ever.md) | 3 | With a primary cut off from two keepers, an idle job rewrites that primary's blocks every 10 s, for ever |
-| [2095](2095-snapshot-doubles-coded-memory.md) | 2 | Blocks that are overwritten while a snapshot is saved take every rank far past its budget |
+| [2095](2095-snapshot-doubles-coded-memory.md) | 1 | Blocks that are overwritten while a snapshot is saved take every rank far past its budget |
 | [2096](2096-planned-store-is-full-after-two-crashes.md) | 2 | A store with the memory that `holdfast plan` sets is Full, and stays unsafe, after two node crashes |
 | [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
 | [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
@@ -870,6 +877,9 @@ Numbers are not consecutive. All testers were models.
 | [2461](2461-queued-writes-are-refused-for-ever.md) | 2 | A live guest whose own puts fill a slow link gets hardly any of them stored |
 | [2462](2462-required-array-hides-lost-chunks.md) | 1 | If a reset takes a Zarr array's metadata, `require_array` makes its lost chunks read as the fill value |
 | [2463](2463-dead-guests-block-lands-late.md) | 1 | A dead guest's block is committed long after its death, over what its restart has saved |
+| [2500](2500-overwrites-overfill-restarted-rank.md) | 2 | Overwrites of blocks take a restarted rank to many times its budget, if that is smaller than the others' |
+| [2501](2501-small-restart-stops-repair-of-blocks.md) | 2 | One rank that has restarted with less memory stops the repair of blocks for good |
+| [2504](2504-node-without-new-links-fails-blocks.md) | 2 | In a large job, a node that takes no new connections makes calls on its large values fail for good |
 | [2505](2505-snapshot-under-memory-limit-loses-blocks.md) | 1 | With no fault, a snapshot gets so many ranks killed by their memory limit that acknowledged blocks are lost |
 | [2520](2520-old-reader-trims-next-log.md) | 1 | The reader of an erased log trims unread records of the next one |
 | [2521](2521-slow-rank-hangs-in-erased-barrier.md) | 2 | With no failure, a rank hangs in a barrier that the others have passed and erased |
@@ -906,6 +916,9 @@ Numbers are not consecutive. All testers were models.
 | [2640](2640-slow-squeue-leaves-ending-job-unsaved.md) | 1 | A job that ends with its batch node is not saved if `squeue` is slow |
 | [2660](2660-old-member-shuts-out-next-stages-member.md) | 3 | An earlier stage's member shut out the next stage's healthy one |
 | [2661](2661-stop-succeeds-beside-working-rank.md) | 1 | `serve --stop` exited with 0 with nothing saved, if one rank ran a program |
+| [2704](2704-smaller-values-overfill-store.md) | 2 | Values that replace blocks fill a rank's whole budget, and the snapshot does not restore |
+| [2705](2705-second-snapshot-stops-writes.md) | 2 | If two snapshots overlap in a rather full store, puts stop for as long as a whole save takes |
+| [2723](2723-few-good-hops-are-found-late.md) | 3 | If a node's large packets pass only within its domain, its gets fail for over 30 s |
 | [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
 | [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
 | [2760](2760-unsaved-store-elsewhere-is-overlooked.md) | 1 | `run` exits with 0 though an earlier store in its own directory left no last snapshot |
