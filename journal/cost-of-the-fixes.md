@@ -23,4 +23,18 @@ The same was run again once memory was accounted, bad links were routed round, a
 
 Large puts now lose 10%, and large gets 4%. Both are outside the old range. The last row is the mean of 300 commands in each run, in which the handshake's change does not show.
 
-Slices, guests' blocks, recipes, Zarr and repair were not timed, nor was any fix alone.
+A third run had the follow-up fixes too. Its last four rows are microseconds for one call at a time from Python, over 2 s, in a job of 16 nodes.
+
+| Load | 1a94ae0c | a7ac0433 |
+|---|---|---|
+| Small calls | 556,000 (503,000 to 607,000) | 573,000 (509,000 to 582,000) |
+| Puts of 8 MiB | 839 (713 to 841) | 744 (635 to 745) |
+| Gets of 8 MiB | 1,785 (1,624 to 1,883) | 1,547 (1,528 to 1,557) |
+| 4 KiB of a value of 8 MiB | 386 (378 to 396) | 463 (437 to 464) |
+| One column of an array of 2,048 by 2,048 | 1,989 (1,952 to 2,165) | 2,366 (2,290 to 2,625) |
+| A guest's put of 128 bytes | 405 (401 to 448) | 430 (419 to 444) |
+| A guest's put of 8 MiB | 11,200 (10,700 to 11,800) | 11,700 (10,400 to 11,800) |
+
+Here large gets lose 13%: their own rate is as before, and the release's was higher. Slices take a fifth longer, presumably for their checksums.
+
+Recipes, Zarr and repair were not timed, nor was any fix alone.
