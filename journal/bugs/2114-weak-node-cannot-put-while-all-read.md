@@ -1,6 +1,6 @@
 # While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s
 
-Rank: 2. Status: fixed. Tests: `cases.overload.weak_node_cannot_put_while_all_read`.
+Rank: 2. Status: open. Tests: `cases.overload.weak_node_cannot_put_while_all_read`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -20,3 +20,5 @@ And with a place of its own it still waited 14 to 20 s: ranks whose wake-ups wer
 Before, one put succeeded and another had no success for 30.5 s. In two runs of 150 s, 40 and 35 now succeed. The longest takes 10.2 and 15.3 s, where the other nodes' take 7.8 and 7.3.
 
 **Cost.** The longest repeated get rose from 4.6 s to 9.7 and 15.7.
+
+**Open.** Among the other tests, on a crowded machine, the case failed again: the weak node's puts stalled for 30 s, and a get for 34 s.
