@@ -73,6 +73,7 @@ Numbers are not consecutive. All testers were models.
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
+| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
 | [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
@@ -668,7 +669,6 @@ Numbers are not consecutive. All testers were models.
 | [1900](1900-starved-machine-stays.md) | 2 | 1900: A machine that other programs starved stayed in |
 | [1950](1950-guest-gives-up-too-late.md) | 3 | A guest on a busy machine ended calls after 2 s |
 | [1951](1951-visitors-backlog-stalls-its-gateway.md) | 3 | A returning guest's backlog stalled its new gateway's own calls |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [1954](1954-slowest-crew-collapses.md) | 2 | In a large job, the slowest crew stopped all writers |
 | [1955](1955-attach-gives-up-early.md) | 3 | `attach` gave up after 2 s, whatever its timeout |
 | [1957](1957-demo-does-not-wait-for-its-ranks.md) | 3 | The demo could fail before its ranks had started |
