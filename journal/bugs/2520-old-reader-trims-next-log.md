@@ -9,7 +9,7 @@ Rank: 1. Status: fixed. Tests: `cases.coordination.old_reader_trims_next_log`.
 
 **Cause.** `RecordLog::trim` reads the length afresh, and never compares it with `last_read_`, as `check_same_log` does for reads. It guards only against a log that is replaced during the call.
 
-**Fix.** A trim makes the check that a read makes. A handle also compares the tag of its first append, as its positions may come from there.
+**Fix.** A trim makes the check that a read makes. A handle that has only appended compares the tag of its last append, as its positions may come from there.
 
 **Test.** The case showed the fault before the fix. It passes now, also with `--control`.
 

@@ -1,6 +1,6 @@
 # The writer of an erased log trims unread records of the next one
 
-Rank: 1. Status: fixed. Tests: `cases.coordination.old_writer_trims_next_log`.
+Rank: 1. Status: open. Tests: `cases.coordination.old_writer_trims_next_log`.
 
 **Found by** a model testing the fixes for erasures and resets.
 
@@ -8,6 +8,4 @@ Rank: 1. Status: fixed. Tests: `cases.coordination.old_writer_trims_next_log`.
 
 **Cause.** Each append overwrites `last_appended_tag_`, so the check of bug 2520 forgets that the handle has given out positions of an earlier log.
 
-**Fix.** A handle keeps the tag of its first append, and trims no other log.
-
-**Test.** The case passes, also with `--control`.
+**Tried.** A handle kept the tag of its first append. The case passed, but two tests of `recipes.Logs` then got `Lost` from their trims, so it was taken back.

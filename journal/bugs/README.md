@@ -26,6 +26,7 @@ Numbers are not consecutive. All testers were models.
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
 | [2702](2702-primary-reads-its-damaged-value.md) | 1 | On a key's primary, a get and a large slice return bytes that were damaged in memory |
 | [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
+| [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
 | [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
 | [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
@@ -920,7 +921,6 @@ Numbers are not consecutive. All testers were models.
 | [2705](2705-second-snapshot-stops-writes.md) | 2 | If two snapshots overlap in a rather full store, puts stop for as long as a whole save takes |
 | [2723](2723-few-good-hops-are-found-late.md) | 3 | If a node's large packets pass only within its domain, its gets fail for over 30 s |
 | [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
-| [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
 | [2760](2760-unsaved-store-elsewhere-is-overlooked.md) | 1 | `run` exits with 0 though an earlier store in its own directory left no last snapshot |
 | [2761](2761-second-try-at-restore-fails-job.md) | 3 | A saved job exits with 1 if its program tried `open` again after a failed restore |
 | [2765](2765-changed-note-after-token-fails-requeue.md) | 3 | A requeued job is refused though its comment still has its token |

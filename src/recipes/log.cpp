@@ -82,8 +82,7 @@ int64_t RecordLog::append(std::string_view record) {
     }
     Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
     const int64_t counter = client_.run(std::move(call), &fate).number;
-    int64_t none = 0;
-    first_appended_tag_.compare_exchange_strong(none, log_tag_in(counter));
+    last_appended_tag_ = log_tag_in(counter);
     return records_in(counter);
   } catch (const std::exception&) {
     if (fate.may_have_happened() || fate.status == Status::kInvalid) {
@@ -196,10 +195,11 @@ int64_t RecordLog::first_below(int64_t limit) {
 void RecordLog::trim(int64_t before) {
   check_position(before);
   const Length earlier = last_seen();
-  const int64_t appended_to = first_appended_tag_;
+  const int64_t appended_to = last_appended_tag_;
   const Length length = read_length();
   check_same_log(earlier, length, before);
-  if (before > 0 && appended_to != 0 && appended_to != length.tag) throw_erased();
+  if (before > 0 && earlier.records == 0 && appended_to != 0 && appended_to != length.tag)
+    throw_erased();
   if (before > length.records) {
     throw std::invalid_argument(fmt::format(
         "the log {:?} ends at {}, so it cannot be trimmed to {}", name_, length.records, before));

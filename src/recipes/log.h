@@ -57,7 +57,7 @@ class RecordLog {
   Client& client_;
   const std::string name_;
   const std::string length_key_;
-  std::atomic<int64_t> first_appended_tag_ = 0;
+  std::atomic<int64_t> last_appended_tag_ = 0;
   std::mutex mutex_;
   Length last_read_;
   Length last_end_;  // A first read's position may have come from it.

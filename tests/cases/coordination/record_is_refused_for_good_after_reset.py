@@ -37,7 +37,7 @@ def scenario(job):
 
     assert writer("log = unknown[0]; log.append(b'other')") == 0
     if not CONTROL:
-        writer.must("store.log(f'log/{logs.index(log)}').trim(1)")  # The old handle may not.
+        writer.must("log.trim(1)")
     ends = [writer("log.append(b'ready')") for _ in range(5)]
     return ends[-1] == "Lost" and f"five appends to a sound log ended {ends}"
 

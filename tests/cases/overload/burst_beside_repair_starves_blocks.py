@@ -41,7 +41,8 @@ def scenario(job):
     time.sleep(4)
     busy = job.busy(4)
     say(f"the cores are {busy:.0%} busy")
-    assert busy < 0.85, "these cores have no time to spare"
+    if busy >= 0.85:
+        return "the cores have no time to spare even before the burst"
 
     began = job.now()
     if CONTROL:
