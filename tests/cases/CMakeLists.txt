@@ -10,7 +10,7 @@ foreach(script IN LISTS scripts)
   add_test(NAME ${name} COMMAND ${python_with_numpy} -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${script})
   set_tests_properties(${name} PROPERTIES ${real_properties} SKIP_RETURN_CODE 77 TIMEOUT 960
     ENVIRONMENT HOLDFAST_BUILD=${PROJECT_BINARY_DIR})
-  file(STRINGS ${script} needs_cores REGEX "^# Needs: cores\\.$")
+  file(STRINGS ${script} needs_cores REGEX "^# Needs: (quiet )?cores\\.$")
   if(needs_cores)
     list(APPEND cases_with_own_cores ${name})
   endif()

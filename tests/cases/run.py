@@ -15,13 +15,17 @@ import sys
 import tempfile
 from pathlib import Path
 
+sys.dont_write_bytecode = True
+from support.network import Host  # noqa: E402
+from support.withheld import Withheld  # noqa: E402
+
 CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
 BUILD = Path(os.environ.get("HOLDFAST_BUILD", SOURCE / "build")).resolve()
 CORES = 4
 SECONDS = 900
 PASSED, FAILED, SKIPPED = 0, 1, 77
-NO_FAULT, FAULT = 0, 1
+NO_FAULT, FAULT, NOT_SET_UP = 0, 1, 2
 
 # Python exits with 1 after an exception, which would pass for the fault.
 STARTER = """
@@ -118,7 +122,13 @@ def main(name, *arguments):
     mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
     if "SHARES_CORES" not in os.environ:  # See tests/schedule.
         take_cores(CORES)
+    if not lacks("root"):
+        Host().enter()  # Ranks dial the ports of the dead, which another test may have by then.
+    host = Withheld()
     code = play(script, arguments, needs)
+    if "\n# Needs: quiet cores.\n" in text and code in (FAULT, NOT_SET_UP) and (why := host.stop()):
+        print(f"Not judged: it needs quiet cores, and {why}.")
+        return SKIPPED
     verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)
     print(reason)
     return verdict

@@ -6,9 +6,12 @@
 namespace holdfast::harness {
 namespace {
 
+// Calls are repeated, as no speed is demanded here.
 nlohmann::json bench(const std::string& options) {
-  const Ran ran =
-      shell("holdfast bench --json --ranks 5 --keys 200 --seconds 0.2 --warm-up 0 " + options);
+  const Ran ran = shell(
+      "HOLDFAST_RETRY_FOR=60 holdfast bench --json --ranks 5 --keys 200 --seconds 0.2 --warm-up "
+      "0 " +
+      options);
   EXPECT_EQ(ran.code, 0) << ran.output;
   return ran.json();
 }

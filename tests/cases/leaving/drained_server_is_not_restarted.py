@@ -7,7 +7,7 @@ from slurm import CONTROL, give_up, play, verdict
 
 output = play(
     f"""export HOLDFAST_DIR=$PWD/job; sbatch --nodes=7 job.sbatch --spares 1 --lost-after 3 holdfast serve
-    holdfast put key value; sleep 4; {"power_off n3" if CONTROL else "holdfast drain n3"}; sleep 10
+    await holdfast put key value; sleep 4; {"power_off n3" if CONTROL else "holdfast drain n3"}; sleep 10
     holdfast status | grep ^ranks; holdfast serve --stop; await eval '! squeue -h -t running | grep -q .'""",
     {},
     ["SlurmdTimeout=300"],

@@ -41,8 +41,7 @@ def scenario(job):
     time.sleep(4)
     busy = job.busy(4)
     say(f"the cores are {busy:.0%} busy")
-    if busy >= 0.85:
-        return "the cores have no time to spare even before the burst"
+    assert busy < 0.85, "these cores have no time to spare"
 
     began = job.now()
     if CONTROL:

@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 
-from place import CONTROL, HOLDFAST, give_up
+from place import CONTROL, HOLDFAST, check_answers, give_up
 
 JOB = "--nodes 32 --ranks-per-node 8 --nodes-per-domain 8"
 DATA = "--ledger 200 --blocks 16MiB --largest-block 1MiB"
@@ -22,5 +22,5 @@ def report(options):
         give_up("holdfast chaos gave no report")
     shown = "kept slowest_call_ms slowest_unstarved_ms stall_ms calls_per_second healthy_suspensions calls_checked"
     print({name: got[name] for name in shown.split()})
-    assert all(got["kept"][promise] for promise in ("P1", "P2", "P3")), "an answer was wrong"
+    check_answers([promise for promise in ("P1", "P2", "P3") if not got["kept"][promise]])
     return got

@@ -35,6 +35,13 @@ def give_up(why):
     sys.exit(2)
 
 
+def check_answers(wrong):
+    """A wrong answer fails a case that looks for delays, whatever its marks are."""
+    if wrong:
+        print("WRONG ANSWERS:", wrong)
+        sys.exit(3)
+
+
 def verdict(fault):
     print(f"FAULT: {fault}" if fault else "no fault")
     sys.exit(1 if fault else 0)

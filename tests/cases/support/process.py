@@ -51,7 +51,9 @@ class Process:
         return self.answer()
 
     def must(self, code, **given):
-        assert (got := self(code, **given)) is None, (code, got)
+        """A step of the set-up, whose speed is not the case's subject."""
+        self.start(code, **given)
+        assert (got := self.answer(5 * self.patience)) is None, (code, got)
 
     def kill(self):
         self.process.kill()

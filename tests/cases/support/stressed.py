@@ -16,6 +16,7 @@ import numpy
 
 import compiled
 from lab import CONTROL, Lab, MiB, say  # noqa: F401
+from place import check_answers
 
 TICKS, KINDS, FIELDS, RANKS, KEYS, TICKS_A_SECOND = 2400, 8, 8, 1024, 1 << 20, 4
 WATCH = 7
@@ -134,7 +135,7 @@ class Stressed(Lab):
         }
 
     def check_answers(self):
-        assert not self.ticks[:, :, 4].sum(), f"WRONG ANSWERS: {self.lines('WRONG')[:5]}"
+        check_answers(self.ticks[:, :, 4].sum() and f"such as {self.lines('WRONG')[:5]}")
 
     def busy(self, seconds, cores=None):
         """Waits, and gives the share of the time for which the cores were not idle."""
