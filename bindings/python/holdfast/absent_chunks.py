@@ -1,7 +1,8 @@
 """Tells a Zarr chunk that is absent by design from one that `recover --reset-lost` may have erased.
 
 After a reset, making an array or deleting a chunk leaves a mark below its key. Any other absent
-chunk is taken for lost. A job that has had no reset stores no marks.
+chunk is taken for lost. Likewise a group may lack members, unless its metadata has been written
+since. A job that has had no reset stores no marks.
 """
 
 from __future__ import annotations
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 MARK = "/.holdfast-whole"
 METADATA = {"zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata"}
+OF_GROUPS = {"zarr.json", ".zgroup"}
 
 
 def check_not_lost(store: Store, key: str) -> None:
@@ -42,6 +44,26 @@ def check_not_lost(store: Store, key: str) -> None:
         )
 
 
+def check_members(store: Store, key: str) -> None:
+    """For the metadata of a group that has just been listed."""
+    if not _was_reset_since(store, 0):
+        return
+    mark, metadata = store.get(key + MARK), store.get(key)
+    if metadata is None or _describes_array(metadata.value):
+        return
+    if mark is None or _was_reset_since(store, int(mark.value)):
+        raise Lost(
+            f"`recover --reset-lost` may have erased members of the group {key!r}; open them by "
+            "name, or accept those that are left with zarr.open_group(...).update_attributes({})"
+        )
+
+
+def note_if_group(store: Store, key: str, value: Any) -> None:
+    """After a put."""
+    if _name_in(key) in OF_GROUPS and not _describes_array(value) and (now := _last_reset(store)):
+        store.put(key + MARK, b"%d" % now)
+
+
 def metadata_above(store: Store, key: str) -> dict[str, Any]:
     """Of the chunk's array. Empty unless that has format 3."""
     found = _along(store, key, "/zarr.json")
@@ -64,7 +86,11 @@ def note_if_new_array(store: Store, key: str, value: Any) -> None:
 
 
 def _last_reset_if_absent(store: Store, key: str) -> int:
-    return _native.was_reset_since(store._capsule, 0)[1] if store.stat(key) is None else 0
+    return _last_reset(store) if store.stat(key) is None else 0
+
+
+def _last_reset(store: Store) -> int:
+    return _native.was_reset_since(store._capsule, 0)[1]
 
 
 def _along(store: Store, key: str, suffix: str) -> list[bytes]:

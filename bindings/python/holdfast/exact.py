@@ -43,10 +43,12 @@ def _unwrapped(values: Any, depth: int = 0) -> Any:
     if hasattr(values, "__array__"):
         if hasattr(values, "__dask_graph__") and hasattr(values, "compute"):
             values = values.compute()  # Its __array__ would do so too, and then drop the mask.
-        values = numpy.asanyarray(values)  # A netCDF variable, for one, gives a masked array.
-        if isinstance(values, numpy.ma.MaskedArray) and numpy.count_nonzero(values.mask):
+        array = numpy.asanyarray(values)  # A netCDF variable, for one, gives a masked array.
+        if isinstance(array, numpy.ma.MaskedArray) and numpy.count_nonzero(array.mask):
             raise InvalidArgument("the array has masked elements; use its filled() and mask apart")
-        return values
+        if array.dtype.kind not in "OV":
+            _check_columns(values, array)
+        return array
     if not isinstance(values, (list, tuple)):
         if (buffer := _buffer_of(values)) is not None:
             _native.check_elements(buffer)
@@ -66,6 +68,27 @@ def _unwrapped(values: Any, depth: int = 0) -> Any:
         is_memory = not isinstance(part, (list, *scalars))
         parts.append(exact_array(part).copy() if is_made and is_memory else part)
     return parts
+
+
+def _check_columns(values: Any, array: Any) -> None:
+    """pandas, Arrow and Polars give all columns one type, and make NaN of missing elements."""
+    import numpy
+
+    if array.ndim == 2 and hasattr(values, "columns"):
+        for index, column in enumerate(_columns_of(values)):
+            _check_kept(exact_array(column), array[:, index])
+    elif array.ndim == 1:
+        missing = getattr(values, "null_count", 0)
+        if hasattr(values, "isna") and not isinstance(values.dtype, numpy.dtype):
+            missing = values.isna().any()
+        if missing() if callable(missing) else missing:
+            raise InvalidArgument("the column has missing elements; fill them, and mask apart")
+
+
+def _columns_of(table: Any) -> list[Any]:
+    if hasattr(table, "items"):
+        return [column for _, column in table.items()]
+    return [table[column] if isinstance(column, str) else column for column in table.columns]
 
 
 def _buffer_of(values: Any) -> memoryview | None:

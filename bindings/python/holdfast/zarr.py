@@ -11,15 +11,18 @@ import itertools
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 from zarr.abc import store as abc
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 from . import _native, absent_chunks
+from .chunk_tasks import for_chunk
 from .daemons import in_daemon
 from .errors import Conflict, InvalidArgument, Lost
 from .lost_shards import stand_in_for
+from .shard_reads import ChunkGone, read_of_this_task
 from .sources import PortableHandle
 
 if TYPE_CHECKING:
@@ -90,14 +93,28 @@ class ZarrStore(abc.Store):
         prototype: BufferPrototype | None = None,
         byte_range: abc.ByteRequest | None = None,
     ) -> Buffer | None:
+        return self._getter(key, prototype, byte_range)()
+
+    def _getter(
+        self, key: str, prototype: BufferPrototype | None, byte_range: abc.ByteRequest | None
+    ) -> Callable[[], Buffer | None]:
+        """To be made in the task that reads, and called on any thread."""
         key = self._path + key
-        with self._store() as store:
-            item = (
-                store.get(key) if byte_range is None else store.get_range(key, *_span(byte_range))
-            )
-            if item is None:
-                return _absent(store, key, is_whole=byte_range is None)
-        return (prototype or default_buffer_prototype()).buffer.from_bytes(item.view)
+        span = byte_range and _span(byte_range)
+        shard = span and read_of_this_task((self._identity, key), span)
+
+        def get() -> Buffer | None:
+            with self._store() as store, suppress(ChunkGone):
+                if span and shard:
+                    view = shard.get(store, key, span)
+                else:
+                    view = None if (item := store.get(key)) is None else item.view
+                if view is None:
+                    return _absent(store, key, is_whole=byte_range is None)
+                return (prototype or default_buffer_prototype()).buffer.from_bytes(view)
+            return None
+
+        return get
 
     def set_sync(self, key: str, value: Buffer) -> None:
         self._check_writable()
@@ -105,6 +122,7 @@ class ZarrStore(abc.Store):
         with self._store() as store:
             absent_chunks.note_if_new_array(store, key, data)
             store.put(key, data)
+            absent_chunks.note_if_group(store, key, data)
 
     def delete_sync(self, key: str) -> None:
         self._check_writable()
@@ -118,9 +136,7 @@ class ZarrStore(abc.Store):
         prototype: BufferPrototype | None = None,
         byte_range: abc.ByteRequest | None = None,
     ) -> Buffer | None:
-        return await in_daemon(
-            lambda: self.get_sync(key, prototype=prototype, byte_range=byte_range)
-        )
+        return await for_chunk(self._getter(key, prototype, byte_range))
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, abc.ByteRequest | None]]
@@ -138,7 +154,7 @@ class ZarrStore(abc.Store):
         return found.size
 
     async def set(self, key: str, value: Buffer) -> None:
-        await in_daemon(lambda: self.set_sync(key, value))
+        await for_chunk(lambda: self.set_sync(key, value), writes=True)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
@@ -151,7 +167,7 @@ class ZarrStore(abc.Store):
         raise NotImplementedError("a chunk is written whole")
 
     async def delete(self, key: str) -> None:
-        await in_daemon(lambda: self.delete_sync(key))
+        await for_chunk(lambda: self.delete_sync(key), writes=True)
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
@@ -172,6 +188,8 @@ class ZarrStore(abc.Store):
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         folder = _folder(prefix)
         names = {key[len(folder) :].partition("/")[0] async for key in self.list_prefix(folder)}
+        for name in names & absent_chunks.OF_GROUPS:
+            await self._call(partial(absent_chunks.check_members, key=self._path + folder + name))
         for name in sorted(names):
             yield name
 
