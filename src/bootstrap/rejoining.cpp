@@ -85,6 +85,11 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
         rank_.value, address_text(old_address));
   } else if (admission == Admission::kLastCopy) {
     start_.obstacle = describe_last_copy(rank_);
+  } else if (admission == Admission::kSpareCopy) {
+    start_.obstacle = fmt::format(
+        "the process that was rank {0} may only be cut off, and some of its keys have just one "
+        "other copy; wait for their repair, or run `holdfast recover --dead-ranks {0}`",
+        rank_.value);
   } else if (needs_force(join.replaces, *view) && !join.exited) {
     start_.obstacle = fmt::format(
         "only two ranks decide for this job, and neither can tell the other's death from a "

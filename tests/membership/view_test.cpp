@@ -105,6 +105,18 @@ TEST(View, ARefusedPromotionStillEndsTheGeneration) {
   EXPECT_EQ(next->range({0}).generation, Generation{2});
 }
 
+TEST(View, ARestartWaitsWhileTheOnlyOtherCopyIsBeingCopied) {
+  const ViewPtr view = launch(16, 1, 4);
+  const Members holders = view->range({0}).holders;
+  const ViewPtr one_up = View::advance(view, {.silent = {holders.begin() + 1, holders.end()}});
+  Join claim = claim_on(*one_up, holders[1], 1);
+  EXPECT_EQ(one_up->admission_of(claim), Admission::kSpareCopy);
+  const ViewPtr two_up = View::advance(one_up, {.resumed = {holders.begin() + 2, holders.end()}});
+  EXPECT_EQ(two_up->admission_of(claim), Admission::kAllowed);
+  claim.exited = true;
+  EXPECT_EQ(one_up->admission_of(claim), Admission::kAllowed);
+}
+
 TEST(View, OnlyRangesWhoseHoldersAreAllGoneAreLostOrReset) {
   const ViewPtr view = launch(16, 1, 4);
   const Members holders = view->range({0}).holders;
@@ -339,8 +351,12 @@ TEST(View, NoJoinReplacesASilentRankThatMayHoldTheLastCopy) {
   const Join claim = claim_on(*view, holders[0], 1);
   EXPECT_EQ(view->admission_of(claim), Admission::kLastCopy);
   EXPECT_FALSE(View::advance(view, {.joins = {claim, confirmed(claim)}})->is_dead(holders[0]));
-  EXPECT_FALSE(
-      View::advance(view, restarts({claim}, {.resumed = {holders[1]}}))->is_current(holders[0]));
+  const auto stays_beside = [&](std::vector<Member> back) {
+    return View::advance(view, restarts({claim}, {.resumed = std::move(back)}))
+        ->is_current(holders[0]);
+  };
+  EXPECT_TRUE(stays_beside({holders[1]}));
+  EXPECT_FALSE(stays_beside({holders[1], holders[2]}));
 }
 
 TEST(View, AThinListDropsOnlyTheDeadAndStoresOnlyOnTheUsersWord) {

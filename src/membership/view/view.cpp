@@ -179,7 +179,9 @@ Admission View::admission_of(const Join& join) const {
   }
   if (is_gone(old) || join.exited) return Admission::kAllowed;
   if (is_up(old) && !join.evicts) return Admission::kUp;
-  return holds_last_copy(old) ? Admission::kLastCopy : Admission::kAllowed;
+  if (holds_last_copy(old)) return Admission::kLastCopy;
+  const bool is_spare = std::ranges::binary_search(last_holders().spare, old);
+  return is_spare ? Admission::kSpareCopy : Admission::kAllowed;
 }
 
 std::optional<Rank> View::rank_on(Kernel kernel) const {
@@ -189,22 +191,44 @@ std::optional<Rank> View::rank_on(Kernel kernel) const {
   return Rank{static_cast<uint32_t>(mate - ranks_.begin())};
 }
 
-bool View::holds_last_copy(Member who) const {
-  if (!last_holders_) {
-    last_holders_.emplace();
-    for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-      const RangeState& state = range(id);
-      const auto note = [&](Member member, Sequence first) {
-        const auto is_other = [&](Member each) { return each != member && is_up(each); };
-        if (first < state.first_among(is_other)) last_holders_->push_back(member);
-      };
-      for (const Member holder : state.holders) note(holder, kWholeLog);
-      for (const Filler& filler : state.fillers) note(filler.member, filler.first);
-      for (const Reserve& reserve : state.reserves) note(reserve.member, reserve.first);
-    }
-    std::ranges::sort(*last_holders_);
+bool View::is_being_copied(RangeId id) const {
+  if (serves(id)) return is_filling(id) && !has_log_only_members(id);
+  Members due;
+  for (const Rank rank : placement(id, [&](Rank each) { return takes_roles(each); })) {
+    due.push_back(member(rank));
   }
-  return std::ranges::binary_search(*last_holders_, who);
+  return meets_floor(due);
+}
+
+const View::LastHolders& View::last_holders() const {
+  if (last_holders_) return *last_holders_;
+  std::vector<Member> last;
+  std::vector<Member> spare;
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    const RangeState& state = range(id);
+    bool has_one_copy_up = false;
+    Members suspended;
+    const auto note = [&](Member member, Sequence first) {
+      if (!is_up(member) && first == kWholeLog) suspended.push_back(member);
+      const auto is_other = [&](Member each) { return each != member && is_up(each); };
+      if (first >= state.first_among(is_other)) return;
+      last.push_back(member);
+      has_one_copy_up |= is_up(member);
+    };
+    for (const Member holder : state.holders) note(holder, kWholeLog);
+    for (const Filler& filler : state.fillers) note(filler.member, filler.first);
+    for (const Reserve& reserve : state.reserves) note(reserve.member, reserve.first);
+    if (has_one_copy_up && !suspended.empty() && is_being_copied(id)) {
+      spare.insert(spare.end(), suspended.begin(), suspended.end());
+    }
+  }
+  std::ranges::sort(last);
+  std::ranges::sort(spare);
+  return last_holders_.emplace(LastHolders{std::move(last), std::move(spare)});
+}
+
+bool View::holds_last_copy(Member who) const {
+  return std::ranges::binary_search(last_holders().last, who);
 }
 
 std::optional<Member> View::primary(RangeId id) const {

@@ -21,9 +21,10 @@ Floor lower_of(Floor one, Floor other);
 // What a view makes of a Join.
 enum class Admission : uint8_t {
   kAllowed,
-  kOutdated,  // Another process has taken the rank, or the claim has lapsed.
-  kUp,        // The process that it would replace is not suspended.
-  kLastCopy,  // That process may still run, and a range has no other holder that is up.
+  kOutdated,   // Another process has taken the rank, or the claim has lapsed.
+  kUp,         // The process that it would replace is not suspended.
+  kLastCopy,   // That process may still run, and a range has no other holder that is up.
+  kSpareCopy,  // Likewise with one other, which is being copied. That ends by itself.
 };
 
 // The agreed answer to "who is up, and who holds each range now?".
@@ -195,6 +196,14 @@ class View {
   // What a rank is one of too few in.
   enum class Depleted : uint8_t { kNothing, kDomain, kNode };
 
+  struct LastHolders {  // Both are sorted.
+    std::vector<Member> last;
+    std::vector<Member> spare;  // See Admission::kSpareCopy.
+  };
+
+  [[nodiscard]] const LastHolders& last_holders() const;
+  // Or will be, once the ranks that are up have made it a list.
+  [[nodiscard]] bool is_being_copied(RangeId id) const;
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
@@ -252,8 +261,8 @@ class View {
   bool closing_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;
-  mutable std::optional<bool> has_urgent_copies_;            // Found when first needed.
-  mutable std::optional<std::vector<Member>> last_holders_;  // Sorted; found when first needed.
+  mutable std::optional<bool> has_urgent_copies_;    // Found when first needed.
+  mutable std::optional<LastHolders> last_holders_;  // Found when first needed.
 };
 
 }  // namespace holdfast::core

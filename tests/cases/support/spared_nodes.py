@@ -27,7 +27,7 @@ except holdfast.Error as error: print("FAILS:", error)
 MOVES = 'for rank in $lost; do await grep -q "restarting rank $rank" holdfast-1/launch.out; done'
 
 
-def return_and_crash():
+def return_and_crash(seconds_apart=0):
     output = play(
         f"""power_on n8; power_on n9; await nodes_are idle 'n[0-9]'
         HOLDFAST_COPIES=3 sbatch -N10 job.sbatch --spares 3 --lost-after {100 if CONTROL else 5} $PYTHON rank.py
@@ -37,7 +37,7 @@ def return_and_crash():
           tc -n n$rank qdisc add dev eth0 root tbf rate 10mbit burst 32k latency 20ms
         done
         {"sleep 6" if CONTROL else MOVES}
-        for rank in $lost; do ip link set n$rank up; done; sleep 10
+        for rank in $lost; do ip link set n$rank up; sleep {seconds_apart}; done; sleep 10
         for rank in $lost; do if ! test -e opened-$rank-1; then echo "RUNS $rank"; last=$rank; fi; done
         power_off n$last; echo CRASHED; $PYTHON read.py; holdfast status || true; scancel 1""",
         {"rank.py": RANK, "choose.py": CHOOSE, "read.py": READ},
