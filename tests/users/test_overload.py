@@ -6,7 +6,7 @@ import unittest
 
 from jobs import BUILD, SOURCE
 
-sys.path.append(str(SOURCE / "bench"))
+sys.path += [str(SOURCE / "bench"), str(SOURCE / "tests/cases/support")]
 
 from overload.command import cases_in  # noqa: E402
 from overload.job import staged  # noqa: E402
@@ -14,17 +14,23 @@ from overload.scenarios import run  # noqa: E402
 from overload.stage import NoNamespaces, Setup  # noqa: E402
 from overload.trial import Trial  # noqa: E402
 
+from withheld import Withheld, await_quiet  # noqa: E402
+
 SETUP = Setup(BUILD, BUILD, sorted(os.sched_getaffinity(0)))
 
 
 class Overload(unittest.TestCase):
     def withstands(self, line):
         (case,) = cases_in(line)
+        await_quiet(50)
+        host = Withheld()
         try:
             figures = run(case, SETUP)
         except NoNamespaces as why:
             self.skipTest(str(why))
         self.assertEqual(figures["wrong"], 0, figures)
+        if why := host.stop():
+            self.skipTest(f"no answer was wrong, but its times are not judged: {why}")
         self.assertEqual(figures["suspensions"], 0, figures)
         self.assertLessEqual(figures["longest"], 2, figures)
         self.assertLessEqual(figures["calm"], 1, figures)

@@ -8,7 +8,7 @@ from job import CONTROL, run
 
 PUT = "t = time.time(); store.put_array('scratch/field', a); time.time() - t"
 JANITOR = """
-end = time.time() + 10
+end = time.time() + {seconds}
 while time.time() < end:
     store.erase_prefix({prefix!r}).wait()
     time.sleep({period})
@@ -20,10 +20,13 @@ def scenario(job):
     writer.must("a = numpy.ones(50_000_000)")
     alone = writer(PUT)
     writer("store.erase_array('scratch/field')")
-    janitor.start(JANITOR.format(prefix="other/" if CONTROL else "scratch/", period=alone / 4))
-    took = writer(PUT)
-    print(f"alone {alone:.2f} s; beside a janitor that rests {alone / 4:.2f} s, for 10 s: {took}")
-    return isinstance(took, float) and took > 9.5 and "the put ended only once the janitor did"
+    seconds = max(10, 5 * alone)
+    prefix = "other/" if CONTROL else "scratch/"
+    janitor.start(JANITOR.format(prefix=prefix, period=alone / 4, seconds=seconds))
+    writer.start(PUT)
+    took = writer.answer(seconds - 0.5)
+    print(f"alone {alone:.2f} s; beside a janitor that rests {alone / 4:.2f} s: {took}")
+    return took == "no answer" and "the put did not end while the janitor ran"
 
 
 run(scenario)

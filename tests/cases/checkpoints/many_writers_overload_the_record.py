@@ -2,6 +2,8 @@
 time. With --control there are 128 writers.
 """
 
+# Needs: quiet cores.
+
 from job import CONTROL, run, together
 
 PARTS = 128 if CONTROL else 16_000

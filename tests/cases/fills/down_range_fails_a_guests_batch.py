@@ -1,5 +1,6 @@
 """Gets for a range that is down fill the places of a guest's batch, so that its other gets fail."""
 
+# Needs: quiet cores.
 # In the control a rank makes the batch.
 
 import time

@@ -11,6 +11,7 @@ Needs root, ip, tc, nsenter, libxxhash and 3 GB.
 """
 
 # Needs: root.
+# Needs: quiet cores.
 
 import ctypes
 import itertools

@@ -12,6 +12,7 @@ local sockets that it can see or reach are those of its own job.
 """
 
 # Needs: root.
+# Needs: quiet cores.
 
 import os
 import subprocess

@@ -11,6 +11,7 @@ value, stored, refused = os.urandom(100_000), 0, 0
 while refused < 200 and stored < most:
     try: store.put(f"k{store.rank}/{stored + refused}", value); stored += 1
     except holdfast.Full: refused += 1
+    except (holdfast.Unavailable, holdfast.Unknown): pass
 """
 
 

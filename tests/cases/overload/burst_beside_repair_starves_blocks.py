@@ -11,7 +11,7 @@ Needs root, g++, NumPy and about 8 GB.
 """
 
 # Needs: root.
-# Needs: cores.
+# Needs: quiet cores.
 # Expected to fail in some runs: bug 2112.
 
 import os

@@ -13,6 +13,7 @@ Needs root, g++ and NumPy.
 """
 
 # Needs: root.
+# Needs: quiet cores.
 
 import sys
 import time

@@ -1,6 +1,6 @@
 """Calls take far more than 2 s in an overloaded job."""
 
-# Needs: cores.
+# Needs: quiet cores.
 # Expected to fail in some runs: bug 114.
 
 from overloaded import report

@@ -1,6 +1,6 @@
 """In an overloaded job keys stall for over 30 s."""
 
-# Needs: cores.
+# Needs: quiet cores.
 # Expected to fail: bug 114.
 
 from overloaded import report

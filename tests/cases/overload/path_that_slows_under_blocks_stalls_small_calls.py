@@ -16,6 +16,7 @@ Needs root, g++ and NumPy.
 """
 
 # Needs: root.
+# Needs: quiet cores.
 # Expected to fail in some runs: bug 2117.
 
 import re

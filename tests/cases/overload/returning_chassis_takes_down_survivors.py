@@ -12,7 +12,7 @@ Needs root, g++ and NumPy.
 """
 
 # Needs: root.
-# Needs: cores.
+# Needs: quiet cores.
 
 import time
 

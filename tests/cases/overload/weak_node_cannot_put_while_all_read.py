@@ -11,7 +11,7 @@ Needs root, g++, NumPy, and the cpu controller of cgroups.
 """
 
 # Needs: root.
-# Needs: cores.
+# Needs: quiet cores.
 # Expected to fail in some runs: bug 2114.
 
 import contextlib

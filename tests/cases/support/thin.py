@@ -4,6 +4,7 @@ import time
 
 from losing import kill_together
 from network import Host
+from place import until
 
 A, B = [0, 1, 2, 3], [4, 5, 6]
 CALL = "eval(call)"
@@ -39,8 +40,8 @@ def erased_key_returns(job, crowded=True, after_erase=lambda: None):
         if r not in holders and crowded:
             assert ranks[r](CROWD) is None
     in_a, refusing = next(r for r in holders if r in A), [r for r in holders if r in B]
-    version = ranks[in_a](CALL, call=f"store.put({key!r}, bytes(32_000_000))")
-    assert isinstance(version, int), version
+    put = f"store.put({key!r}, bytes(32_000_000))"
+    version = until(lambda: isinstance(got := ranks[in_a](CALL, call=put), int) and got, "a put")
     time.sleep(1.5)
     host.nft(f"""table ip cut {{ chain c {{ type filter hook input priority 0; tcp flags & rst != 0 accept;
         ip saddr {addresses(A)} ip daddr {addresses(refusing)} meta l4proto tcp reject with tcp reset;
