@@ -5,6 +5,7 @@ from __future__ import annotations
 
 import argparse
 import fnmatch
+import json
 import multiprocessing
 import os
 import resource
@@ -76,7 +77,9 @@ def play(task: tuple[str, int, Path]) -> Report:
     if trial.reached:
         counts = (f"{what} {count}" for what, count in sorted(trial.reached.items()))
         report.line += f"\n  seed {seed} reached " + ", ".join(counts)
-    if not report.breaches:
+    if report.breaches:
+        (trial.folder / "breaches.json").write_text(json.dumps(report.breaches, indent=1))
+    else:
         shutil.rmtree(trial.folder)
     return report
 

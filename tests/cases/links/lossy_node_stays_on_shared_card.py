@@ -5,4 +5,4 @@
 # Expected to fail in some runs: bug 1855.
 from promised import play
 
-play("lossy_on_one_card", seed=1, check="scenario")
+play("lossy_on_one_card", seed=1, check="scenario", like="were not suspended in 30 s$")

@@ -5,5 +5,4 @@
 
 from promised import play
 
-# A scenario that is stuck ends before its audit.
-play("slow_hand_over", seed=1, check="scenario", entails=["audited"])
+play("slow_hand_over", seed=1, check="scenario", like="does not exit$")

@@ -1,16 +1,32 @@
-"""Plays a scenario of tests/promises that is known to break one check."""
+"""Plays a scenario of tests/promises that is known to break a check."""
 
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
+from pathlib import Path
+
+from place import give_up
 
 
-def play(scenario, seed, check, entails=()):
-    """A breach of any other check is a new bug, so it must not pass for the known one.
+def unknown_breaches(breaches, check, like):
+    """A scenario that is stuck ends before its audit, which then has tried to read nothing."""
+    is_stuck = any("could not be played" in each for each in breaches.get("scenario", ()))
+    known = dict.fromkeys(check.split(), like) | ({"audited": ", in 0 tries$"} if is_stuck else {})
+    return [
+        f"{name}: {breach}"
+        for name, found in breaches.items()
+        for breach in found
+        if name not in known or not re.search(known[name], breach)
+    ]
 
-    `entails` names the checks that cannot pass once that one has failed.
+
+def play(scenario, seed, check, like=""):
+    """The known bug breaches the checks that `check` names, in words that match `like`.
+
+    Any other breach is a new bug, so it must not pass for that one.
     """
     command = ["tests/promises/run.py", scenario, "--seed", str(seed), "--jobs", "1"]
     done = subprocess.run(
@@ -19,9 +35,12 @@ def play(scenario, seed, check, entails=()):
         text=True,
     )
     print(done.stdout)
-    records = dict(re.findall(r"^  (\w+): \d+ in (.+)$", done.stdout, re.MULTILINE))
-    if done.returncode != 0 and set(records) - set(entails) != {check}:
-        sys.exit(2)
-    for folder in set(records.values()):
-        shutil.rmtree(os.path.dirname(folder))
-    sys.exit(done.returncode)
+    if done.returncode == 0:
+        sys.exit(0)
+    if not (kept := re.search(r"^  \w+: \d+ in (.+)$", done.stdout, re.MULTILINE)):
+        give_up("the checker failed")
+    folder = Path(kept[1])
+    if new := unknown_breaches(json.loads((folder / "breaches.json").read_text()), check, like):
+        give_up(f"this is not the known bug: {new[:3]}")
+    shutil.rmtree(folder.parent)
+    sys.exit(1)

@@ -14,17 +14,35 @@ if run == 0:
             store.put("state", b"side")
     open("ready", "w").close(); time.sleep(100)
 """
+SAVED = """
+import glob, holdfast
+for path in glob.glob("saved/snapshot-??????"):
+    print("SAVED", holdfast.open_snapshot(path).get("state").value)
+"""
+REFUSAL = "may be this stage's snapshot or another store's"
+
+
+def fault_in(output):
+    """The job must resume with its own data, or be refused in such a way that it still can."""
+    if "RUN 1 finds b'side'" in output:
+        return "the first store got the side store's data"
+    if "RUN 1 finds b'main'" in output and "ExitCode=0:0" in output:
+        return None
+    if CONTROL or "RUN 1" in output or REFUSAL not in output or "ExitCode=1:0" not in output:
+        return "the job neither resumed with its data, nor was refused for its side store"
+    return "SAVED b'main'" not in output and "no snapshot of the first store is left"
 
 
 def requeue_after_side_stores(count):
     output = play(
         """HOLDFAST_SNAPSHOT_DIR=saved sbatch -N1 job.sbatch --stage model $PYTHON model.py
-        await test -e ready; scontrol requeue 1; release_requeued; echo REQUEUED""",
-        {"model.py": MODEL.format(count=0 if CONTROL else count)},
+        await test -e ready; scontrol requeue 1; release_requeued; echo REQUEUED
+        $PYTHON saved.py""",
+        {"model.py": MODEL.format(count=0 if CONTROL else count), "saved.py": SAVED},
         ["KillWait=1"],
         timeout=60,
     )
     print(output)
     if "REQUEUED" not in output:
         give_up("the job was not requeued")
-    verdict("RUN 1 finds b'side'" in output and "the first store got the side store's data")
+    verdict(fault_in(output))

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from cables import RESET, Cables
-from job import Job, Shape
+from job import Job, Shape, Stuck
 from meaning import show
 from record import Call
 from trial import Trial, scenario
@@ -198,7 +198,10 @@ def _close_in_trouble(trial: Trial, megabits: list[int], speeds_up: bool) -> Non
     job.dismiss(job.alive)
     trial.note_longest("close", began)
     cables.unshape()
-    path = str(max(each for each in Path(saves).glob("snapshot-*") if not each.suffix))
+    if not (whole := [each for each in Path(saves).glob("snapshot-*") if not each.suffix]):
+        ends = sorted({f"close() {call.status}" for call in job.calls() if call.op == "close"})
+        raise Stuck(f"no snapshot is whole after {ends}")
+    path = str(max(whole))
     job.record.calls.append(Call("snapshot", path, began, time.monotonic(), "ok"))
     restore(trial, job, path, shape)
 
