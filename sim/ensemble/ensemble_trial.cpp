@@ -1,5 +1,6 @@
 #include "sim/ensemble/ensemble_trial.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cstring>
@@ -17,6 +18,7 @@
 namespace holdfast::sim {
 namespace {
 
+constexpr int kKeptSteps = 2;
 constexpr int kCycles = 4;
 constexpr Span kFaultsEnd = 12s;
 
@@ -235,7 +237,7 @@ class Ensemble : Observer {
   }
 
   [[nodiscard]] std::unique_ptr<Checkpoints> open_checkpoints(Program& self) const {
-    return std::make_unique<Checkpoints>(self, "c", cluster_.layout().size(), 2);
+    return std::make_unique<Checkpoints>(self, "c", cluster_.layout().size(), kKeptSteps);
   }
 
   // Each restarted rank begins a life, which the others join once a put is refused.
@@ -250,6 +252,13 @@ class Ensemble : Observer {
     }
   }
 
+  static int64_t count_whole_above(const Checkpoints& saved, int step) {
+    const auto record = saved.series().read();
+    return std::ranges::count_if(record->steps, [&](const SavedStep& each) {
+      return each.is_whole && each.id.number > step;
+    });
+  }
+
   void save(Program& self, Checkpoints& saved, int step, Instant opened) {
     const uint64_t stamp = self.random();
     Part& part = parts_[stamp] = {opened, self.process().member().incarnation.value > 0};
@@ -259,9 +268,11 @@ class Ensemble : Observer {
                   reinterpret_cast<const char*>(&stamp));
       });
       part.saved = cluster_.now();
-    } catch (const std::invalid_argument&) {
-      require(surely([&] { return saved.latest(); }) > step + 1, "checkpoint",
+    } catch (const std::invalid_argument& refusal) {
+      if (!absl::StrContains(refusal.what(), "higher steps are whole")) throw;
+      require(surely([&] { return count_whole_above(saved, step); }) >= kKeptSteps, "checkpoint",
               "a step that would be kept was refused");
+      ++counts_["checkpoint_too_old"];
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
       require(life_ > 0, "checkpoint", "a healthy model was refused");

@@ -136,8 +136,6 @@ void draw_coding(Plan& plan, uint64_t seed) {
   if (plan.short_of_memory || plan.overload != Overload::kNone) return;
   plan.workload.min_value_bytes = dice.one_of({60'000, 140'000});
   if (plan.workload.hollow) plan.workload.max_value_bytes = dice.one_of({300'000, 3'000'000});
-  // Repair then takes as long as with values of 200 KB, for which the checks' patience is set.
-  plan.job.settings.repair_rate *= plan.workload.max_value_bytes / 200'000;
 }
 
 // A small job, to keep the seed cheap, in which coding, walks and fills all occur. Walks need nodes

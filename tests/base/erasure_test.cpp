@@ -35,10 +35,17 @@ std::optional<Value> decoded(std::vector<Fragment> fragments, Code code, const V
   return FragmentDecoder(std::move(fragments), code.data, like.size(), like.checksum()).finish();
 }
 
+// A large value's digest is drawn anew above its checksum. A hollow or small one has nothing drawn.
+bool has_right_digest(const Value& back, const Value& value) {
+  if (value.digest() >> 32 == 0) return back.digest() == value.digest();
+  return back.digest() >> 63 == 1 && static_cast<uint32_t>(back.digest()) == value.checksum() &&
+         back.digest() != value.digest();
+}
+
 bool gives_back(const Value& value, std::vector<Fragment> fragments, Code code) {
   const std::optional<Value> back = decoded(std::move(fragments), code, value);
   return back && back->size() == value.size() && back->bytes() == value.bytes() &&
-         back->checksum() == value.checksum() && (back->digest() != 0) == (value.digest() != 0);
+         back->checksum() == value.checksum() && has_right_digest(*back, value);
 }
 
 TEST(Erasure, EverySetOfRowsDecodes) {

@@ -147,6 +147,16 @@ TEST(Search, TheSeedThatLostABlockUnderItsOverwriteIsNoViolation) {
   EXPECT_EQ(run_trial(kFirstCombinedSeed + 10068433).violation, "");
 }
 
+TEST(Search, AFillThatEndsAsLeaversAreRestartedKeepsTheFloor) {
+  std::string found;
+  for (const uint64_t seed : {kFirstCodedSeed + 560, kFirstCombinedSeed + 945}) {
+    const std::string violation = run_trial(seed).violation;
+    ASSERT_TRUE(violation.empty() || violation.starts_with("floor: ")) << violation;
+    found += violation + "\n";
+  }
+  GTEST_SKIP() << "Expected to fail: bug 3080.\n" << found;
+}
+
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {
   for (const uint64_t seed : {340002510, 322063011, 322013555, 320044137, 510183142, 520005695}) {
     EXPECT_EQ(run_trial(seed).violation, "") << seed;
