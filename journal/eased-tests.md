@@ -30,3 +30,51 @@ Two of the checker's own scenarios changed after they had failed: `weak_lossy_no
 | `reset_erases_rewritten_block` | The slow link that stretches the rewrite got the primary suspended first, in 2 of 10 crowded runs. At 1a94ae0c it was suspended too, but only afterwards. The block, which had lost seven keepers, is then lost | Such a set-up begins again with a new job. The verdict is the same |
 | `two_slow_nodes_vouch_for_each_other` | It missed a return that was announced together with another node's | It matches that too, which is stricter |
 | `item_of_replaced_array_is_invalid` | The reader came just after the `del`, and died of a right `KeyError` | That error is allowed |
+
+## A second audit
+
+A review of 1a94ae0c listed 23 changes of fault tests, among them those above. Another model, which had written none of them, went through the list at 20cf70d3.
+For the simulator it put each old check back in a scratch build. Counts of seeds are simulated. Real processes ran on two crowded cores, once unless a count is given.
+
+| Test and change | What was run | Verdict |
+|---|---|---|
+| c2217eb2: no client reads a lost block under its overwrite | The new `LostUnderOverwrite.AGetEndsLostWhileTheOverwriteIsUncommitted` | As strict again: a client gets `Lost`, and then the new value |
+| fb0dfc8d: the last strike waits until nobody is suspended | The old strike, on its seed and 3,000 others: no council died | The new `StrikeBesideSuspension` takes a domain beside a suspended node in 22 ways, and demands the council and every key. The excuse for a truly lost block is right |
+| 9f9d8827: `LoneWriter` strikes at events | Passes; read the change | As strict |
+| ff00a38f: the Fortran case was deleted | It is back, and shows its fault | Expected to fail: [bug 935](bugs/935-fortran-deferred-length-section.md) |
+| b36363ef: tests of inferred lives were deleted | Nothing, as such puts are refused | No strict form exists |
+| Five `LargeArray` tests of void commits | All of `LargeArray` passes | The old ones demanded what [bug 804](bugs/804-void-head-wakes-waiters.md) was. `AHeadAlwaysHasItsChunksAndNoOthersStay` forbids a void head |
+| 1471c1d9: the drain is refused | Both that case and the forced one pass | The strict form passes, since bug 1853 was fixed |
+| 78c7fa4f: slow links end after 8 s | Both eased forms pass. `slow_hand_over` failed 2 of 2 runs, and `slow_last_snapshot` 2 of 4 | Expected to fail: [bug 1854](bugs/1854-coded-endings-crawl-on-slow-links.md). The second is now in ctest too |
+| A queue of 20 ms, not 10 | Both forms | The strict one is expected to fail: [bug 1852](bugs/1852-short-queue-suspends-half-speed-machine.md) |
+| A full port, and a machine that drops | Their successors pass | Those have the old faults. The old outcome contradicts [slow nodes](slow-nodes.md), so it is not restored |
+| `RepairIsWide` | Passes | 27 cannot hold in a crew of 21 nodes. It demands all that there are |
+| 7522a142, e3115110 | Both pass | Restored earlier |
+| f6530bca: `large_job_no_fallback` got `retry_for` | The form without it passes | Its verdict on `open` is the same. `retry_for` stays, as `Unknown` is a right answer to a put |
+| c00134e0, 20ab33b3, f8bfe450: overload seeds | 400 seeds each way. A return within 10 s fails no further seed. Allowing no suspension fails one more, 252. Seed 316 fails in every form ([bug 116](bugs/116-overload-suspends-or-leaves-unknown.md)) | Looser, and kept: a minority at a quarter of the speed is meant to be suspended, and to serve its probation. Healthy ranks get no excuse |
+| bdd7228a: coded seeds repair up to 15 times faster | 1,000 coded seeds at the old rate, with the old patience. One fails, and at either rate: [bug 3080](bugs/3080-fill-ends-below-floor.md) | **Restored** |
+| 7794c7c9, 32fc842c, ff1677eb: one more excuse each | 3,000 seeds without the three excuses: none needed one | Kept. They cover only ranges whose old values the user accepted, the sure rows of a stripe that a later primary has replaced, and a wait within the same 30 s |
+| 8528f32f: a leaver that a full rank holds is excused | The same seeds without it: one fails, 10^15 + 950 | Looser, and kept. To let that leaver go would leave a block unsafe |
+| a5211f64: two cases were restored | Both pass | The second still catches its writer by chance. `AHeadAlwaysHasItsChunksAndNoOthersStay` needs none |
+| d782e025 | See below. `void_head_wakes_waiters_after_an_erase` passes | As strict again |
+| 753e3ca2, d6c5f966, 787c9b76: cases share cores | Nothing | No limit or workload changed, but a crowded case can miss its race. `tests/cases/run.py` gives one four cores when it is run by hand. **Not restored in CI** |
+| bec35080, ecea493d, 94b03f33, 485e7a13 | Nothing | The review found them as strict, and they were not checked again |
+| `ASettleThatABatchHasNoTimeFor...` got `retry_for` | Passes. The change is 6aead63a | As strict: it still asserts that the batch ran out of time before the settle |
+| 6ea51082: a lighter load on 4,096 processes | Nothing, as it needs many machines | **Not restored.** The README gives the load that failed. [Bug 1956](bugs/1956-full-job-stalls-for-seconds.md) is open, with a stand-in on one machine |
+| A card for each weak node | Both pass. The first form was run too | It is expected to fail in some runs: [bug 1855](bugs/1855-lossy-node-stays-on-shared-card.md) |
+
+### Faults at a model's last step
+
+`restarted_ranks_resume_apart` once failed in CI. Its last step was then made to wait for the faults to end, and its ranks to close. The old form passed 3 of 3 runs, as its faults strike at fixed times.
+
+`ranks_end_apart_after_late_faults` has one rank kill itself and another stop itself: before the last step, after their last parts, and when they are done. It passed 6 of 6 runs, all at once.
+With `close` taken out, as in the old form, those two ranks gave no answer and the other three had the right bits. That fits the commit's account: `resume_all` waits for ranks that have neither called it nor closed, as its header says.
+
+### Four checks that were too loose
+
+| Check | It accepted | Now |
+|---|---|---|
+| `support/promised.py` | Any breach of a scenario as the known one, and any unreadable key beside it | A case may name the words of its breach, and every breach must match. An audit is excused only if it never began |
+| `support/side_store.py` | All but the side store's data, so also an empty store or a hang | The job has its own data, or is refused for that reason while a snapshot still has the data. Both cases fail at 1a94ae0c |
+| The ensemble's simulation | Any `invalid_argument`, if the latest step was two higher | Only that refusal, and only if two higher steps are whole. Some seed must reach it |
+| `erasure_test` | Any digest but 0 | A newly drawn one above the right checksum. Where none is drawn, the same one |

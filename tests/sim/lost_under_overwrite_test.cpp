@@ -36,10 +36,10 @@ TEST(LostUnderOverwrite, AGetEndsLostWhileTheOverwriteIsUncommitted) {
   CodedScript job;
   ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
   job.pass(1s);
-  job.faults.apply(FaultKind::kKill, job.plain_keepers(job.head().code().parity + 1), kForGood);
+  // Only their restarts prove that the fragments are gone.
+  job.faults.apply(FaultKind::kKill, job.plain_keepers(job.head().code().parity + 1), 1s);
   job.pass(5s);
   delay_followers(job);
-  // A get that came after the overwrite would wait for it.
   const auto get = job.start(job.primary(), Op::kGet);
   job.pass(100ms);
 
