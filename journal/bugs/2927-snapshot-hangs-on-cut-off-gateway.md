@@ -1,0 +1,10 @@
+# A guest's snapshot hangs if its gateway is cut off
+
+Rank: 2. Status: open. Tests: `cases.guests.snapshot_hangs_on_cut_off_gateway`.
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** A guest reached every rank, and its gateway was cut off from the other five, which served on. Its snapshot of one key had not ended after 25 s (3 of 3 runs; 0 of 2 if the guest first got a key).
+It also shows at 1a94ae0c. The manual says that a snapshot begins again if a rank fails, and that a guest then moves.
+
+**Cause.** As in [bug 2926](2926-guest-believes-cut-off-gateway.md): `needs_job` counts only operations up to `kScan`, and those of a snapshot come later.
