@@ -11,7 +11,7 @@ Now only exact known types take a short cut. `exact_array` serves every call on 
 | A wrapped buffer | Check the object that owns the memory | Refusing wrappers, as `item.view` is one |
 | A subclass of list or dict | Copy each value as it comes | Asking which methods it overrides |
 
-An object's own `__array__` is still taken at its word, except for Dask's. If it rounds or fills, the library never sees what it had before.
+An object's own `__array__` is still taken at its word, except for Dask's and those of tables and their columns ([bug 2923](bugs/2923-table-of-64-bit-ints-is-saved-rounded.md)). If it rounds or fills, the library never sees what it had before.
 
 `tests/cases/languages/*_value_reads_back_changed.py` put seeded values through the calls of each language. At 1a94ae0c Python's reports 1,197 calls from 400 seeds, C++'s does not compile,
 as `add_bytes` took no container, and Fortran's passes.

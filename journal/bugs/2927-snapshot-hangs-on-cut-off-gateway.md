@@ -1,6 +1,6 @@
 # A guest's snapshot hangs if its gateway is cut off
 
-Rank: 2. Status: open. Tests: `cases.guests.snapshot_hangs_on_cut_off_gateway`.
+Rank: 2. Status: fixed. Tests: `cases.guests.snapshot_hangs_on_cut_off_gateway`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,3 +8,9 @@ Rank: 2. Status: open. Tests: `cases.guests.snapshot_hangs_on_cut_off_gateway`.
 It also shows at 1a94ae0c. The manual says that a snapshot begins again if a rank fails, and that a guest then moves.
 
 **Cause.** As in [bug 2926](2926-guest-believes-cut-off-gateway.md): `needs_job` counts only operations up to `kScan`, and those of a snapshot come later.
+
+**Fix.** A guest also seeks another gateway for exports, usage, cuts and a snapshot's parts, which need the ranges' primaries as calls on keys do.
+
+**Test.** The case passes now, also with `--control`.
+
+**Cost.** None is known.

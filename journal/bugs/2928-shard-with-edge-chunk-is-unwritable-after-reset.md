@@ -9,3 +9,8 @@ The manual says that it is `Lost` "until you write all of that chunk or shard". 
 
 **Cause.** The fix of [bug 2740](2740-edge-shard-is-unwritable-after-reset.md) leaves out only the chunks that lie wholly beyond the edge. No write covers all of one that straddles it,
 so Zarr merges the new elements with the stand-in's, which raises.
+
+A model testing the operator's tools found it too.
+
+**Open.** Zarr decodes that chunk both for a write of all of it and for a write of a part, and the store sees the same calls. Giving it the fill value would let a partial write hide the loss.
+Deleting the shard through the Zarr store, before the write, gives it up on purpose.

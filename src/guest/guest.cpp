@@ -351,7 +351,7 @@ void Guest::watch_gateway() {
 // The gateway is kept until another rank answers. Questions about the job stay with it, as it may
 // be all that is left.
 void Guest::seek_better_gateway() {
-  const auto needs_job = [](const auto& entry) { return entry.second.call.op <= Op::kScan; };
+  const auto needs_job = [](const auto& entry) { return entry.second.call.op <= Op::kSnapshot; };
   if (pinned_ || std::ranges::none_of(pending_, needs_job)) return;
   const std::shared_ptr<RecordNews> news = take_news();
   const bool has_others = news && take_contacts(*news);

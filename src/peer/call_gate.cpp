@@ -150,6 +150,7 @@ std::pair<Time, uint64_t> CallGate::first_to_end() const {
 
 // A block can be cancelled for certain however little time it has.
 bool CallGate::has_time(const Demand& demand) const {
+  if (demand.must_try) return true;
   Duration needs = kMostQueueDelay;
   if (kind_of(demand) != kBlock) {
     const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
@@ -160,8 +161,7 @@ bool CallGate::has_time(const Demand& demand) const {
   if (kind_of(demand) == kBlock && context_.lateness.is_short_of_processors(context_.now) &&
       blocks_.is_repeat(demand.digest))
     return context_.now + needs <= deadline;
-  return demand.must_try ||
-         triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
+  return triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
 }
 
 std::optional<CallGate::Permit> CallGate::request(const Demand& demand) {

@@ -72,7 +72,7 @@ def take_cores(count):
 
 
 def play(script, arguments, needs):
-    """Gives the script's exit code, or None if it did not end in time."""
+    """Gives the script's exit code, or None if it did not end in time, and its output."""
     path = f"{CASES}/support:{BUILD}/python"
     if "zarr" in needs:
         path += ":" + os.environ["CASES_ZARR_PATH"]
@@ -89,14 +89,14 @@ def play(script, arguments, needs):
             start_new_session=True,
         )
         try:
-            return case.wait(SECONDS)
+            code = case.wait(SECONDS)
         except subprocess.TimeoutExpired:
-            return None
+            code = None
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(case.pid, signal.SIGKILL)
-            output.seek(0)
-            print(output.read(), end="")
+        output.seek(0)
+        return code, output.read()
 
 
 def judge(code, mark):
@@ -126,8 +126,10 @@ def main(name, *arguments):
         Host().enter()  # Ranks dial the ports of the dead, which another test may have by then.
     await_quiet(50)  # Such spells pass, and one more job would make it worse for all.
     host = Withheld()
-    code = play(script, arguments, needs)
-    if "\n# Needs: quiet cores.\n" in text and code in (FAULT, NOT_SET_UP) and (why := host.stop()):
+    code, output = play(script, arguments, needs)
+    print(output, end="")
+    may_be_late = code in (FAULT, NOT_SET_UP) and "process ended" not in output
+    if "\n# Needs: quiet cores.\n" in text and may_be_late and (why := host.stop()):
         print(f"Not judged: it needs quiet cores, and {why}.")
         return SKIPPED
     verdict, reason = judge(code, mark[0] if mark and "--control" not in arguments else None)

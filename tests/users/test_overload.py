@@ -20,7 +20,7 @@ SETUP = Setup(BUILD, BUILD, sorted(os.sched_getaffinity(0)))
 
 
 class Overload(unittest.TestCase):
-    def withstands(self, line):
+    def withstands(self, line, **limits):
         (case,) = cases_in(line)
         await_quiet(50)
         host = Withheld()
@@ -29,26 +29,23 @@ class Overload(unittest.TestCase):
         except NoNamespaces as why:
             self.skipTest(str(why))
         self.assertEqual(figures["wrong"], 0, figures)
-        if why := host.stop():
-            self.skipTest(f"no answer was wrong, but its times are not judged: {why}")
-        self.assertEqual(figures["suspensions"], 0, figures)
-        self.assertLessEqual(figures["longest"], 2, figures)
-        self.assertLessEqual(figures["calm"], 1, figures)
         self.assertGreater(figures["ok"], 0, figures)
-        return figures
+        limits = {"suspensions": 0, "longest": 2, "calm": 1, **limits}
+        over = [name for name, most in limits.items() if figures[name] > most]
+        if (why := host.stop()) and over:
+            self.skipTest(f"no answer was wrong, and {over} are not judged: {why}")
+        self.assertEqual(over, [], figures)
 
     def test_a_burst_on_slow_links_sends_little_in_vain(self):
         for queue in (20, 500):
             with self.subTest(queue=queue):
-                figures = self.withstands(f"burst link=100m queue={queue}")
-                self.assertLessEqual(figures["bytes_ratio"], 1.1, figures)
+                self.withstands(f"burst link=100m queue={queue}", bytes_ratio=1.1)
 
     def test_calls_beyond_the_capacity_are_refused_for_certain(self):
-        figures = self.withstands("open size=100 times=10")
-        self.assertLessEqual(figures["unknown"], 0.01, figures)
+        self.withstands("open size=100 times=10", unknown=0.01)
 
     def test_the_largest_value_can_be_put_over_a_gigabit_link(self):
-        self.assertEqual(self.withstands("big count=2")["errors"], 0)
+        self.withstands("big count=2", errors=0)
 
     def test_the_benchmark_notices_wrong_and_missing_values(self):
         (case,) = cases_in("open nodes=3 size=100 op=get")

@@ -26,7 +26,7 @@ def scenario(job):
     writer.start(PUT)
     took = writer.answer(seconds - 0.5)
     print(f"alone {alone:.2f} s; beside a janitor that rests {alone / 4:.2f} s: {took}")
-    return took == "no answer" and "the put did not end while the janitor ran"
+    return not isinstance(took, float) and f"while the janitor ran, the put gave: {took}"
 
 
 run(scenario)

@@ -8,8 +8,6 @@ Promise: the manual (after any error but Unknown, a write did not happen and nev
 The control lets the writer run on 0.3 s sooner.
 """
 
-# Expected to fail in some runs: bug 2901.
-
 import time
 
 from job import opened

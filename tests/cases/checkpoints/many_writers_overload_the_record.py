@@ -5,6 +5,7 @@ time. With --control there are 128 writers.
 # Needs: quiet cores.
 
 from job import CONTROL, run, together
+from place import check_answers
 
 PARTS = 128 if CONTROL else 16_000
 START = f"""
@@ -38,9 +39,11 @@ def scenario(job):
         return f"the writers cannot start: {started}"
     errors, seconds = zip(*together(ranks, STEP, timeout=120))
     print("errors:", errors, "seconds:", seconds)
-    if ranks[0]("handles[0].latest()") != 1:
-        return "the step is not whole"
-    return (sum(errors) or max(seconds) >= 20) and f"{sum(errors)} puts failed in {max(seconds)} s"
+    if sum(errors) or max(seconds) >= 20:
+        return f"{sum(errors)} puts failed in {max(seconds)} s"
+    return check_answers(
+        ranks[0]("surely(handles[0].latest, numpy.inf)") != 1 and "the step is not whole"
+    )
 
 
 run(scenario)

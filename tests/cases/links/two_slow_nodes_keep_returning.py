@@ -28,7 +28,7 @@ def scenario(job):
         job.shape(node, 10)
     for _ in range(20):
         ranks[0](put_blocks, 2)
-        returns = re.findall(r"back up: node n[23] ", job.events())
+        returns = re.findall(r" node n[23] ", "".join(re.findall(r"back up:[^;\n]*", job.events())))
         if returns:
             break
     assert "now suspended" in job.events()
