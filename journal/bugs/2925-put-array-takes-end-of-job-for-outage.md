@@ -5,6 +5,6 @@ Rank: 3. Status: open. Tests: `cases.arrays.put_array_takes_end_of_job_for_outag
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** Three guests with a `retry_for` of 600 s put arrays of 24 MB while the job closed. One or two got `Unavailable` at once, with the advice to try again or set `retry_for`
-(2 of 3 runs; 0 of 2 if the job closed first). It also shows at 1a94ae0c. The manual says that calls end `Closed` once the job has finished, and `Unavailable` only when the time is up.
+(2 of 4 runs; 0 of 2 if the job closed first). It also shows at 1a94ae0c. The manual says that calls end `Closed` once the job has finished, and `Unavailable` only when the time is up.
 
 **Cause** (read). `Guest::end_all_calls` ends a chunk's put `Unknown`. `ChunkedPut::upload` knows that nothing was committed, and restates that as `Unavailable`, whatever ended it.
