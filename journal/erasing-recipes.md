@@ -13,5 +13,6 @@ So the one key that says what the others are was spared, and the others went (bu
 The rule is in `RecipeRemains`: whatever the erasure may have taken a key of is gone when it ends. What is made after that is whole, as the last step spares newer records and other IDs.
 
 A ledger's pages go only after that, in a second scan, as a reader takes a missing page for an empty one while the header stands (bug 2533).
+So do checkpoints' parts, as a snapshot may be taken at any instant (bug 2744).
 
-It costs one get for each ledger, series and log under the prefix, one more scan if there is a ledger, and a scan for each log that was appended to meanwhile.
+It costs one get for each ledger, series and log under the prefix, one more scan if there is a ledger or a series, and a scan for each log that was appended to meanwhile.

@@ -16,6 +16,18 @@ The process that makes the header writes them. If it fails to, the header answer
 
 The ledgers of earlier releases have the ID 0 and keep their keys. They get copies when they are opened.
 
+## Copies that outlive an erasure
+
+A process that is late can write seals, copies or a lost header after the ledger was erased, and the next reset made those count (bug 2741).
+
+| Option | Why not |
+|---|---|
+| The late writer erases its own | It may die first |
+| The erasure leaves a mark | It stays for ever, and the reset may take it |
+| **Make the key, look for the header, and then confirm the key by its version** | Chosen. Pages have the same rule |
+
+A key that was made before the header went is found by the erasure's last scan. One that was made later is never confirmed. It takes a few bytes until the name is retired or erased again.
+
 ## A failure that was not explained
 
 `test_ranks_that_wake_after_the_ledger_was_retired_finish_none` failed once before this change, and its output was not kept. It passed 46 runs, ten at once on one core, and 8 with pauses of 1 to 65 s at three of its steps. It now prints what the woken ranks said.

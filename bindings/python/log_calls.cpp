@@ -11,6 +11,12 @@ struct Log {
     return {open_handle(holdfast_log_free, holdfast_log_open, store, name)};
   }
 
+  [[nodiscard]] Log new_reader() const {
+    holdfast_log* reader = nullptr;
+    checked(holdfast_log_new_reader(raw.get(), &reader));
+    return {{reader, holdfast_log_free}};
+  }
+
   // The position goes in `given`, as a pending signal's exception would drop a returned one.
   void append(py::handle record, py::list given) const {
     const Argument bytes = argument_of(record);
@@ -48,6 +54,7 @@ struct Log {
 void define_log(py::module_& module) {
   py::class_<Log>(module, "Log")
       .def(py::init(&Log::open))
+      .def("new_reader", &Log::new_reader)
       .def("append", &Log::append)
       .def("give_back", &Log::give_back)
       .def("read", &Log::read)

@@ -63,6 +63,8 @@ HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,
 /* Likewise for the position of a record. The store's next append of those bytes returns it. */
 HOLDFAST_API holdfast_result holdfast_log_give_back(holdfast_log* log, const void* record,
                                                     size_t size, int64_t position);
+/* Another handle, which has read nothing. Each refuses a trim that the other would. */
+HOLDFAST_API holdfast_result holdfast_log_new_reader(holdfast_log* log, holdfast_log** reader);
 
 /* Waits until the store's background puts have ended, and leaves their failures to later calls.
  * If it is interrupted, they go on. */

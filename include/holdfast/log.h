@@ -40,7 +40,8 @@ HOLDFAST_API holdfast_result holdfast_log_append(holdfast_log* log, const void* 
                                                  size_t size);
 /* Reads 1 to `most` records, from position `from` on. Waits `timeout` seconds for the first, and
  * then ends with TIMEOUT; at the end of a snapshot's log, with NOT_FOUND at once. TRIMMED if record
- * `from` is erased. LOST if the whole log has been erased or lost since this handle last read. */
+ * `from` is erased. LOST if the whole log has been erased or lost since this handle last read,
+ * which also ends the wait. */
 HOLDFAST_API holdfast_result holdfast_log_read(holdfast_log* log, int64_t from, int64_t most,
                                                double timeout, holdfast_records* records);
 /* `number` is the position of the first record that is not trimmed, or else the end. */
@@ -48,7 +49,8 @@ HOLDFAST_API holdfast_result holdfast_log_first(holdfast_log* log);
 /* `number` is the position that the next record will get. */
 HOLDFAST_API holdfast_result holdfast_log_end(holdfast_log* log);
 /* Erases the records below `before`, which is at most the end. Positions do not change.
- * LOST, with nothing erased, if the log that this handle has used has since been erased or lost. */
+ * LOST, with nothing erased, if the log that this handle has used has since been erased or lost.
+ * Such a handle can still trim what it has read of the new log, from 0 on. */
 HOLDFAST_API holdfast_result holdfast_log_trim(holdfast_log* log, int64_t before);
 HOLDFAST_API void holdfast_log_free(holdfast_log* log);
 

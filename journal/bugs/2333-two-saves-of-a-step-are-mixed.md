@@ -14,3 +14,11 @@ so a fix may have to make a put wait or fail.
 **No fix that keeps the present rules.** Up to the last put, the two cases make the same calls in the same order: part 0 twice, and then each other part twice. Here the second save must then be whole.
 There it must not be, as part 0 of that save is still to come, and a crash would leave a mix. So the caller has to say which save a put belongs to, or a second put of a part must wait until its step is whole.
 Waiting would break the programs of that other case, which work in the last release. Neither was built.
+
+**Checked again,** by reading. Three more rules were weighed, and none was built:
+
+| Rule | What it breaks |
+|---|---|
+| A part's nth put belongs to the nth save | The other case gets an older value for an acknowledged put |
+| A resume completes the second save with the parts that were put twice into the first | Both cases would pass. But the other case's program, if it crashes before its last put, would resume from a mix, where today it is right |
+| A resume discards a step that is in such doubt | That program would lose a whole step, and with `keep=1` its only one |

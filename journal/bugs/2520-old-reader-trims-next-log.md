@@ -14,3 +14,5 @@ Rank: 1. Status: fixed. Tests: `cases.coordination.old_reader_trims_next_log`.
 **Test.** The case showed the fault before the fix. It passes now, also with `--control`.
 
 **Cost.** Such a trim ends `Lost` until a new handle is opened, or one that has only read starts the new log from 0.
+
+The last append's tag was not enough: [bug 2742](2742-old-writer-trims-next-log.md) has today's rule.

@@ -13,3 +13,5 @@ Rank: 2. Status: fixed. Tests: `cases.checkpoints.erasure_leaves_step_without_pa
 **Fix.** An erasure ends each ledger, checkpoint series and log of which it has met a key. See [erasing-recipes](../erasing-recipes.md).
 
 **Test.** The case showed the fault before the fix. It passes now, also with `--control`.
+
+Until the erasure ended, the step was still listed, which [bug 2744](2744-snapshot-beside-erasure-has-step-without-parts.md) ended.

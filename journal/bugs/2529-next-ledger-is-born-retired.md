@@ -16,3 +16,5 @@ Erasing the seals again would not do, as a paused rank may write them at any lat
 **Test.** The case passes, also with `--control`.
 
 **Cost.** The header has one more field, which reads as 0 in older ones.
+
+That left the seals to count after the next reset, which [bug 2741](2741-reset-revives-erased-ledger.md) ended.

@@ -51,6 +51,12 @@ holdfast_result holdfast_log_open(holdfast_store* store, const char* name, size_
   });
 }
 
+holdfast_result holdfast_log_new_reader(holdfast_log* log, holdfast_log** reader) {
+  return create(reader, [&] {
+    return new holdfast_log{usable(log).session, log->log.new_reader()};
+  });
+}
+
 holdfast_result holdfast_log_append(holdfast_log* log, const void* record, size_t size) {
   return guarded([&] { return numbered(usable(log).log.append(record_of(record, size))); });
 }

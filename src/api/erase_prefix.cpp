@@ -256,12 +256,14 @@ int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry
     return is_of_shorter_name(key, prefix) || recipes.defers(key) || remains.take(key);
   });
   SessionClient client(session, SessionClient::Caller::kTask);
-  remains.free(client);
   eraser.persist([&] { recipes.erase_roots(client); });
   if (recipes.has_deferred()) {
     Scanner second(session.endpoint(), session.size(), prefix);
-    erased = eraser.run(second, [&](std::string_view key) { return !recipes.was_deferred(key); });
+    erased = eraser.run(second, [&](std::string_view key) {
+      return !recipes.was_deferred(key) || remains.take(key);
+    });
   }
+  remains.free(client);
   eraser.persist([&] { recipes.erase_strays(client); });
   return erased;
 }

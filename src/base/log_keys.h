@@ -34,8 +34,10 @@ inline std::string_view length_key_of(std::string_view record_key) {
   return record_key.substr(0, record_key.size() - kPositionBytes);
 }
 
+inline bool is_length_key(std::string_view key) { return key.ends_with(kLengthSuffix); }
+
 inline bool is_record_key(std::string_view key) {
-  return key.size() > kPositionBytes && length_key_of(key).ends_with(kLengthSuffix);
+  return key.size() > kPositionBytes && is_length_key(length_key_of(key));
 }
 
 }  // namespace holdfast::core

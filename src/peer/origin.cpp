@@ -92,7 +92,9 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   Pending pending{id, std::move(call), range, began, deadline};
   if (is_lost(pending)) return report(pending, {.status = Status::kUnavailable, .is_lost = true});
   if (predates_reset(pending)) {
-    return report(pending, {op == Op::kSettle ? Status::kInvalid : Status::kUnavailable});
+    return report(pending, op == Op::kSettle
+                               ? Outcome{.status = Status::kInvalid, .number = kTakenByReset}
+                               : Outcome{Status::kUnavailable});
   }
   if (!is_write(op)) {
     pending.key_kind = AnswerSizes::kind_of(pending.call);
@@ -454,6 +456,7 @@ void Origin::finish(uint64_t number, Outcome&& outcome) {
     checks_.on_ended(pending.call.key.size());
     leave_line(pending);
   }
+  if (outcome.status == Status::kInvalid && predates_reset(pending)) outcome.number = kTakenByReset;
   if (!pending.is_reported) {
     report(pending, std::move(outcome));
   } else if (outcome.status != Status::kUnknown && !pending.call.author) {

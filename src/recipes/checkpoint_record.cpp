@@ -1,6 +1,7 @@
 #include "recipes/checkpoint_record.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 
 #include "wire/codec.h"
@@ -71,6 +72,9 @@ void CheckpointRecord::begin(ModelLife next, uint32_t its_parts) {
   drop_if([](const SavedStep& step) { return !step.is_whole; });
   if (const SavedStep* newest = newest_whole()) next.base = newest->id;
   if (life.job == next.job) next.number = std::max(next.number, life.number);
+  const bool has_unlisted =
+      std::erase_if(given_up, std::mem_fn(&SavedStep::stands_for_unlisted)) > 0;
+  if (has_unlisted || life.losses != next.losses) dropped.emplace_back();
   life = next;
   parts = its_parts;
 }

@@ -41,6 +41,9 @@ struct SavedStep {
   uint64_t bytes = 0;
   uint64_t losses = 0;  // Crew::losses when no part was missing.
 
+  // Among the dropped: for all saves that a reset has made the record forget. It is whole
+  // once they are erased. If it is given up before that, the next life tries again.
+  [[nodiscard]] bool stands_for_unlisted() const { return parts == 0; }
   [[nodiscard]] bool is_unfinished() const { return !is_whole && !only_part; }
   [[nodiscard]] bool began_in(Epoch epoch) const { return !is_whole && bytes == epoch.value; }
   [[nodiscard]] StepId key_of(uint32_t part) const;

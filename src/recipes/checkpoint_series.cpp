@@ -1,6 +1,7 @@
 #include "recipes/checkpoint_series.h"
 
 #include <algorithm>
+#include <set>
 
 #include "recipes/checkpoint_tally.h"
 #include "recipes/hidden_keys.h"
@@ -24,6 +25,16 @@ void unless_full(absl::FunctionRef<void()> write) {
 
 std::string CheckpointSeries::key_of(StepId id, uint32_t part) const {
   return hidden_key(name_, fmt::format("part/{}/{}/{}", id.save, id.number, part));
+}
+
+std::string_view CheckpointSeries::save_folder_of(std::string_view key) {
+  if (!is_hidden(key)) return {};
+  const size_t begin = user_name_of(key).size() + kHiddenMark.size();
+  for (const std::string_view kind : {"part/", "count/"}) {
+    if (key.substr(begin).starts_with(kind))
+      return key.substr(0, key.find('/', begin + kind.size()));
+  }
+  return {};
 }
 
 CheckpointSeries::Record CheckpointSeries::read() const {
@@ -68,6 +79,7 @@ bool CheckpointSeries::take_on(Record& record, absl::FunctionRef<bool()> is_left
 
 void CheckpointSeries::erase_keys_of(std::span<const SavedStep> saves) const {
   for (const SavedStep& step : saves) {
+    if (step.stands_for_unlisted()) continue;
     std::vector<std::string> keys;
     if (step.only_part) {
       keys.push_back(key_of(step.id, *step.only_part));
@@ -81,6 +93,31 @@ void CheckpointSeries::erase_keys_of(std::span<const SavedStep> saves) const {
   }
 }
 
+// A save is listed before it has keys. So one that the record lacks after the scan has ended.
+bool CheckpointSeries::erase_unlisted() const {
+  const std::string prefix = hidden_key(name_, "");
+  std::vector<std::string> keys;
+  try {
+    keys = client_.keys_with(prefix);
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption || failed.outcome.status != Status::kUnavailable) throw;
+    return false;
+  }
+  const Record record = read();
+  std::set<std::string, std::less<>> listed;
+  for (const SavedStep& step : record->steps) {
+    listed.insert(std::to_string(step.id.save));
+    for (const SavedStep::Replaced& part : step.replaced) listed.insert(std::to_string(part.save));
+  }
+  std::erase_if(keys, [&](std::string_view key) {
+    const std::string_view folder = save_folder_of(key);
+    const bool is_of_chunks = is_hidden(key.substr(prefix.size()));  // They go with their part.
+    return folder.empty() || is_of_chunks || listed.contains(folder.substr(folder.rfind('/') + 1));
+  });
+  erase_arrays_for_good(client_, keys);
+  return true;
+}
+
 void CheckpointSeries::erase() const {
   for (Record record = read(); record.version() != 0; record.read()) {
     const CheckpointRecord last = *record;
@@ -92,8 +129,11 @@ void CheckpointSeries::erase() const {
 
 void CheckpointSeries::erase_dropped(Record& record) const {
   if (!take_on(record, [&] { return !record->dropped.empty(); })) return;
-  const std::vector<SavedStep> dropped = record->dropped;
+  std::vector<SavedStep> dropped = record->dropped;
   erase_keys_of(dropped);
+  for (SavedStep& save : dropped) {
+    if (save.stands_for_unlisted()) save.is_whole = erase_unlisted();
+  }
   change(record, [&](CheckpointRecord& state) {
     state.has_worker = false;
     return state.note_erased(dropped);

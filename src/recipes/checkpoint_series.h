@@ -19,6 +19,8 @@ class CheckpointSeries {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] uint32_t parts() const { return parts_; }
   [[nodiscard]] std::string key_of(StepId id, uint32_t part) const;
+  // All of the key of a part or a tally, up to the end of its save's ID. Empty for any other key.
+  static std::string_view save_folder_of(std::string_view key);
 
   [[nodiscard]] Record read() const;
   // Like Record::update. With kSame the change uses the record's padding, and so fits a full store.
@@ -40,6 +42,8 @@ class CheckpointSeries {
 
  private:
   void erase_keys_of(std::span<const SavedStep> saves) const;
+  // False if any range is down, which must not stop a model that has no key there.
+  [[nodiscard]] bool erase_unlisted() const;
   // For work on every part of a step. Returns false if another process has done it.
   bool take_on(Record& record, absl::FunctionRef<bool()> is_left) const;
 

@@ -225,7 +225,7 @@ std::optional<std::pair<size_t, Outcome>> Client::await(std::span<const Watch> w
   for (Time time = now(); time < deadline && !is_over(); time = now()) {
     for (auto& [index, outcome] : flight->collect(std::min(deadline - time, kHeartbeatPeriod))) {
       note_epoch(outcome.epoch);
-      if (outcome.status == Status::kOk) return std::pair(index, std::move(outcome));
+      if (is_answer(outcome.status)) return std::pair(index, std::move(outcome));
       if (outcome.status != Status::kTimeout) throw CallFailed(std::move(outcome));
       watch(index);
     }

@@ -120,8 +120,9 @@ class Client {
     std::string key;
     Version newer_than = 0;
   };
-  // Returns the first watched key that is newer, with its place in `watches`. Returns nothing at
-  // the deadline, or once `is_over`, which is asked whenever a view may have changed.
+  // Returns the first watched key that is newer, or an erased log's length, with its place in
+  // `watches`. Returns nothing at the deadline, or once `is_over`, which is asked whenever a view
+  // may have changed.
   std::optional<std::pair<size_t, Outcome>> await(std::span<const Watch> watches, Time deadline,
                                                   absl::FunctionRef<bool()> is_over);
   void sleep(Duration span) {

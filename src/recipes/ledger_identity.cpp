@@ -32,6 +32,12 @@ Value LedgerPages::as_copy(Header header) const {
   return encode_value(header);
 }
 
+Value LedgerPages::as_unconfirmed_copy() const {
+  Header header = shape_;
+  header.stood_after = Header::kUnconfirmed;
+  return encode_value(header);
+}
+
 // As an earlier release made it.
 bool LedgerPages::is_without_copies() {
   return shape_.id == 0 && !shape_.finished_when_retired && !client_.is_read_only() &&
@@ -40,24 +46,49 @@ bool LedgerPages::is_without_copies() {
 
 // The ledger may have been retired or erased meanwhile, and then the copies must go again.
 void LedgerPages::write_copies() {
-  std::vector<Call> erases;
+  std::vector<Version> made(copies());
   try {
     client_.run_all(
-        copies(), kSmallCallWindow,
+        made.size(), kSmallCallWindow,
         [&](size_t index) {
-          return Call{Op::kPut, copy_key(name_, index), as_copy(shape_)};
+          return Call{Op::kPut, copy_key(name_, index), as_unconfirmed_copy()};
         },
-        [&](size_t index, Outcome&& put) {
-          erases.push_back({Op::kEraseIf, copy_key(name_, index), {}, put.version});
-        });
-    if (is_own(header().read()) && !is_sealed(0)) return;
+        [&](size_t index, Outcome&& put) { made[index] = put.version; });
+    const bool stands = is_own(header().read()) && !is_sealed(0);
     client_.run_all(
-        erases.size(), kSmallCallWindow, [&](size_t index) { return erases[index]; },
+        made.size(), kSmallCallWindow,
+        [&](size_t index) {
+          return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, index),
+                      stands ? as_copy(shape_) : Value{}, made[index]};
+        },
         [](size_t, Outcome&&) {});
   } catch (const CallFailed& failed) {
     if (failed.is_interruption)
       throw_after_write(failed);  // The header answers for a missing copy.
   }
+}
+
+// An erasure that takes the header after this look finds these seals, and no write here makes one.
+void LedgerPages::confirm_seals() {
+  std::vector<std::pair<std::string, Outcome>> seals;
+  client_.run_all(
+      kSealsWithCopy, kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kGet, seal_key(name_, shape_.id, index)};
+      },
+      [&](size_t index, Outcome&& got) {
+        if (is_own_copy(got)) seals.emplace_back(seal_key(name_, shape_.id, index), std::move(got));
+      });
+  const std::optional<Header> found = read_header_unless_erased();
+  if (!found || !is_own(*found) || !found->finished_when_retired) return;
+  const Value copy = as_copy(*found);
+  std::erase_if(seals, [&](const auto& seal) { return seal.second.value.bytes() == copy.bytes(); });
+  client_.run_all(
+      seals.size(), kSmallCallWindow,
+      [&](size_t index) {
+        return Call{Op::kPutIf, seals[index].first, copy, seals[index].second.version};
+      },
+      [](size_t, Outcome&&) {});
 }
 
 std::optional<LedgerPages::Header> LedgerPages::copy_in(const Outcome& got) {
@@ -78,7 +109,8 @@ std::optional<LedgerPages::Header> LedgerPages::find_copy(Client& client, const 
   bool was_erased = false;
   const auto take = [&](size_t, Outcome&& got) {
     const std::optional<Header> copy = copy_in(got);
-    was_erased |= copy && copy->stood_after == client.crew()->last_reset();
+    if (!copy || copy->stood_after == Header::kUnconfirmed) return;
+    was_erased |= !client.is_snapshot() && copy->stood_after == client.crew()->last_reset();
     if (!found) found = copy;
     if (was_erased) found.reset();
   };
@@ -106,7 +138,9 @@ std::optional<LedgerPages::Header> LedgerPages::read_header_unless_erased() {
     had_header_after_ = before;
     return found;
   }
-  if (found.page_tasks != 0 || last_reset() == had_header_after_) return std::nullopt;
+  if (found.page_tasks != 0) return std::nullopt;
+  if (client_.is_snapshot()) return found;  // It was opened by a copy.
+  if (last_reset() == had_header_after_) return std::nullopt;
   const std::optional<Header> copy = find_copy(client_, name_);
   return copy && copy->id == shape_.id ? std::optional(found) : std::nullopt;
 }
@@ -128,26 +162,45 @@ void LedgerPages::check_not_erased(uint64_t number, const TaskPage& page) {
   checked_page_ = number;
 }
 
-// A page is made before the check that allows claims in it, so this scan finds each that passed.
+// A page is made before the check that allows claims in it, and a copy before the check that
+// confirms it. So this scan finds each that passed.
 void LedgerPages::erase_strays(Client& client, const std::string& prefix) {
-  std::map<std::pair<std::string, std::optional<uint64_t>>, std::vector<std::string>> by_ledger;
+  std::map<std::pair<std::string, uint64_t>, std::vector<std::string>> by_ledger;
   for (const std::string& key : client.keys_with(prefix)) {
     if (!is_hidden(key) || is_of_shorter_name(key, prefix)) continue;
     const size_t mark = key.find(kHiddenMark);
     const char* end = key.data() + key.size();
     uint64_t id = 0;
-    const char* rest = std::from_chars(key.data() + mark + kHiddenMark.size(), end, id, 16).ptr;
-    if (std::string_view(rest, end).starts_with(id == 0 ? "tasks/" : "/tasks/")) {
+    const std::string_view rest(
+        std::from_chars(key.data() + mark + kHiddenMark.size(), end, id, 16).ptr, end);
+    if (rest.starts_with(id == 0 ? "tasks/" : "/tasks/") || rest.starts_with("/retired/")) {
       by_ledger[{key.substr(0, mark), id}].push_back(key);
-    } else if (std::string_view(rest, end).starts_with("header/")) {
-      by_ledger[{key.substr(0, mark), std::nullopt}].push_back(key);
+    } else if (names_copy(rest)) {
+      erase_if_stray(client, key);
     }
   }
   for (const auto& each : by_ledger) {
-    const auto& [name, id] = each.first;
-    const std::optional<Header> header = copy_in(client.get(hidden_key(name, "ledger")));
-    if (header && header->id == id.value_or(header->id)) continue;
+    if (has_header(client, each.first.first, each.first.second)) continue;
     client.erase_all(each.second.size(), [&](size_t index) { return each.second[index]; });
+  }
+}
+
+bool LedgerPages::names_copy(std::string_view rest) {
+  return rest.starts_with("header/") || rest.starts_with("retired/");
+}
+
+bool LedgerPages::has_header(Client& client, std::string_view name, uint64_t id) {
+  const std::optional<Header> header = copy_in(client.get(hidden_key(name, "ledger")));
+  return header && header->page_tasks != 0 && header->id == id;
+}
+
+// The next ledger's copy has the same key.
+void LedgerPages::erase_if_stray(Client& client, const std::string& key) {
+  while (true) {
+    const Outcome got = client.get(key);
+    const std::optional<Header> copy = copy_in(got);
+    if (!copy || has_header(client, user_name_of(key), copy->id)) return;
+    if (client.run({Op::kEraseIf, key, {}, got.version}).status != Status::kConflict) return;
   }
 }
 

@@ -59,6 +59,18 @@ std::vector<uint64_t> numbers_behind(std::string_view prefix,
   return numbers;
 }
 
+// Like SharedRecord::update, for a change that may bring a lost header back from its copies. A
+// blank one is made first, so that the write fails if the ledger is erased after the copies were
+// read.
+bool update_lost_header(SharedRecord<LedgerHeader>& header,
+                        absl::FunctionRef<bool(LedgerHeader&)> change) {
+  const auto or_blank = [&](LedgerHeader& state) { return header.version() == 0 || change(state); };
+  while (header.update(or_blank)) {
+    if (header->page_tasks != 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 uint64_t TaskPage::finished() const {
@@ -92,41 +104,52 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
         fmt::format("a ledger has 0 to {} tasks, not {}", kMostTasks, tasks));
   }
   SharedRecord<Header> header(client, hidden_key(name, "ledger"));
-  header.read();
-  has_made_header = header.update([&](Header& state) {
-    if (state.page_tasks != 0) return false;
-    if (client.is_snapshot()) {
+  Header shape = header.read();
+  if (!client.is_snapshot()) {
+    const auto make = [&](Header& state) {
+      if (state.page_tasks != 0) return false;
+      state = make_header(client, name, tasks);
+      return true;
+    };
+    const bool may_be_lost = shape.page_tasks == 0 && client.crew()->last_reset() != 0;
+    has_made_header = may_be_lost ? update_lost_header(header, make) : header.update(make);
+    shape = *header;
+  } else if (shape.page_tasks == 0) {
+    shape = find_copy(client, name).value_or(Header{});
+    if (shape.page_tasks == 0) {
       throw std::invalid_argument(fmt::format("the snapshot has no ledger {:?}", name));
     }
-    state.id = client.random();
-    state.tasks = tasks;
-    state.page_tasks = std::clamp<uint64_t>(state.tasks / client.crew()->size() / kPagesPerRank, 1,
-                                            kMostPageTasks);
-    if (client.crew()->last_reset() != 0) {
-      const std::optional<Header> copy = find_copy(client, name);
-      if (copy && copy->page_tasks != 0) {
-        state = *copy;
-        return true;
-      }
-      const std::optional<uint64_t> size = size_of_pages_left(client, name, tasks);
-      if (copy || size) state.id = 0;
-      state.page_tasks = size.value_or(state.page_tasks);
-    }
-    state.seals =
-        std::clamp<uint64_t>(state.tasks / state.page_tasks / kPagesPerSeal, 1, kMostSeals);
-    return true;
-  });
-  if (std::cmp_not_equal(header->tasks, tasks)) {
+  }
+  if (std::cmp_not_equal(shape.tasks, tasks)) {
     throw std::invalid_argument(
         fmt::format("the ledger {:?} has {} tasks, not {}; give a new ledger a new name", name,
-                    header->tasks, tasks));
+                    shape.tasks, tasks));
   }
-  return *header;
+  return shape;
+}
+
+// Pages that fit several sizes do not say whose results they have. So their tasks count as lost,
+// and are run again under a new ID.
+LedgerPages::Header LedgerPages::make_header(Client& client, const std::string& name,
+                                             uint64_t tasks) {
+  Header made{.tasks = tasks, .id = client.random()};
+  made.page_tasks =
+      std::clamp<uint64_t>(tasks / client.crew()->size() / kPagesPerRank, 1, kMostPageTasks);
+  if (client.crew()->last_reset() != 0) {
+    const std::optional<Header> copy = find_copy(client, name);
+    if (copy && copy->page_tasks != 0) return *copy;
+    const std::vector<uint64_t> sizes = sizes_of_pages_left(client, name, tasks);
+    if (copy && sizes.size() > 1) throw_missing(fmt::format("the count of the ledger {:?}", name));
+    if (copy || sizes.size() == 1) made.id = 0;
+    if (sizes.size() == 1) made.page_tasks = sizes[0];
+  }
+  made.seals = std::clamp<uint64_t>(tasks / made.page_tasks / kPagesPerSeal, 1, kMostSeals);
+  return made;
 }
 
 // A reset may have taken the header of a ledger with no ID, that a job of another size made.
-std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const std::string& name,
-                                                        uint64_t tasks) {
+std::vector<uint64_t> LedgerPages::sizes_of_pages_left(Client& client, const std::string& name,
+                                                       uint64_t tasks) {
   std::map<uint64_t, TaskPage> left;
   const auto page_at = [&](size_t number) {
     return Page(client, hidden_key(name, fmt::format("tasks/{}", number)));
@@ -140,14 +163,12 @@ std::optional<uint64_t> LedgerPages::size_of_pages_left(Client& client, const st
         TaskPage page = page_at(number).adopt(outcome);
         if (page.is_confirmed()) left[number] = std::move(page);
       });
-  if (left.empty()) return std::nullopt;
+  if (left.empty()) return {};
   uint64_t size = 0;
   for (const auto& [number, page] : left) size = std::max(size, page.page_tasks());
-  if (size != 0) return size;
+  if (size != 0) return {size};
   DoneTree done(client, hidden_key(name, "tasks/"), kPagesAskedForSize, {});
-  const std::vector<uint64_t> sizes = sizes_that_fit(left, done.all_unmarked(), tasks);
-  if (sizes.size() != 1) throw_missing(fmt::format("the header of the ledger {:?}", name));
-  return sizes[0];
+  return sizes_that_fit(left, done.all_unmarked(), tasks);
 }
 
 uint64_t LedgerPages::tasks_in(uint64_t page) const {
@@ -351,7 +372,7 @@ void LedgerPages::read_pages(std::span<const uint64_t> numbers,
 // The seals keep new pages from use, and closing the others ends their claims. Only then is the
 // count final, and only once that is stored may anything be erased.
 void LedgerPages::seal(bool& has_changed) {
-  write_seals(Op::kPutIf, std::max(shape_.seals, kSealsWithCopy), shape_, has_changed);
+  write_seals(has_changed);
   Retirement known = retirement();
   if (known.has_lost_count) return;
   if (!known.finished) {
@@ -367,7 +388,7 @@ void LedgerPages::seal(bool& has_changed) {
   }
   SharedRecord<Header> record = header();
   record.read();
-  has_changed |= record.update([&](Header& state) {
+  has_changed |= update_lost_header(record, [&](Header& state) {
     if (!is_own(state)) read_own_header();
     if (state.finished_when_retired) return false;
     state = shape_;  // A reset may have taken it.
@@ -377,19 +398,20 @@ void LedgerPages::seal(bool& has_changed) {
     state.passed_on_when_retired = known.passed_on;
     return true;
   });
-  write_seals(Op::kPut, kSealsWithCopy, *record, has_changed);
+  confirm_seals();
 }
 
-void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed) {
+void LedgerPages::write_seals(bool& has_changed) {
+  const Value copy = as_unconfirmed_copy();
   std::vector<std::string> taken;
   client_.run_all(
-      count, kSmallCallWindow,
+      std::max(shape_.seals, kSealsWithCopy), kSmallCallWindow,
       [&](size_t index) {
-        return Call{op, seal_key(name_, shape_.id, index),
-                    index < kSealsWithCopy ? as_copy(copy) : Value{}};
+        return Call{Op::kPutIf, seal_key(name_, shape_.id, index),
+                    index < kSealsWithCopy ? copy : Value{}};
       },
       [&](size_t index, Outcome&& outcome) {
-        has_changed |= op == Op::kPutIf && outcome.status == Status::kOk;  // The seal is new.
+        has_changed |= outcome.status == Status::kOk;  // The seal is new.
         if (outcome.status == Status::kConflict && index < kSealsWithCopy) {
           taken.push_back(seal_key(name_, shape_.id, index));
         }
@@ -398,8 +420,7 @@ void LedgerPages::write_seals(Op op, uint64_t count, const Header& copy, bool& h
   for (const std::string& key : taken) {
     for (Outcome seal = client_.get(key); !is_own_copy(seal); seal = client_.get(key)) {
       read_own_header();
-      has_changed |=
-          client_.run({Op::kPutIf, key, as_copy(copy), seal.version}).status == Status::kOk;
+      has_changed |= client_.run({Op::kPutIf, key, copy, seal.version}).status == Status::kOk;
     }
   }
 }

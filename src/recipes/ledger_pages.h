@@ -65,6 +65,8 @@ class LedgerPages {
   // For an erase_prefix that has taken ledgers. It spares the keys that their workers write
   // meanwhile, and those would carry on in them.
   static void erase_strays(Client& client, const std::string& prefix);
+  // Whether a key that has `rest` behind the ledger's name and mark may keep a copy of the header.
+  static bool names_copy(std::string_view rest);
 
   // Writes `next` with the task as failed, unless the page has changed.
   void set_aside(uint64_t task, Page& page, TaskPage next, std::string_view reason);
@@ -116,6 +118,8 @@ class LedgerPages {
   // Of a copy or a seal. Those of the first release give a header of zeros.
   static std::optional<Header> copy_in(const Outcome& got);
   static std::optional<Header> find_copy(Client& client, const std::string& name);
+  static bool has_header(Client& client, std::string_view name, uint64_t id);
+  static void erase_if_stray(Client& client, const std::string& key);
   [[nodiscard]] bool is_own_copy(const Outcome& got) const;
   std::optional<Header> read_header_unless_erased();
   Header read_own_header();
@@ -124,8 +128,9 @@ class LedgerPages {
   bool is_sealed(uint64_t number);
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks,
                                bool& has_made_header);
-  static std::optional<uint64_t> size_of_pages_left(Client& client, const std::string& name,
-                                                    uint64_t tasks);
+  static Header make_header(Client& client, const std::string& name, uint64_t tasks);
+  static std::vector<uint64_t> sizes_of_pages_left(Client& client, const std::string& name,
+                                                   uint64_t tasks);
   static std::string seal_key(const std::string& name, uint64_t id, uint64_t number);
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
@@ -133,11 +138,13 @@ class LedgerPages {
   [[nodiscard]] std::string passed_on_prefix() const { return prefix_ + "passed/"; }
   // The steps of retiring. They set `has_changed` once they change what a user can see.
   void seal(bool& has_changed);
-  void write_seals(Op op, uint64_t count, const Header& copy, bool& has_changed);
+  void write_seals(bool& has_changed);
+  void confirm_seals();
   void erase_sealed(bool& has_changed);
   void close(std::vector<uint64_t> numbers, bool& has_changed);
   [[nodiscard]] uint64_t last_reset() const;
   [[nodiscard]] Value as_copy(Header header) const;
+  [[nodiscard]] Value as_unconfirmed_copy() const;
   void make_room(bool& has_changed);
   void erase(const std::vector<std::string>& keys, bool& has_changed);
 

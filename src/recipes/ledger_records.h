@@ -99,6 +99,10 @@ struct TaskPage {
 };
 
 struct LedgerHeader {
+  // As `stood_after`, until somebody has seen the header stand after the copy's key was made. The
+  // ledger may have been erased before that, so such a copy never brings a header back.
+  static constexpr uint64_t kUnconfirmed = UINT64_MAX;
+
   uint64_t tasks = 0;
   uint64_t page_tasks = 0;
   uint64_t seals = 0;  // Retiring writes so many keys, so that no one key is asked by all.

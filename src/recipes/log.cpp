@@ -19,8 +19,11 @@ void check_position(int64_t position) {
 
 }  // namespace
 
-RecordLog::RecordLog(Client& client, std::string name)
-    : client_(client), name_(std::move(name)), length_key_(length_key(name_)) {
+RecordLog::RecordLog(Client& client, std::string name, std::shared_ptr<GivenPositions> given)
+    : client_(client),
+      name_(std::move(name)),
+      length_key_(length_key(name_)),
+      given_(std::move(given)) {
   check_name(name_, "a log");
 }
 
@@ -35,8 +38,10 @@ bool RecordLog::still_has(std::string_view record, int64_t counter) {
     const Outcome found = get(records_in(counter));
     const Length length = read_length();
     const int64_t tag = log_tag_in(counter);
-    return (tag == 0 || tag == length.tag) && length.records > records_in(counter) &&
-           (found.status != Status::kOk || found.value.bytes() == record);
+    const bool has_it = (tag == 0 || tag == length.tag) && length.records > records_in(counter) &&
+                        (found.status != Status::kOk || found.value.bytes() == record);
+    if (has_it) given_->note(length.tag, records_in(counter) + 1);
+    return has_it;
   } catch (const CallFailed& failed) {
     if (failed.outcome.is_lost || failed.outcome.status == Status::kClosed) throw;
     throw_after_write(failed);
@@ -72,7 +77,7 @@ int64_t RecordLog::append(std::string_view record) {
   try {
     if (client_.has_happened(fate) && still_has(record, fate.number))
       return records_in(fate.number);
-    if (fate.status == Status::kInvalid && may_have_had(record)) {
+    if (fate.status == Status::kInvalid && fate.number != kTakenByReset && may_have_had(record)) {
       throw CallFailed(
           {.status = Status::kUnavailable, .is_lost = true},
           fmt::format(
@@ -82,7 +87,7 @@ int64_t RecordLog::append(std::string_view record) {
     }
     Call call{Op::kAppend, length_key_, Value::copy_of(record), client_.random()};
     const int64_t counter = client_.run(std::move(call), &fate).number;
-    last_appended_tag_ = log_tag_in(counter);
+    given_->note(log_tag_in(counter), records_in(counter) + 1);
     return records_in(counter);
   } catch (const std::exception&) {
     if (fate.may_have_happened() || fate.status == Status::kInvalid) {
@@ -147,6 +152,7 @@ int64_t RecordLog::end() {
   const Length length = read_length();
   const std::scoped_lock lock(mutex_);
   last_end_ = length;
+  given_->note(length.tag, length.records);
   return length.records;
 }
 
@@ -175,6 +181,7 @@ RecordBatch RecordLog::read(int64_t from, int64_t most, Time deadline) {
     throw LogTrimmed(fmt::format("record {} of the log {:?} has been trimmed; it now begins at {}",
                                  from, name_, first()));
   }
+  given_->note(length.tag, batch.next, from);
   return batch;
 }
 
@@ -195,11 +202,15 @@ int64_t RecordLog::first_below(int64_t limit) {
 void RecordLog::trim(int64_t before) {
   check_position(before);
   const Length earlier = last_seen();
-  const int64_t appended_to = last_appended_tag_;
   const Length length = read_length();
   check_same_log(earlier, length, before);
-  if (before > 0 && earlier.records == 0 && appended_to != 0 && appended_to != length.tag)
-    throw_erased();
+  if (!given_->may_trim(length.tag, before)) {
+    throw CallFailed(
+        {.status = Status::kUnavailable, .is_lost = true},
+        fmt::format("the log {:?} has been erased or lost since this handle first used it, so "
+                    "nothing was trimmed; open it again to trim the new one",
+                    name_));
+  }
   if (before > length.records) {
     throw std::invalid_argument(fmt::format(
         "the log {:?} ends at {}, so it cannot be trimmed to {}", name_, length.records, before));

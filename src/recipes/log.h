@@ -1,9 +1,10 @@
 #pragma once
 
-#include <atomic>
+#include <memory>
 #include <mutex>
 
 #include "recipes/client.h"
+#include "recipes/given_positions.h"
 #include "recipes/record_batch.h"
 
 namespace holdfast::core {
@@ -19,7 +20,10 @@ class RecordLog {
   static constexpr size_t kMaxRecordBytes = size_t{16} << 10;
   static constexpr int64_t kMostRead = 4096;
 
-  RecordLog(Client& client, std::string name);
+  RecordLog(Client& client, std::string name,
+            std::shared_ptr<GivenPositions> given = std::make_shared<GivenPositions>());
+  // It has read nothing, and yet refuses the trims that this one does.
+  [[nodiscard]] RecordLog new_reader() const { return {client_, name_, given_}; }
 
   // Returns the position. After a failure, this client's next append of the same record is its
   // repeat, and adds none if the first try did.
@@ -57,7 +61,7 @@ class RecordLog {
   Client& client_;
   const std::string name_;
   const std::string length_key_;
-  std::atomic<int64_t> last_appended_tag_ = 0;
+  const std::shared_ptr<GivenPositions> given_;
   std::mutex mutex_;
   Length last_read_;
   Length last_end_;  // A first read's position may have come from it.

@@ -15,26 +15,32 @@ std::string_view task_folder_of(std::string_view key) {
   return end == std::string_view::npos ? std::string_view() : key.substr(0, end);
 }
 
+// Of the keys that only a record gives meaning to. Its ID tells them from those of a later record.
+std::string_view folder_of(std::string_view key) {
+  const std::string_view tasks = task_folder_of(key);
+  return tasks.empty() ? CheckpointSeries::save_folder_of(key) : tasks;
+}
+
 }  // namespace
 
 bool RecipeRemains::was_deferred(std::string_view key) const {
-  return task_folders_.contains(task_folder_of(key));
+  return folders_.contains(folder_of(key));
 }
 
 bool RecipeRemains::defers(std::string_view key) {
   if (!is_hidden(key) || is_hidden(prefix_)) return false;
   if (was_deferred(key)) return true;
-  const std::string_view folder = task_folder_of(key);
-  if (!folder.empty()) task_folders_.emplace(folder);
+  const std::string_view folder = folder_of(key);
+  if (!folder.empty()) folders_.emplace(folder);
   const std::string_view name = user_name_of(key);
   const std::string_view rest = key.substr(name.size() + kHiddenMark.size());
   if (key.substr(name.size()).starts_with(kLengthSuffix)) {
     roots_.insert(length_key(name));
-  } else if (rest == "steps" || rest.starts_with("part/") || rest.starts_with("count/")) {
-    roots_.insert(hidden_key(name, "steps"));
-  } else if (rest == "ledger" || !folder.empty()) {
+  } else if (rest == "ledger" || LedgerPages::names_copy(rest) || !task_folder_of(key).empty()) {
     roots_.insert(hidden_key(name, "ledger"));
     has_ledger_ = true;
+  } else if (rest == "steps" || !folder.empty()) {
+    roots_.insert(hidden_key(name, "steps"));
   }
   return !folder.empty();
 }

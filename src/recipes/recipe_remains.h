@@ -14,9 +14,10 @@ class RecipeRemains {
   explicit RecipeRemains(std::string prefix) : prefix_(std::move(prefix)) {}
 
   // For each key of the first scan. Returns whether it must wait for a second: a ledger's reader
-  // takes a missing page for an empty one as long as the header stands.
+  // takes a missing page for an empty one as long as the header stands, and a model resumes from a
+  // step as long as its record does.
   bool defers(std::string_view key);
-  [[nodiscard]] bool has_deferred() const { return !task_folders_.empty(); }
+  [[nodiscard]] bool has_deferred() const { return !folders_.empty(); }
   [[nodiscard]] bool was_deferred(std::string_view key) const;
 
   // These two may be repeated after a failure.
@@ -26,7 +27,7 @@ class RecipeRemains {
  private:
   std::string prefix_;
   std::set<std::string> roots_;  // The key of each that says what the others are.
-  std::set<std::string, std::less<>> task_folders_;
+  std::set<std::string, std::less<>> folders_;
   bool has_ledger_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "replication/reads.h"
 
+#include "base/log_keys.h"
 #include "storage/usage.h"
 #include "wire/codec.h"
 
@@ -24,6 +25,10 @@ void note_cut_read(const Services& services, const std::string& name) {
   std::erase_if(services.cuts_read_at,
                 [&](const auto& each) { return now >= each.second + kBeyondAnyPatience; });
   services.cuts_read_at[name] = now;
+}
+
+bool ends_with_erase(std::string_view key, Version newer_than) {
+  return newer_than != 0 && is_length_key(key);
 }
 
 }  // namespace
@@ -76,7 +81,7 @@ void Reads::answer(Request&& request) {
     return answer_with_value(std::move(request.path),
                              {std::move(request.key), std::move(request.value)},
                              {.version = row->version(), .value = row->value()}, request.expires);
-  } else if (request.op == Op::kGet) {
+  } else if (request.op == Op::kGet || (!row && ends_with_erase(request.key, request.argument))) {
     outcome.status = Status::kNotFound;
   } else if (request.hold == 0) {
     outcome.status = Status::kTimeout;
@@ -186,7 +191,11 @@ void Reads::on_commit(const Entry& entry) {
   if (entry.replaced_bytes >= kLargeValueBytes && !services_.blocks.is_idle()) {
     note_replaced(entry);
   }
-  if (waiters_.empty() || !stores(entry.effect)) return;
+  if (waiters_.empty()) return;
+  if (entry.effect == Effect::kErase || entry.effect == Effect::kEraseAll) {
+    for_each_key(entry, [&](const std::string& key) { on_erased(key); });
+  }
+  if (!stores(entry.effect)) return;
   // A log's followers wait for its length.
   const bool is_record = entry.effect == Effect::kStoreRecord;
   const auto found =
@@ -198,6 +207,17 @@ void Reads::on_commit(const Entry& entry) {
     if (entry.result.version <= waiter.newer_than) return false;
     answer_with_value(waiter.path, {found->first, waiter.excerpt},
                       {.version = entry.result.version, .value = value}, kNever);
+    return true;
+  });
+  if (found->second.empty()) waiters_.erase(found);
+}
+
+void Reads::on_erased(const std::string& key) {
+  const auto found = is_length_key(key) ? waiters_.find(key) : waiters_.end();
+  if (found == waiters_.end()) return;
+  waiter_count_ -= absl::erase_if(found->second, [&](const auto& each) {
+    if (!ends_with_erase(key, each.second.newer_than)) return false;
+    services_.replier.answer(each.second.path, {Status::kNotFound});
     return true;
   });
   if (found->second.empty()) waiters_.erase(found);

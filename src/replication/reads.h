@@ -44,6 +44,7 @@ class Reads {
                          Time expires);
   void answer_export(Request&& request, Outcome outcome);
   void note_replaced(const Entry& entry);
+  void on_erased(const std::string& key);
   Time expire_waiters();
 
   const Services& services_;

@@ -15,7 +15,9 @@ namespace holdfast::core {
 enum class Op : uint8_t {
   // Reads of `key`. A `value` asks for only some of its bytes; see wire/excerpt.h.
   kGet,
-  kWait,  // Until its version is above `argument`; kTimeout after `timeout`.
+  // Until its version is above `argument`; kTimeout after `timeout`. A wait for the length of a log
+  // that had records is kNotFound once that is erased.
+  kWait,
   // Writes of `key`. Outcome::version is the new version, or the current one with kConflict.
   kPut,
   kPutIf,  // `argument` is the expected version.
@@ -71,6 +73,8 @@ enum class Op : uint8_t {
 };
 
 inline constexpr uint64_t kAfterError = 1;
+// Outcome::number of a kSettle that is kInvalid as a reset has emptied the write's range.
+inline constexpr int64_t kTakenByReset = 1;
 inline constexpr uint32_t kOwnGateway = UINT32_MAX;
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }

@@ -504,5 +504,18 @@ TEST_F(SavedModel, AnUnchangedPartOfASecondSaveIsNoRepeatOfAFailedPut) {
   }
 }
 
+TEST_F(SavedModel, PartsThatHaveLostTheirRecordGoThoughTheFirstResumeFails) {
+  auto model = start();
+  save(model, 1, 1);
+  job_.reset([](const std::string& key) { return key.ends_with("steps"); });
+  ModelProcess failing(job_, 2);
+  failing.process.at([](const Call& call) { return call.op == Op::kErase; },
+                     [] { return FakeProcess::Fault::kUnavailable; });
+  status_of([&] { failing.resume(++life_); });
+  model = start();
+  EXPECT_THAT(job_.keys_with("part/"), IsEmpty());
+  EXPECT_THAT(job_.keys_with("count/"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace holdfast::core

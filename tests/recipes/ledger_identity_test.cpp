@@ -4,6 +4,7 @@
 #include <random>
 
 #include "recipes/ledger.h"
+#include "recipes/recipe_remains.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {
@@ -146,6 +147,65 @@ TEST_F(SharedClaim, IsTrueOnceIfTwoClientsRepeatItThroughFaults) {
     }
     ASSERT_TRUE(trues == 1 || (trues == 0 && is_retired)) << trues << " with seed " << seed;
   }
+}
+
+class ErasedLedger : public SharedClaim {
+ protected:
+  struct Killed {};
+
+  // The erasure's last steps must do alone, as its scan spares keys that are written meanwhile.
+  void erase() {
+    RecipeRemains remains("l");
+    for (const std::string& key : job_.keys_with("")) remains.defers(key);
+    remains.erase_roots(other_);
+    remains.erase_strays(other_);
+  }
+
+  // The ledger is erased before each call of `late` in turn, and that is cut off before each other.
+  void expect_no_return(const std::function<void()>& set_up, const std::function<void()>& late) {
+    for (int erased_at = 0, calls = 0;; ++erased_at) {
+      for (int cut_at = erased_at; cut_at <= calls; ++cut_at) {
+        job_.table.clear();
+        one_.before_call = nullptr;
+        set_up();
+        calls = 0;
+        one_.before_call = [&](const Call&) {
+          if (calls == erased_at) erase();
+          return calls++ < cut_at ? Fault::kNone : Fault::kUnavailable;
+        };
+        status_of(late);
+        if (calls <= erased_at) return;
+        job_.reset([](const std::string&) { return false; });
+        ASSERT_TRUE(open(other_).claim()) << erased_at << " " << cut_at;
+      }
+    }
+  }
+};
+
+TEST_F(ErasedLedger, DoesNotReturnByALateRetiring) {
+  std::optional<Ledger> old;
+  expect_no_return([&] { old.emplace(one_, "l", 1, kLease); }, [&] { old->pages().retire(); });
+}
+
+TEST_F(ErasedLedger, DoesNotReturnByALateRepairOfItsHeader) {
+  std::optional<Ledger> old;
+  const auto set_up = [&] {
+    old.emplace(one_, "l", 1, kLease).pages().retire();
+    job_.reset([](const std::string& key) { return key.ends_with("ledger"); });
+  };
+  expect_no_return(set_up, [&] { open(one_); });
+  expect_no_return(set_up, [&] { old->pages().retire(); });
+}
+
+TEST_F(ErasedLedger, DoesNotReturnByTheCopiesOfAMakerThatDied) {
+  one_.before_call = [&, copies = 0](const Call& call) mutable {
+    if (call.op == Op::kPut && ++copies == 1) erase();
+    if (copies == 2) throw Killed{};
+    return Fault::kNone;
+  };
+  EXPECT_THROW(open(one_), Killed);
+  job_.reset([](const std::string&) { return false; });
+  EXPECT_TRUE(open(other_, 2).claim());
 }
 
 }  // namespace

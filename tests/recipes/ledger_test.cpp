@@ -256,7 +256,7 @@ std::vector<int64_t> finish_as_first_release(Ledger ledger, int64_t count) {
 }
 
 TEST_F(TaskLedger, PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits) {
-  const auto check = [](uint32_t ranks, int64_t finished, bool has_marks) {
+  const auto check = [](uint32_t ranks, int64_t finished, bool has_marks, bool fits = true) {
     FakeJob job;
     FakeProcess worker(job, Member{{0}});
     make_older_ledger(job, "l", kTasks);
@@ -267,15 +267,17 @@ TEST_F(TaskLedger, PagesOfTheFirstReleaseOpenWithoutTheHeaderIfOnlyOneSizeFits) 
              (!has_marks && key.find("done/") != std::string::npos);
     });
     Ledger reopened(worker, "l", kTasks, kLease);
-    for (const int64_t task : tasks)
-      ASSERT_EQ(reopened.pages().result(task).value().bytes(), std::to_string(task));
-    EXPECT_EQ(work_off(reopened), kTasks - finished);
+    for (const int64_t task : tasks) {
+      ASSERT_EQ(reopened.pages().result(task).value_or(Value::copy_of("none")).bytes(),
+                fits ? std::to_string(task) : "none");
+    }
+    EXPECT_EQ(work_off(reopened), fits ? kTasks - finished : kTasks);
   };
   for (const uint32_t ranks : {FakeJob::kRanks, 3U, 12U}) {
     check(ranks, 50, true);       // A page is known to be full.
     check(ranks, kTasks, false);  // The last pages leave no room for larger ones.
-    EXPECT_THROW(check(ranks, 4, true), CallFailed);
-    EXPECT_THROW(check(ranks, 50, false), CallFailed);
+    check(ranks, 4, true, /*fits=*/false);
+    check(ranks, 50, false, /*fits=*/false);
   }
 }
 

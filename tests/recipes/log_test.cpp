@@ -105,7 +105,7 @@ TEST_F(Logs, ATrimThatIsKilledOrFailsAtAnyStepLeavesNoGapAndCanBeRepeated) {
       const int64_t first = other_.first();
       EXPECT_EQ(all_from(first), numbers(first, 120));
       EXPECT_EQ(job_.table.size(), 121 - first);
-      other_.trim(100);
+      RecordLog(other_process_, name_).trim(100);
       EXPECT_EQ(job_.table.size(), 21);
     });
   }
@@ -133,7 +133,7 @@ TEST_F(Logs, AReaderThatATrimOvertakesAtAnyStepSkipsNothing) {
   int refusals = 0;
   at_every_step(
       [&] {
-        other_.trim(6);
+        RecordLog(other_process_, name_).trim(6);
         return Fault::kNone;
       },
       [&] {
@@ -210,6 +210,26 @@ TEST_F(Logs, AFailedAppendToAnErasedLogHidesNoneToTheNext) {
     begin_again(others);
     EXPECT_EQ(log_.append("0"), others);
     EXPECT_EQ(log_.end(), others + 1);
+  }
+}
+
+TEST_F(Logs, AHandleOfAnErasedLogTrimsOnlyWhatItHasReadOfTheNext) {
+  const std::array<std::function<int64_t(RecordLog&)>, 3> uses{
+      [](RecordLog& log) { return log.append("own"); }, [](RecordLog& log) { return log.end(); },
+      [](RecordLog& log) { return log.read(0, 100, {}).next; }};
+  for (const auto& use : uses) {
+    begin_again(5);
+    RecordLog log(process_, name_);
+    const int64_t mark = use(log);
+    begin_again(1, "new");
+    use(log);
+    for (int count = 0; count < 10; ++count) log.append("new");
+    EXPECT_THROW(log.trim(mark), CallFailed);
+    log.trim(log.read(0, 2, {}).next);
+    EXPECT_THROW(log.trim(mark), CallFailed);
+    ASSERT_EQ(other_.first(), 2);
+    log.read(2, 4, {});
+    EXPECT_NO_THROW(log.trim(log.end())) << "it has read past all old positions";
   }
 }
 

@@ -43,15 +43,14 @@ class Records:
 class Log:
     """From `store.log`. Its records have the positions 0, 1, 2 and so on, with no gap."""
 
-    def __init__(self, store: object, open_log: Callable[[], _native.Log]) -> None:
+    def __init__(self, store: object, log: _native.Log) -> None:
         self._store = store
-        self._open = open_log
-        self._log = open_log()
+        self._log = log
 
     def _reader(self, start: int) -> _native.Log:
         """A read from 0 makes a handle forget its last log, so earlier readers keep the old one."""
         if whole_number(start, "start") == 0:
-            self._log = self._open()
+            self._log = self._log.new_reader()
         return self._log
 
     def append(self, record: Buffer) -> int:

@@ -247,7 +247,7 @@ class Store:
 
     def log(self, name: Key) -> Log:
         """A log that any process appends to, and others follow in order."""
-        return Log(self, partial(_native.Log, self._capsule, name))
+        return Log(self, _native.Log(self._capsule, name))
 
     def zarr(self, path: str, *, read_only: bool = False) -> ZarrStore:
         """The keys under `path`, as a store for Zarr 3, xarray and Dask. It needs Zarr 3.1."""

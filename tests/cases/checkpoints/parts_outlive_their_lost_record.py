@@ -4,8 +4,6 @@ stay in memory however many steps the models then save.
 In the control there is no reset.
 """
 
-# Expected to fail: bug 2532.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 

@@ -4,8 +4,6 @@ resume from a step whose parts are gone, and do so at every later try.
 In the control the erasure begins when the snapshot has ended.
 """
 
-# Expected to fail in some runs: bug 2744.
-
 from job import CONTROL, run
 
 MEMBERS = 60

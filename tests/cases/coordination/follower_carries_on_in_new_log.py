@@ -21,7 +21,9 @@ next(follower)
 def scenario(job):
     (rank,) = job.ranks(1)
     faults = []
-    for way, meanwhile in enumerate(["None"] if CONTROL else ["log.trim(3)", "list(log.read())"]):
+    for way, meanwhile in enumerate(
+        ["None"] if CONTROL else ["store.log(name).trim(3)", "list(log.read())"]
+    ):
         # Two logs have the same tag once in 524,288 times.
         got = [rank(FOLLOW, name=f"out/{way}/{n}", meanwhile=meanwhile) for n in range(10)]
         if got.count("Lost") < 9:

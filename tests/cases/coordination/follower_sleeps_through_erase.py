@@ -3,7 +3,6 @@
 With --control a record is appended after the erase.
 """
 
-# Expected to fail: bug 1434.
 from job import CONTROL, run
 
 

@@ -2,8 +2,6 @@
 several sizes. With --control this build begins the ledgers.
 """
 
-# Expected to fail: bug 454.
-
 import shutil
 import time
 

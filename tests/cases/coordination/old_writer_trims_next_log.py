@@ -4,8 +4,6 @@ then erases records of the next log, which nobody has read.
 In the control it appends nothing between the erasure and the trim.
 """
 
-# Expected to fail: bug 2742.
-
 from job import CONTROL, run, together
 
 

@@ -4,8 +4,6 @@ can never append those bytes to it, though it is sound and cannot have the first
 In the control the new log is not trimmed.
 """
 
-# Expected to fail: bug 2531.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 
@@ -37,7 +35,7 @@ def scenario(job):
 
     assert writer("log = unknown[0]; log.append(b'other')") == 0
     if not CONTROL:
-        writer.must("log.trim(1)")
+        writer.must("store.log(f'log/{logs.index(log)}').trim(1)")
     ends = [writer("log.append(b'ready')") for _ in range(5)]
     return ends[-1] == "Lost" and f"five appends to a sound log ended {ends}"
 

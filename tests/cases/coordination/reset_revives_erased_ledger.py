@@ -4,8 +4,6 @@ and the next ledger of that name is retired from the start, so its loop runs no 
 In the control the erasure waits until all ranks have retired the ledger.
 """
 
-# Expected to fail in some runs: bug 2741.
-
 from job import CONTROL, run, together
 from losing import lose_and_reset
 

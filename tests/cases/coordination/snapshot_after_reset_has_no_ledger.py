@@ -4,8 +4,6 @@ snapshot is told that there is no such ledger.
 In the control the ledger is opened again before the snapshot.
 """
 
-# Expected to fail in some runs: bug 2743.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 
