@@ -33,6 +33,7 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
       .copies = config.copies,
       .first_generation = config.first_generation,
       .snapshot_id = config.snapshot_id,
+      .last_reset = config.last_reset,
       // Ranks that share a communicator are one job, whatever started them.
       .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
       .site = config.site,

@@ -13,6 +13,7 @@
 #include "kademlia/budget.h"
 #include "membership/view/announcements.h"
 #include "runtime/address.h"
+#include "runtime/presence.h"
 #include "runtime/socket.h"
 #include "runtime/thread.h"
 
@@ -25,6 +26,13 @@ constexpr Duration kChoiceLookInterval = 2ms;
 constexpr int kMaxNamedRuns = 12;
 
 std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::to_string(copies); }
+
+bool may_restore_same(const Registration& rank, const RestoreSource& agreed) {
+  if (rank.snapshot_id == kUnreadSnapshot || agreed.id == kUnreadSnapshot) {
+    return rank.snapshot_id != 0 && agreed.id != 0;
+  }
+  return rank.snapshot_id == agreed.id && rank.first_generation == agreed.first_generation;
+}
 
 }  // namespace
 
@@ -118,6 +126,12 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
   unheard_.erase(registration.rank);
   held = std::move(registration);
   machines_[held.rank.value] = std::move(held.machine);
+  if (agreed_.id == kUnreadSnapshot && held.snapshot_id != kUnreadSnapshot) {
+    agreed_ = {.id = held.snapshot_id,
+               .last_reset = held.last_reset,
+               .first_generation = held.first_generation};
+    first_reader_ = held.rank;
+  }
   if (job.id.empty()) job = held.batch_job;
   const Address remote = remote_address(channel.socket());
   if (!has_ip(reached_at_) && has_ip(remote) && !start_.is_on_this_host(remote)) {
@@ -144,12 +158,11 @@ std::string BootstrapRoot::disagreement(const Registration& theirs) const {
         "rank {} has HOLDFAST_COPIES {}, but rank 0 has {}; give every rank the same", rank,
         copies_text(theirs.copies), copies_text(config_.copies));
   }
-  if (theirs.snapshot_id != config_.snapshot_id ||
-      theirs.first_generation != config_.first_generation) {
+  if (!may_restore_same(theirs, agreed_)) {
     return fmt::format(
-        "rank {} and rank 0 do not restore the same snapshot; give every rank the same "
+        "rank {} and rank {} do not restore the same snapshot; give every rank the same "
         "HOLDFAST_RESTORE, on a file system that all nodes share",
-        rank);
+        rank, first_reader_.value);
   }
   if (theirs.has_series && !config_.has_series) {
     return fmt::format(
@@ -266,8 +279,8 @@ std::optional<DeadJob> BootstrapRoot::dead_job() const {
 // This rank goes on answering while a series' last store is asked whether it still runs. It may
 // have been given that store's port, and would else pass for a silent rank of it.
 Outset BootstrapRoot::ask_for_outset(const std::optional<DeadJob>& dead) {
-  if (!config_.has_series) return config_.choose_outset(dead);
-  std::packaged_task<Outset()> choice([&] { return config_.choose_outset(dead); });
+  if (!config_.has_series) return config_.choose_outset(dead, agreed_);
+  std::packaged_task<Outset()> choice([&] { return config_.choose_outset(dead, agreed_); });
   std::future<Outset> chosen = choice.get_future();
   Thread thread;
   try {
@@ -397,10 +410,26 @@ void BootstrapRoot::prepare(const Outset& outset) {
                           describe_ranks(tree_->view()->layout(), absent)));
 }
 
+// A job that runs has restored its record by now, but one that is paused cannot.
+void BootstrapRoot::refuse_unrecorded_job() {
+  if (config_.dir.empty()) return;
+  const PresenceWatch job(LauncherMarks(config_.dir).job_name());
+  const pid_t process = job.holder_that_shares(config_.dir);
+  if (process == 0 || start_.directory.read_job()) return;
+  fail(fmt::format(
+      "a job still runs in {:?}, though its record has been removed: process {} on {:?} is one of "
+      "its ranks; end that job, or give each job its own HOLDFAST_DIR",
+      config_.dir, process, meeting_.host));
+}
+
 ViewPtr BootstrapRoot::launch(IsOver is_over) {
+  refuse_unrecorded_job();
+  start_.obstacle =
+      "every rank arrived, but rank 0 had yet to learn whether another store still saves in "
+      "HOLDFAST_SNAPSHOT_DIR, and what to resume from; raise HOLDFAST_TIMEOUT";
+  const Outset outset = choose_outset();
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
-  const Outset outset = choose_outset();
   prepare(outset);
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.

@@ -42,11 +42,15 @@ class BootstrapRoot {
                                                   const std::vector<Rank>& absent);
   std::vector<Rank> find_absent();
   void prepare(const Outset& outset);
+  void refuse_unrecorded_job();
   ViewPtr launch(IsOver is_over);
   [[noreturn]] void fail(std::string reason);
 
   StartContext& start_;
   const RankConfig& config_ = start_.config;
+  // The snapshot that the ranks name, as the first that could read it has given it.
+  RestoreSource agreed_{.id = config_.snapshot_id, .first_generation = config_.first_generation};
+  Rank first_reader_;
   Meeting meeting_;
   std::vector<Registration> ranks_;     // Each has a process once it has arrived.
   std::vector<MachineFacts> machines_;  // Moved out of ranks_.

@@ -24,6 +24,10 @@ struct DeadJob {
   bool has_finished = false;
 };
 
+// What a rank may give in place of a snapshot's ID, which is odd.
+inline constexpr uint64_t kNewestInSeries = 2;
+inline constexpr uint64_t kUnreadSnapshot = 4;  // It takes the word of ranks that can read it.
+
 struct RankConfig {
   // Where ranks find each other. With `all_gather` it is optional, and serves guests and restarts.
   std::string dir;
@@ -49,11 +53,13 @@ struct RankConfig {
   // All ranks must agree on these two, as on size and copies.
   Generation first_generation{1};
   uint64_t snapshot_id = 0;          // Of the snapshot to restore; 0 for none.
+  uint64_t last_reset = 0;           // Of that snapshot.
   bool has_series = false;           // Then rank 0 must have one too.
   std::optional<uint32_t> restarts;  // Of this rank, if its launcher counts them.
   // If set, rank 0 asks this in place of those two once all ranks have arrived. A StartError fails
-  // the start on all of them.
-  std::function<Outset(const std::optional<DeadJob>& dead)> choose_outset;
+  // the start on all of them. `agreed` is what they have said of their snapshot, but for its path.
+  std::function<Outset(const std::optional<DeadJob>& dead, const RestoreSource& agreed)>
+      choose_outset;
   // Whether a restart could help to load the job's snapshot. If unset, snapshot_id says so.
   std::function<bool(const RestoreSource&)> has_snapshot;
   bool is_stand_in = false;  // For a process that had left; see tools/launcher/stand_ins.h.

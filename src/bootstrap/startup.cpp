@@ -20,7 +20,6 @@ constexpr size_t kMaxPlaceNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kHostNewsInterval = 50ms;
 constexpr uint32_t kMaxGuessedRuns = 32;
-constexpr Duration kTimeToRestoreRecord = 4s;  // See RecordKeeper.
 
 void check(const RankConfig& config) {
   if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {

@@ -25,6 +25,8 @@ struct Meeting {
 };
 
 inline constexpr size_t kMaxContacts = 64;  // In the even sample of a JobRecord.
+// A job that runs has put a lost record back by then. See RecordKeeper.
+inline constexpr Duration kTimeToRestoreRecord = std::chrono::seconds(4);
 
 // What a restarted rank must know of the launch.
 struct JobIdentity {

@@ -191,9 +191,16 @@ bool Guest::take_contacts(const RecordNews& news) {
 
 void Guest::read_record() {
   news_ = std::make_shared<RecordNews>();
-  background_.post([directory = directory_, held = held_directory_, news = news_] {
+  background_.post([directory = directory_, held = held_directory_, news = news_]() mutable {
     news->is_directory_removed = held && has_been_removed(*held);
     news->job = directory.read_job();
+    if (!news->job && held) {
+      directory = Directory(fmt::format("/proc/self/fd/{}", held->get()));
+      news->job = directory.read_job();
+      std::error_code ignored;
+      news->is_record_removed =
+          !news->job && std::filesystem::is_directory(directory.path(), ignored);
+    }
     // Ranks that replace the listed ones change the record, so it must stay the same throughout.
     news->have_all_exited =
         news->job && have_all_exited(*news->job) && directory.read_job() == news->job;
@@ -205,7 +212,12 @@ void Guest::read_record() {
 // only the listed ranks of a larger job have died, the others need a moment to write a new one.
 bool Guest::has_job_ended(const RecordNews& news) {
   constexpr Duration kNewRecordTime = 10s;
-  if (!news.job) return news.is_directory_removed && !pinned_ && search_->all_refused();
+  unrecorded_since_ = news.is_record_removed ? std::min(unrecorded_since_, reactor_.now()) : kNever;
+  if (!news.job) {
+    const bool stays_unrecorded =
+        news.is_record_removed && reactor_.now() - unrecorded_since_ >= kTimeToRestoreRecord;
+    return (news.is_directory_removed || stays_unrecorded) && !pinned_ && search_->all_refused();
+  }
   if (news.job->has_finished(job_.secret)) return true;
   if (news.job->secret != job_.secret) return search_->all_refused();
   const bool is_unchanged = *news.job == job_ || pinned_;
@@ -218,7 +230,7 @@ bool Guest::has_job_ended(const RecordNews& news) {
 void Guest::use(ConnectionPtr gateway) {
   search_.reset();
   news_.reset();
-  exited_since_ = kNever;
+  exited_since_ = unrecorded_since_ = kNever;
   gateway_ = std::move(gateway);
   gateway_since_ = reactor_.now();
   gateway_->on.ended = [this](Ending) { on_gateway_ended(); };

@@ -63,6 +63,7 @@ class Guest final : public Machine {
     std::optional<JobRecord> job;
     bool have_all_exited = false;  // The ranks that it lists, while it was the latest.
     bool is_directory_removed = false;
+    bool is_record_removed = false;  // From a directory that can still be read.
   };
 
   void await_job(const GuestConfig& config, Time deadline);
@@ -128,7 +129,7 @@ class Guest final : public Machine {
   Reactor reactor_;
   BackgroundTasks background_;
   Directory directory_;
-  std::shared_ptr<const Descriptor> held_directory_;  // It shows whether that has been removed.
+  std::shared_ptr<const Descriptor> held_directory_;  // It follows a move, and shows a removal.
   std::string node_;
   std::optional<GuestLife> life_;
   JobRecord job_;
@@ -138,6 +139,7 @@ class Guest final : public Machine {
   bool pinned_ = false;               // To one rank.
   std::shared_ptr<RecordNews> news_;  // While a read is under way.
   Time exited_since_ = kNever;
+  Time unrecorded_since_ = kNever;
   std::optional<JobSearch> search_;
   Time idle_search_ends_;
   absl::btree_set<Rank> lately_lost_;       // Gateways, during that search.

@@ -79,6 +79,7 @@ void Autosaver::stop() {
   }
   changed_.notify_all();
   thread_.join();
+  claim_keeper_.stop();
   attempt_.reset();
 }
 
@@ -114,6 +115,7 @@ void Autosaver::work() {
     Duty now;
     try {
       now = duty();
+      claim_keeper_.maintain(now.is_saver && !now.is_sealed);
       step(now);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
     }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 
+#include "policy/claim_keeper.h"
 #include "rank/rank.h"
 #include "runtime/thread.h"
 #include "wire/saving.h"
@@ -65,6 +66,7 @@ class Autosaver {
   LocalRank& rank_;
   const SavePlan plan_;
   const Log log_;
+  ClaimKeeper claim_keeper_{rank_, plan_};
   Instant periodic_due_;
   const size_t first_nodes_;     // At the start, counted as in Duty.
   size_t nodes_ = first_nodes_;  // As of the last look.

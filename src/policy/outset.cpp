@@ -16,9 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 using Reason = RestoreSource::Reason;
 
-// What ranks that name a series agree on. The ID of a snapshot is odd.
-constexpr uint64_t kNewestInSeries = 2;
-
 // With no owner, only a store that died in the same directory and run of a batch job is sure to be
 // this one.
 bool has_died_here(const fs::path& snapshot, const RankOptions& options) {
@@ -92,22 +89,24 @@ void OutsetChooser::configure(RankConfig& config) const {
   config.has_series = options_.series.saves_itself();
   if (names_series_) config.snapshot_id = kNewestInSeries;
   if (named_) {
-    config.snapshot_id = named_->snapshot_id();
+    config.snapshot_id = named_->is_unreadable() ? kUnreadSnapshot : named_->snapshot_id();
+    config.last_reset = named_->last_reset();
     config.first_generation = named_->first_generation();
   }
   config.has_snapshot = [this](const RestoreSource& source) {
     return find(source).problem().empty();
   };
-  config.choose_outset = [this](const std::optional<DeadJob>& dead) {
+  config.choose_outset = [this](const std::optional<DeadJob>& dead, const RestoreSource& agreed) {
     try {
-      return choose(dead);
+      return choose(dead, agreed);
     } catch (const SnapshotError& error) {
       throw StartError(error.what());
     }
   };
 }
 
-Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
+Outset OutsetChooser::choose(const std::optional<DeadJob>& dead,
+                             const RestoreSource& agreed) const {
   const SeriesOptions& series = options_.series;
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
@@ -122,15 +121,10 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
   }
   const uint64_t published = series.saves_itself() ? newest_published(series.directory) : 0;
   if (series.saves_itself()) outset.plan.earlier_launches = launches_in(series.directory);
-  if (RestoreSource source = choose_source(dead); !source.path.empty()) {
-    const bool is_named =
-        named_ && source.reason == Reason::kNamed && source.path == options_.restore;
-    const Restore restore = is_named ? *named_ : Restore(source.path);
-    if (!restore.problem().empty()) throw SnapshotError(restore.problem());
+  if (const RestoreSource source = choose_source(dead); !source.path.empty()) {
+    outset.plan.source = identify(source, agreed);
+    outset.first_generation = outset.plan.source.first_generation;
     if (named_) refuse_side_store(source.path, options_);
-    outset.first_generation = restore.first_generation();
-    outset.plan.source = {restore.snapshot_id(), fs::absolute(source.path), source.reason,
-                          restore.last_reset()};
   }
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
@@ -146,6 +140,21 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead) const {
     }
   }
   return outset;
+}
+
+RestoreSource OutsetChooser::identify(const RestoreSource& chosen,
+                                      const RestoreSource& agreed) const {
+  const bool is_named = named_ && chosen.path == options_.restore;
+  const Restore restore =
+      is_named && chosen.reason == Reason::kNamed ? *named_ : Restore(chosen.path);
+  const std::string path = fs::absolute(chosen.path);
+  if (restore.problem().empty()) {
+    return {restore.snapshot_id(), path, chosen.reason, restore.last_reset(),
+            restore.first_generation()};
+  }
+  const bool has_reader = agreed.id != kUnreadSnapshot && agreed.id != kNewestInSeries;
+  if (!is_named || !named_->is_unreadable() || !has_reader) throw SnapshotError(restore.problem());
+  return {agreed.id, path, chosen.reason, agreed.last_reset, agreed.first_generation};
 }
 
 RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) const {
@@ -243,6 +252,7 @@ std::string OutsetChooser::as_told() const {
 
 Restore OutsetChooser::find(const RestoreSource& source) const {
   if (named_ && named_->snapshot_id() == source.id) return *named_;
+  if (named_ && named_->is_unreadable() && source.reason == Reason::kNamed) return *named_;
   Restore restore(source.reason != Reason::kNamed || options_.restore.empty()
                       ? fs::path(source.path)
                       : options_.restore / fs::path(source.path).filename());

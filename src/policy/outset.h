@@ -23,8 +23,11 @@ class OutsetChooser {
   [[nodiscard]] std::string describe(const RestoreSource& source) const;
 
  private:
-  [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead) const;
+  [[nodiscard]] Outset choose(const std::optional<DeadJob>& dead,
+                              const RestoreSource& agreed) const;
   [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
+  [[nodiscard]] RestoreSource identify(const RestoreSource& chosen,
+                                       const RestoreSource& agreed) const;
   [[nodiscard]] bool takes_place_of(const DeadJob& dead) const;
   [[nodiscard]] std::string newest_own(const DeadJob& dead = {}) const;
   [[nodiscard]] std::string source_of(const DeadJob& dead) const;

@@ -9,6 +9,7 @@
 #include "config/launch_variables.h"
 #include "directory/job_search.h"
 #include "guest/attach.h"
+#include "policy/claim_keeper.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
 #include "snapshot/writer.h"
@@ -34,20 +35,26 @@ std::optional<Tenant> tenant_of_newest(const fs::path& series) {
 
 // A guest waits for a store that is starting. The directory may have gone to another store since,
 // or the series may be a copy.
-bool still_saves_in(const fs::path& series, const std::string& directory, Duration patience) {
-  const auto deadline = std::chrono::steady_clock::now() + std::min(kTimeToVacate, patience);
+bool still_saves_in(const fs::path& series, const std::string& directory, Duration patience,
+                    Time deadline) {
+  const Time vacated_by = std::min(read_clock() + std::min(kTimeToVacate, patience), deadline);
   for (;; std::this_thread::sleep_for(kTenantLookInterval)) {
     ViewPtr view;
+    const Duration timeout = std::clamp(deadline - read_clock(), Duration{}, patience);
     try {
-      view = view_in(attach({.dir = directory, .timeout = patience})->run({.op = Op::kView}));
+      view = view_in(attach({.dir = directory, .timeout = timeout})->run({.op = Op::kView}));
     } catch (const StartError&) {
-      return false;
+      if (timeout == patience || read_clock() < deadline) return false;
+      throw SnapshotError(fmt::format(
+          "the start had no time left to ask whether the store in {} still saves in {}; raise "
+          "HOLDFAST_TIMEOUT",
+          quoted_path(directory), quoted_path(series)));
     }
     if (view && (view->closing() || !view->plan().series.saves_itself() ||
                  !is_same_place(view->plan().series.directory, series))) {
       return false;
     }
-    if (std::chrono::steady_clock::now() >= deadline) return true;
+    if (read_clock() + kTenantLookInterval >= vacated_by) return true;
   }
 }
 
@@ -68,12 +75,12 @@ void refuse_if_of_earlier_release(const fs::path& series, const Directory& direc
 // A launch has proved that its own directory is free. A requeue ends the earlier run, even if its
 // nodes live on.
 void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& own,
-                    Duration patience) {
+                    Duration patience, Time deadline = kNever) {
   if (own.batch_job.supersedes(other.batch_job)) return;
   const std::string directory = where_to_ask(series, other);
   if (is_same_place(directory, own.directory)) return;
   refuse_if_of_earlier_release(series, Directory(directory));
-  if (!still_saves_in(series, directory, patience)) return;
+  if (!still_saves_in(series, directory, patience, deadline)) return;
   const std::string store = fs::path(other.directory).filename() == other.claim
                                 ? "a store with no HOLDFAST_DIR"
                                 : "the store in " + quoted_path(other.directory);
@@ -137,13 +144,16 @@ void Tenancy::take(SavePlan& plan, const RankConfig& config) {
   const fs::path series = plan.series.directory;
   // A claim and a snapshot may each name a silent store, and the start must still have time left.
   const Duration patience = std::min(kLongestTenantSilence, config.open_timeout / 4);
+  const Time deadline = after(began_, config.open_timeout);
+  const Time reclaimed_by = std::min(read_clock() + patience, deadline);
   for (int tries = 0; tries < kMostClaimsTried; ++tries) {
     withdraw();
     const std::string name = fmt::format("{}{}", kClaimPrefix, unique_suffix());
     const Tenant own{name, config.dir.empty() ? series / name : fs::absolute(config.dir),
                      plan.lineage.batch_job};
     const std::vector<Tenant> earlier = tenants_of(series);
-    for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience);
+    for (const Tenant& other : earlier) refuse_if_held(series, other, own, patience, deadline);
+    await_lost_claim(series, earlier, reclaimed_by);
     // Its ranks may not answer in its HOLDFAST_DIR as this host sees it.
     refuse_if_being_closed(series);
     claim_ = series / name;
@@ -180,7 +190,7 @@ void Tenancy::record(LocalRank& rank, const SavePlan& plan) {
   if (rank.rejoined()) withdraw();  // It may have begun a launch before the job answered.
   const fs::path claim = fs::path(plan.series.directory) / plan.tenant->claim;
   try {
-    if (std::error_code ignored; exists(claim, ignored)) rank.record_in(claim);
+    if (std::error_code ignored; exists(claim, ignored)) Directory(claim).write(rank.record());
     Directory(claim).remove_meeting();
   } catch (const StartError&) {
     withdraw();

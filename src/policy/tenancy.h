@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "rank/rank.h"
+#include "runtime/clock.h"
 #include "wire/saving.h"
 
 namespace holdfast::core {
@@ -22,7 +23,7 @@ std::string where_to_ask(const std::filesystem::path& series, const Tenant& tena
 // A series has one store at a time, or each would resume from what the other has saved. The series
 // says how to reach that store, in its claim and in each snapshot. Nothing need be released, as a
 // store that has ended or died does not answer. One that was only silent is stopped by
-// snapshot/series_fence.
+// snapshot/series_fence. Once the store has opened, ClaimKeeper keeps its claim up.
 class Tenancy {
  public:
   Tenancy() = default;
@@ -44,7 +45,8 @@ class Tenancy {
   void stake(const Tenant& tenant);
   void withdraw();
 
-  std::filesystem::path claim_;  // Empty if there is none to withdraw.
+  std::filesystem::path claim_;      // Empty if there is none to withdraw.
+  const Time began_ = read_clock();  // With the start.
   bool has_taken_ = false;
 };
 

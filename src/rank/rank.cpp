@@ -364,10 +364,10 @@ class TcpRank final : public LoopEndpoint<LocalRank, RankMachine> {
   [[nodiscard]] Recovery recovery_of(std::vector<Rank> dead) const override {
     return machine().recovery_of(std::move(dead));
   }
-  void record_in(const std::string& directory) override {
+  JobRecord record() override {
     JobRecord record;
     inspect([&](const Peer& peer) { record = machine().record(peer.view()); });
-    Directory(directory).write(record);
+    return record;
   }
 };
 

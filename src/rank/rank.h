@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bootstrap/rank_config.h"
+#include "directory/directory.h"
 #include "directory/launch_id.h"
 #include "runtime/endpoint.h"
 
@@ -23,8 +24,7 @@ class LocalRank : public Endpoint {
   [[nodiscard]] virtual LaunchId launch() const = 0;
   // Has what the job's directory has on record. It reads files, in the caller's thread.
   [[nodiscard]] virtual Recovery recovery_of(std::vector<Rank> dead) const = 0;
-  // Puts the job on record in a directory that is not its own, once. Throws StartError.
-  virtual void record_in(const std::string& directory) = 0;
+  [[nodiscard]] virtual JobRecord record() = 0;  // As of this rank's view.
   // Whether this process replaced a dead rank of a running job.
   [[nodiscard]] bool rejoined() const { return self().incarnation.value > 0; }
 };

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "runtime/local_socket.h"
 
@@ -30,6 +31,14 @@ bool PresenceWatch::may_exist() const {
   if (pollfd end{.fd = link_.get()}; end.fd >= 0 && poll(&end, 1, 0) <= 0) return true;
   link_ = connect_locally(name_);
   return link_ || std::ranges::count(users_with_name(name_), geteuid()) > 0;
+}
+
+pid_t PresenceWatch::holder_that_shares(const std::string& directory) const {
+  const pid_t holder = exists() ? process_at(link_) : 0;
+  std::error_code error;
+  const std::filesystem::path own = std::filesystem::canonical(directory, error);
+  if (holder == 0 || error) return 0;
+  return equivalent(own, fmt::format("/proc/{}/root{}", holder, own.native()), error) ? holder : 0;
 }
 
 }  // namespace holdfast::core

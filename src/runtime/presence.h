@@ -24,6 +24,9 @@ class PresenceWatch {
   [[nodiscard]] bool exists() const;
   // Where a user namespace shows all users under this one's ID, any of them counts.
   [[nodiscard]] bool may_exist() const;
+  // The holder, if `directory` is proved to be the same one for it, and otherwise 0. Processes with
+  // private mounts may share a path and not a directory.
+  [[nodiscard]] pid_t holder_that_shares(const std::string& directory) const;
 
  private:
   std::string name_;

@@ -39,8 +39,9 @@ class CorruptSnapshot : public BrokenSnapshot {
 std::string quoted_path(const std::filesystem::path& path);
 
 inline constexpr std::string_view kPartialMark = ".partial-";
-// A hasty save is about to be killed. It waits for no disk, and leaves its files to the kernel,
-// which writes them out afterwards. Every writer knows it by the end of its directory's name.
+// A hasty save is about to be killed. It is published first and synced afterwards, so that
+// the kernel can write it out if the kill comes in between. Every writer knows it by the end of its
+// directory's name.
 inline constexpr std::string_view kHastyMark = ".hasty";
 inline bool is_hasty(const std::filesystem::path& directory) {
   const std::string name = directory.filename();

@@ -227,7 +227,9 @@ class Loader {
 Restore::Restore(std::string path) : path_(std::move(path)) {
   try {
     manifest_ = read_manifest(path_);
+    last_reset_ = read_last_reset(path_, manifest_);
   } catch (const SnapshotError& error) {
+    is_unreadable_ = dynamic_cast<const BrokenSnapshot*>(&error) == nullptr;
     problem_ = fmt::format("HOLDFAST_RESTORE names no usable snapshot: {}", error.what());
   }
 }
@@ -244,6 +246,7 @@ void Restore::expect(uint64_t id) {
 void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
   Loader loader(endpoint, layout, role);
   loader.run([&](Rank share) {
+    if (is_unreadable_) throw SnapshotError(problem_);
     if (!problem_.empty()) throw Unloadable(problem_);
     for (size_t index = share.value; index < manifest_.parts.size(); index += layout.size()) {
       read_part(path_, manifest_.parts[index],

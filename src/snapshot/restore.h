@@ -33,12 +33,14 @@ class Restore {
 
   // For RankConfig: new versions are above all that the saved job had given out.
   [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
-  [[nodiscard]] uint64_t last_reset() const { return read_last_reset(path_, manifest_); }
+  [[nodiscard]] uint64_t last_reset() const { return last_reset_; }
   // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
   [[nodiscard]] uint64_t snapshot_id() const;
   void expect(uint64_t id);  // Makes it a problem if this is another snapshot.
   // Why the manifest could not be read; empty if it could.
   [[nodiscard]] const std::string& problem() const { return problem_; }
+  // The problem may be this node's alone, so other ranks are asked to load its share.
+  [[nodiscard]] bool is_unreadable() const { return is_unreadable_; }
 
   // Every rank calls this before its first other call. It returns when all keys are in the store,
   // or this rank has been drained. If a share cannot be loaded, all ranks close the job and throw
@@ -48,7 +50,9 @@ class Restore {
  private:
   std::string path_;
   SnapshotManifest manifest_;
+  uint64_t last_reset_ = 0;
   std::string problem_;
+  bool is_unreadable_ = false;
 };
 
 }  // namespace holdfast::core

@@ -131,9 +131,47 @@ void publish(const fs::path& staging, const fs::path& target, const SnapshotMani
     refuse_if_taken(target);
     throw SnapshotError("create", target, error);
   }
+}
+
+// A file's bytes are in the cache of the node that wrote it, so its primary must sync it.
+void sync_on_primaries(Endpoint& endpoint, const fs::path& target, const SnapshotManifest& manifest,
+                       Duration patience) {
+  std::vector<Call> left;
+  for (uint32_t range = 0; range < manifest.parts.size(); ++range) {
+    const fs::path request = (target / manifest.parts[range].name).concat(kSyncRequest);
+    left.push_back({.op = Op::kSnapshot, .key = request.native(), .target = range});
+  }
+  for (Retrier retrier(kMostStalls * patience); !left.empty();
+       std::this_thread::sleep_for(retrier.rest())) {
+    if (retrier.exhausted()) throw SnapshotError("some ranks have not synced their files");
+    const std::vector<Call> asked = std::exchange(left, {});
+    std::vector<Call> calls = asked;
+    std::vector<Outcome> outcomes(calls.size());
+    endpoint.run(calls, outcomes);
+    for (size_t index = 0; index < asked.size(); ++index) {
+      refuse_if_closed(outcomes[index]);
+      const auto report = decode_value<PartReport>(outcomes[index].value).value_or(PartReport{});
+      if (report.state == PartState::kFailed) throw SnapshotError(report.error);
+      if (report.state != PartState::kWritten) left.push_back(asked[index]);
+    }
+  }
+}
+
+// A hasty save has synced nothing before it was published.
+void make_durable(Endpoint& endpoint, const fs::path& target, const SnapshotManifest& manifest,
+                  Duration patience, bool was_hasty) {
   try {
+    if (was_hasty) {
+      sync_on_primaries(endpoint, target, manifest, patience);
+      // This node has written the labels, and the files of any primary that could not.
+      for (const fs::path& file : fs::directory_iterator(target)) {
+        File(file, File::Mode::kRead).sync_and_close();
+      }
+      File(target, File::Mode::kRead).sync_and_close();
+      check_whole(target);  // A writer's node may have died with its cache.
+    }
     sync_name(target);
-  } catch (const SnapshotError& failure) {
+  } catch (const std::runtime_error& failure) {
     throw SnapshotError(
         fmt::format("the snapshot is whole, but may not outlast a crash of its file system: {}",
                     failure.what()));
@@ -220,6 +258,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     }
     publish(staging, target, manifest);
     std::move(abandon).Cancel();
+    make_durable(endpoint, target, manifest, patience, hooks.is_hasty);
     return summary_of(target, manifest);
   }
   throw SnapshotError(

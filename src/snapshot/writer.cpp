@@ -34,6 +34,11 @@ Duration time_for(uint64_t bytes, const std::string& directory) {
   return Duration(is_hasty(directory) ? 0 : bytes * 1'000'000 / SnapshotWriter::kBytesPerSecond);
 }
 
+PartReport sync_part(const std::filesystem::path& request) {
+  File(request.parent_path(), File::Mode::kRead).sync_and_close();
+  return {PartState::kWritten};
+}
+
 }  // namespace
 
 std::string unique_suffix() {
@@ -45,7 +50,8 @@ std::string unique_suffix() {
 class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
  public:
   PartReport report_on(RangeId range, std::string_view directory);
-  void start(Endpoint& endpoint);
+  void start(Endpoint& endpoint, bool at_once);
+  bool can_run();
   void stop();
 
  private:
@@ -74,12 +80,23 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
   bool stopped_ = false;
 };
 
-SnapshotWriter::SnapshotWriter() : worker_(std::make_shared<Worker>()) {}
-void SnapshotWriter::start(Endpoint& endpoint) { worker_->start(endpoint); }
-void SnapshotWriter::stop() { worker_->stop(); }
+SnapshotWriter::SnapshotWriter()
+    : worker_(std::make_shared<Worker>()), hasty_worker_(std::make_shared<Worker>()) {}
+
+void SnapshotWriter::start(Endpoint& endpoint) {
+  worker_->start(endpoint, /*at_once=*/true);
+  hasty_worker_->start(endpoint, /*at_once=*/false);
+}
+
+void SnapshotWriter::stop() {
+  worker_->stop();
+  hasty_worker_->stop();
+}
 
 Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string_view directory) {
-  PartReport report = worker_->report_on(range, directory);
+  // At the limit on threads, a hasty save does better to wait its turn than to fail.
+  const bool goes_ahead = is_hasty(directory) && hasty_worker_->can_run();
+  PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, directory);
   report.generation = generation;
   return {.value = encode_value(report)};
 }
@@ -102,10 +119,16 @@ PartReport SnapshotWriter::Worker::report_on(RangeId range, std::string_view dir
   return task->report;
 }
 
-void SnapshotWriter::Worker::start(Endpoint& endpoint) {
+void SnapshotWriter::Worker::start(Endpoint& endpoint, bool at_once) {
   const std::scoped_lock lock(mutex_);
   endpoint_ = &endpoint;
+  if (at_once) wake();
+}
+
+bool SnapshotWriter::Worker::can_run() {
+  const std::scoped_lock lock(mutex_);
   wake();
+  return has_thread_;
 }
 
 void SnapshotWriter::Worker::stop() {
@@ -146,7 +169,8 @@ void SnapshotWriter::Worker::work() {
     lock.unlock();
     std::optional<PartReport> report;
     try {
-      report = write_range(task->range, task->directory);
+      report = task->directory.ends_with(kSyncRequest) ? sync_part(task->directory)
+                                                       : write_range(task->range, task->directory);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }

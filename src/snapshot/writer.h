@@ -21,6 +21,9 @@ struct PartReport {
   HOLDFAST_FIELDS(state, part, generation, error, cut, progress)
 };
 
+// Op::kSnapshot names a directory to write in, or with this ending a written file to sync.
+inline constexpr std::string_view kSyncRequest = "/sync";
+
 // For names that no other process picks.
 std::string unique_suffix();
 SnapshotError unavailable_range(RangeId range);
@@ -49,6 +52,8 @@ class SnapshotWriter {
  private:
   class Worker;
   const std::shared_ptr<Worker> worker_;
+  // For a hasty save, which must not wait behind another's disk. Its thread starts with its work.
+  const std::shared_ptr<Worker> hasty_worker_;
 };
 
 }  // namespace holdfast::core

@@ -41,6 +41,7 @@ struct Registration {
   uint32_t copies = 0;
   Generation first_generation;
   uint64_t snapshot_id = 0;
+  uint64_t last_reset = 0;  // Of that snapshot.
   BatchJob batch_job;
   Site site;
   MachineFacts machine;
@@ -53,9 +54,9 @@ struct Registration {
   bool has_series = false;        // HOLDFAST_SNAPSHOT_DIR is set.
   bool is_first_life = false;     // Its launcher says that it is no restart.
   bool shares_directory = false;  // It has seen rank 0's meeting in its own HOLDFAST_DIR.
-  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
-                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life,
-                  shares_directory)
+  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, last_reset, batch_job, site,
+                  machine, address, fixed, attachments, process, replaces, budget, has_series,
+                  is_first_life, shares_directory)
 };
 
 // One try to launch the job, on one network.

@@ -164,6 +164,18 @@ std::optional<std::string> ask_comment(const std::string& job) {
   return std::nullopt;
 }
 
+std::string ask_submitter(const std::string& job) {
+  const std::string text =
+      Errand(slurm_command({"squeue", "--noheader", "--all", "--jobs=" + job,
+                            "--Format=AllocNodes:0|,AllocSID:0|,Command:0|submitter"}))
+          .await(std::chrono::seconds(10))
+          .value_or("");
+  for (auto line : absl::StrSplit(text, '\n')) {
+    if (absl::ConsumeSuffix(&line, "|submitter")) return std::string(line);
+  }
+  return {};
+}
+
 bool set_comment(const std::string& job, const std::string& comment) {
   return Errand(slurm_command({"scontrol", "update", "JobId=" + job, "Comment=" + comment}))
       .await(std::chrono::seconds(10))

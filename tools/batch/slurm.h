@@ -68,6 +68,9 @@ bool ask_is_completing(const std::string& job);
 
 // The job's comment, which a requeue keeps. Nothing if Slurm does not answer.
 std::optional<std::string> ask_comment(const std::string& job);
+// The host and the session that submitted the job, and its script's path, all of which a requeue
+// keeps. Empty if Slurm does not answer.
+std::string ask_submitter(const std::string& job);
 bool set_comment(const std::string& job, const std::string& comment);  // False if Slurm refuses.
 
 // A job inherits SLURM_RESTART_COUNT from one that submits it, and keeps that until it is requeued

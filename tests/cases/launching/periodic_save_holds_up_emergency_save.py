@@ -4,7 +4,6 @@ Each sync takes 40 s. In the control the disk is as slow, but no periodic save i
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2766.
 
 import shlex
 import tempfile

@@ -1,10 +1,7 @@
 """Once a healthy job's snapshot directory has been moved to an archive, a second job takes its series.
 
-The job makes the directory again at its next save, but never its claim. In the control only the
-snapshot is moved.
+In the control only the snapshot is moved.
 """
-
-# Expected to fail: bug 2764.
 
 import os
 import time

@@ -5,7 +5,6 @@ it was submitted with a comment.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 624.
 
 from reused_id import requeue_before_launch
 

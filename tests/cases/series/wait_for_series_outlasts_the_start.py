@@ -1,6 +1,5 @@
 """If a rank is late, the look at another job's series outlasts HOLDFAST_TIMEOUT, and ranks blame the list of ranks."""
 
-# Expected to fail in some runs: bug 846.
 # In the control no rank is late.
 
 import time

@@ -3,8 +3,6 @@
 The first job has yet to save. In the control no job starts during its pause.
 """
 
-# Expected to fail: bug 2763.
-
 import signal
 
 from saving import CONTROL, main, until

@@ -3,8 +3,6 @@
 Commands then get "not found" for acknowledged keys. In the control the first job is not paused.
 """
 
-# Expected to fail: bug 42.
-
 import shutil
 import signal
 

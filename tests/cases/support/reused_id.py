@@ -24,7 +24,7 @@ def job(folder, name, then, options):
     return play(f"here=$PWD; cd {folder}; {submit}; {then}; cd $here", files, ["KillWait=1"], 60)
 
 
-def requeue_before_launch(options=""):
+def requeue_before_launch(options="", afterwards="true"):
     with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
         job(
             one,
@@ -32,7 +32,7 @@ def requeue_before_launch(options=""):
             "await test -e written; holdfast snapshot --dir holdfast-1; scancel 1",
             options,
         )
-        requeue = "await test -e preparing; scontrol requeue 1; release_requeued"
+        requeue = f"await test -e preparing; {afterwards}; scontrol requeue 1; release_requeued"
         print(output := job(other if CONTROL else one, "new", requeue, options))
     is_refused = not CONTROL and "is of a job with the same ID" in output
     if "FINDS" not in output and not is_refused:

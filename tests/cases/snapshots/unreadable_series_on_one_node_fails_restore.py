@@ -1,0 +1,9 @@
+"""A restore from a series fails on every rank if one node can read none of its files.
+
+In the control it can read the manifest, and nothing else.
+"""
+
+from saving import main
+from unreadable import restore
+
+main(lambda place: restore(place, blind=5, in_series=True))
