@@ -1,6 +1,6 @@
 # A failed write of the job's record was never repeated, nor a deleted record written again
 
-Rank: 1. Status: open. Tests: `cases.startup.second_job_takes_paused_jobs_directory`, `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
+Rank: 1. Status: open. Tests: `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.job_with_private_mount_is_refused`, `cases.startup.second_job_takes_paused_jobs_directory`, `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
 
 **Found by** a model following up leads.
 
@@ -19,11 +19,15 @@ know. Both cases failed before and pass now.
 **Second fix.** That of bug 2034 covers a deleted record. For an emptied directory, the job now holds a local name on each of its nodes, and a rank 0 that finds it waits 4 s for the record too.
 `second_job_takes_emptied_directory` fails before and passes after. It costs one socket a node.
 
-**Open** if the first job is paused, or if the second starts within 2 s on other hosts. Its ranks keep their data, and new guests reach the second job.
+**Third fix.** A paused job cannot restore its record, but still holds its local name. So rank 0 refuses to launch where there is no record, if that name's holder has the very same directory, as `/proc/PID/root` shows.
+The error names that process. `second_job_takes_paused_jobs_directory` fails before and passes after. The check comes only once all ranks have arrived, so a restarted rank 0 still waits for its job's record.
+Its cost: removing the directory no longer gets a new job past a rank that is left on rank 0's host.
+
+**Open** if the second job's rank 0 has no sight of such a holder, as on another host, and the first job is paused or lost its directory under 2 s ago. Its ranks keep their data, and new guests reach the second job.
 
 **Why no fix is whole.** To a launch on other hosts, the emptied directory of a paused job is exactly a new directory, in which it must start. Afterwards both jobs have acknowledged writes, and the directory can lead to only one.
 
 | Way | Why not |
 |---|---|
-| Refuse while the local name is held | Jobs with private mounts, such as Slurm's `/tmp`, share a path and not a directory |
+| Refuse whenever the local name is held | Jobs with private mounts, such as Slurm's `/tmp`, share a path and not a directory |
 | Wait 4 s in every empty directory | Every first start would pay, and a paused job would still lose |

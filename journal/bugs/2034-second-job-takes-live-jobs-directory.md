@@ -1,6 +1,6 @@
 # A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good
 
-Rank: 1. Status: fixed. Tests: `cases.startup.second_job_takes_live_jobs_directory`.
+Rank: 1. Status: open. Tests: `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.second_job_takes_live_jobs_directory`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -12,3 +12,5 @@ It passes if the directory still leads to the first job's data 6 s after the sec
 **Fix.** If the record is missing but a job's notes are there, or the record vanishes during the start, rank 0 waits 4 s for that job to restore it. The case and its control exit with 0. A directory that was emptied is [bug 42](042-record-is-not-rewritten.md).
 
 **Cost.** A start takes 4 s longer after only `holdfast.job` was removed.
+
+**Open** if the first job is paused throughout those 4 s, and the second starts on other hosts: see bug 42.

@@ -1,6 +1,6 @@
 # When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0
 
-Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`.
+Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`, `cases.snapshots.emergency_save_is_never_synced`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -9,7 +9,8 @@ A preloaded library stands in for the slow disk: once armed, each sync of a snap
 
 **Cause** (shown by the save's partial directory): Slurm 22.05 and 24.11 end a job whose batch node is set down, and SIGKILL every rank after `KillWait`. The fix of bug 271 only saves within that time.
 
-**Fix, in part: a save that outlives the kill.** That save no longer waits for any disk. It is not paced, syncs nothing and closes nothing, so it is published once the kernel has the bytes, and the kernel writes them out after the ranks are dead.
+**Fix, in part: a save that outlives the kill.** That save no longer waits for any disk. It is not paced, and is published once the kernel has the bytes, which the kernel writes out even after the ranks are dead.
+It is [synced afterwards](3000-emergency-save-is-never-synced.md), and [does not wait for another save](2766-periodic-save-holds-up-emergency-save.md).
 It removes no older snapshot, and a restore checks every file. `slow_save_is_cut_short_by_killwait` fails before and passes after. It was not run on NFS or Lustre.
 
 A requeued job also says since when acknowledged writes may be missing, unless it resumes from a store's last snapshot (`cases.launching.requeued_job_says_what_it_lacks`).
@@ -28,3 +29,12 @@ A requeued job also says since when acknowledged writes may be missing, unless i
 
 A process that escaped Slurm's kill would run on the next job's nodes, which cgroups forbid. So only what the kernel has taken in by then outlives the job.
 The one sure way left is to write each value to disk before it is acknowledged.
+
+So the open form has no fix in a store that acknowledges from memory. After the kill no process of the job is left, and a value survives only if something outside the job has taken it in.
+The test denies that to the one place that the user has named. The other places were reasoned through, and not built:
+
+| Place | Why it is no fix |
+|---|---|
+| The nodes' `/dev/shm` or local disks | The next run may get other nodes, and cannot reach these. Sites clear both when a job ends, and `/dev/shm` counts against the job's memory |
+| A second job, submitted to take the data over | It needs free nodes within `KillWait`, and this job's are not free until the kill |
+| Saving all the time | It leaves less to write, but a disk that takes nothing for 40 s still loses the last writes |

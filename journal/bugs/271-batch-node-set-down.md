@@ -22,5 +22,5 @@ Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwa
 **What failed.** Closing on SIGTERM does not save, even with Slurm's default `KillWait` of 30 s (3 runs of 3). `close` waits those 30 s for a rank that was killed with its whole machine.
 This file used to argue that no fix was possible for ranks that die of SIGTERM, as Slurm sends it to the ranks themselves. That was true only because `launch` had put them in its own process group.
 
-**Open** if the kernel cannot take the save in within `KillWait`. It no longer has to reach the disk by then: [bug 2035](2035-slow-save-is-cut-short-by-killwait.md) has that fix, and the tries to keep the job.
+**Open** if the kernel cannot take the save in within `KillWait`. It no longer has to reach the disk by then: [bug 2035](2035-slow-save-is-cut-short-by-killwait.md) has that fix, the tries to keep the job, and why the rest has no fix.
 The runbook has the safe way to take that node out.

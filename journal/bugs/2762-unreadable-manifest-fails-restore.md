@@ -1,9 +1,17 @@
 # One node that cannot read the manifest makes the restore fail on every rank
 
-Rank: 2. Status: open. Tests: `cases.snapshots.unreadable_manifest_on_one_node_fails_restore`.
+Rank: 2. Status: open. Tests: `cases.snapshots.unreadable_series_on_rank_0_fails_restore`, `cases.snapshots.unreadable_series_on_one_node_fails_restore`, `cases.snapshots.unreadable_manifest_on_rank_0_fails_restore`, `cases.snapshots.unreadable_manifest_on_one_node_fails_restore`.
 
 **Found by** a model testing the fixes of how a job ends and resumes.
 
 **How it showed.** One of six servers got `EIO` from every file of the snapshot. The others ended with `rank 5 and rank 0 do not restore the same snapshot`, in 3 of 3 runs and 0 of 3 controls, and at 1a94ae0c too. The promise: a restore outlives nodes that cannot read.
 
-**Cause** (read, not proved by a fix). The fix of bug 2362 covers only the files of ranges. A rank that cannot read a named manifest registers another `snapshot_id` in `OutsetChooser::configure`, which fails the start. `Restore::run` also takes that problem as final, by `Unloadable`.
+**Cause.** The fix of bug 2362 covered only the files of ranges. A rank that could not read a named manifest registered another `snapshot_id`, which failed the start. `Restore::run` also took that problem as final.
+
+**Fix.** Such a rank registers that it could not read the snapshot, which agrees with any snapshot, but not with none. Others load its share. If it is rank 0, it takes the snapshot's ID, generation and last reset from the first rank that could read them.
+A manifest that is missing or damaged still fails the start, as it may be a mistyped path. The last three cases fail before and pass after.
+
+**Cost.** A registration has 8 more bytes.
+
+**Open** if `HOLDFAST_RESTORE` names a series, and it is rank 0 that cannot read. Only rank 0 searches a series, and it must do so after it has claimed it. Handing both steps to another rank needs a new round in the start, which was not tried.
+Every rank fails with the file and the error, and nothing is lost.

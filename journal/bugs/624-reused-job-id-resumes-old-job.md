@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: open. Tests: `cases.series.reused_job_id_with_own_comment`, `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
+Rank: 1. Status: open. Tests: `cases.series.reused_job_id_of_earlier_release`, `cases.series.reused_job_id_with_own_comment`, `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 
@@ -19,7 +19,11 @@ Rank: 1. Status: open. Tests: `cases.series.reused_job_id_with_own_comment`, `ca
 
 **Cost.** One `squeue` in each launch, one `scontrol` in a job's first, and a comment that shows in `squeue`. A job whose comment is erased is refused after a requeue.
 
-**Open** if the new job has a comment of its own, if the site refuses the update, or if the old job was of 1a94ae0c.
+**Third fix.** A requeue also keeps the host and the session that submitted the job, and its script's path. `launch` notes these too, and refuses a requeued job without a token if they differ.
+That covers a job with a comment of its own, and a site that refuses the update. `reused_job_id_with_own_comment` fails before and passes after. It costs one more `squeue` in a launch without a token.
+
+**Open** if the old job was of 1a94ae0c, which noted nothing. Its folder looks like that of a job that was upgraded between two runs, which must resume.
+Also open if a job without a token was submitted from the same session as the old one, with the same script.
 
 | Way | Why not |
 |---|---|

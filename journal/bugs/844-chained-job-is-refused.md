@@ -1,6 +1,6 @@
 # Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before
 
-Rank: 3. Status: partly fixed. Tests: `cases.series.singleton_chain_is_refused`, `cases.series.chained_job_is_refused_while_last_ends`.
+Rank: 3. Status: open. Tests: `cases.series.singleton_chain_is_refused`, `cases.series.chained_job_is_refused_while_last_ends`.
 
 **Found by** a model that tried to break the fix of [bug 740](740-nested-run-saves-in-jobs-series.md), which caused it.
 
@@ -15,3 +15,13 @@ Rank: 3. Status: partly fixed. Tests: `cases.series.singleton_chain_is_refused`,
 **Tried and failed.** `open` itself waited for any other batch job's store. That caused [bug 845](845-waiting-job-cuts-in-between-stages.md), and was undone.
 
 **Still open** without `launch`. The library does not ask Slurm, so it cannot tell a job that is ending from one that runs.
+
+**Why the library has no fix.** To `open`, this bug's case and that of bug 845 are the same: the store of another batch job answers, and closes some time later. One must wait and the other must be refused.
+
+| Way | Why not |
+|---|---|
+| Ask the old store whether it has had SIGTERM | The handler is the program's, so the library does not see it. Slurm also sends it as a warning to jobs that go on |
+| Wait, and go on only if the old store died unsaved | The ending job may close and save, just as a stage does |
+| Run `squeue` from `open` | It would start a child inside the user's MPI rank. That is what `launch` is for |
+
+These were reasoned, and not run.

@@ -6,7 +6,7 @@ The control makes an ordinary save.
 from pathlib import Path
 
 import slow_disk
-from saving import CONTROL, HOLDFAST, main
+from saving import CONTROL, HOLDFAST, main, until
 
 NOTE = 'sleep(1); fclose(fopen(getenv("SYNCED"), "w"))'
 
@@ -16,6 +16,7 @@ def scenario(place):
     notes = [Path(place.root, f"synced-{rank}") for rank in range(3)]
     for rank, note in enumerate(notes):
         place.rank(rank, 3, ["env", f"SYNCED={note}", *serve], **place.saving())
+    until(lambda: place.tool("put", "key", "value")[0] == 0, "a put")
     place.until_safe(3)
     code, text = place.tool("snapshot", *([] if CONTROL else ["--hasty"]))
     assert code == 0, text
