@@ -20,7 +20,7 @@ Rank: 1. Status: open. Tests: `cases.series.reused_job_id_of_earlier_release`, `
 **Cost.** One `squeue` in each launch, one `scontrol` in a job's first, and a comment that shows in `squeue`. A job whose comment is erased is refused after a requeue.
 
 **Third fix.** A requeue also keeps the host and the session that submitted the job, and its script's path. `launch` notes these too, and refuses a requeued job without a token if they differ.
-That covers a job with a comment of its own, and a site that refuses the update. `reused_job_id_with_own_comment` fails before and passes after. It costs one more `squeue` in a launch without a token.
+That covers a job with a comment of its own, and a site that refuses the update. `reused_job_id_with_own_comment` fails before and passes after. It costs one more `squeue` in a launch without a token. It was run only on Slurm 22.05.
 
 **Open** if the old job was of 1a94ae0c, which noted nothing. Its folder looks like that of a job that was upgraded between two runs, which must resume.
 Also open if a job without a token was submitted from the same session as the old one, with the same script.

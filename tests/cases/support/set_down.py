@@ -18,10 +18,14 @@ with holdfast.open(retry_for=30) as store:
 
 def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
     """Gives the verdict. The job may go on or run again, but must have its counter."""
+    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
+    ends_job = node == "n0" and release < "25.11"
+    # Ranks of a job that Slurm is ending must not finish, however long its save takes.
+    pause = "await is_requeued" if ends_job else "sleep 3"
     output = play(
         f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={nodes} job.sbatch {wrapper} "$PYTHON" rank.py
         await test -e ready; sleep 3; scontrol update nodename={node} state=down reason=dimm
-        sleep 3; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
+        {pause}; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
         if is_requeued; then echo REQUEUED; release_requeued; fi; await job_has_ended
         cat holdfast-1/launch.out holdfast-1*/rank-1.out""",
         {"rank.py": RANK.format(closes=closes_at_sigterm)},
@@ -31,8 +35,7 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
     print(output)
     if "FINDS" not in output:
         give_up("the job neither went on nor ran again")
-    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
-    if node == "n0" and release < "25.11" and "REQUEUED" not in output:
+    if ends_job and "REQUEUED" not in output:
         give_up("this Slurm did not end the job with its batch node, so no save was needed")
     verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")
 
