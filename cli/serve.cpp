@@ -62,10 +62,24 @@ void fail_if(const std::string& unsaved) {
   if (!unsaved.empty()) throw std::runtime_error(unsaved);
 }
 
+// A rank that has left, or was drained or replaced, still has its thread.
+bool awaits_close_of(const core::View& view, pid_t process) {
+  const std::optional<std::set<uint32_t>> sockets = tools::socket_inodes_of(process);
+  if (!sockets) return true;
+  for (core::Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const core::RankState& state = view.state(rank);
+    if (!state.finished && !state.is_drained_out() && sockets->contains(state.listener.inode)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool is_run_by_rank_of(const core::View& view) {
   const std::string thread = core::name_of_rank_thread({view.plan().lineage.launch});
-  return std::ranges::any_of(tools::ancestors(),
-                             [&](pid_t id) { return tools::has_thread(id, thread); });
+  return std::ranges::any_of(tools::ancestors(), [&](pid_t id) {
+    return tools::has_thread(id, thread) && awaits_close_of(view, id);
+  });
 }
 
 // So that the next job of a script finds that snapshot. A rank that runs this command cannot wait,

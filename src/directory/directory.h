@@ -62,6 +62,10 @@ struct JobRecord {
     return finished && (!saving || (saving->last.stage == LastSave::Stage::kSettled &&
                                     saving->last.failure.empty()));
   }
+  // It never took a write, and so has nothing to save.
+  [[nodiscard]] bool has_failed_to_restore() const {
+    return finished && saving && saving->is_restoring;
+  }
   [[nodiscard]] bool superseded_by(const BatchJob& job) const {
     return identity && job.supersedes(identity->batch_job);
   }

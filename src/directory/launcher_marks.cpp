@@ -76,7 +76,9 @@ void LauncherMarks::mark_elsewhere(uint32_t size, const std::string& directory) 
 }
 
 void LauncherMarks::mark_unsaved(uint64_t launch) const {
-  mark(kUnsavedMark, std::to_string(launch));
+  // Of two launches at least one is this job's, so any number is as good as two.
+  const std::string name = std::to_string(launch);
+  mark(kUnsavedMark, has_unsaved_since(launch) ? "several" : name);
 }
 
 bool LauncherMarks::has_unsaved_since(uint64_t earlier_launch) const {

@@ -57,7 +57,7 @@ void mark_if_unsaved(const RankOptions& options) {
   const std::string& directory = options.config.dir;
   const std::optional<JobRecord> last = Directory(directory).read_job();
   if (!last || !last->saving || why_unsaved(*last->saving, last->finished).empty()) return;
-  if (last->finished && last->saving->is_restoring) return;  // It never took a write.
+  if (last->has_failed_to_restore()) return;
   const std::string launchers = of_own_job(process_environment)(kLaunchDirVariable);
   const bool is_elsewhere =
       !launchers.empty() &&

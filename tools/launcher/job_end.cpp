@@ -67,6 +67,9 @@ std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t ear
   std::vector<core::JobRecord> records = records_elsewhere(directory, size);
   const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
   if (own && own->launch().value != earlier_launch) records.insert(records.begin(), *own);
+  // A failed restore counts only if no other try has opened a store.
+  const auto has_failed = std::mem_fn(&core::JobRecord::has_failed_to_restore);
+  if (!std::ranges::all_of(records, has_failed)) std::erase_if(records, has_failed);
   for (const core::JobRecord& record : records) {
     if (std::string why = why_unsaved(record, record.secret); !why.empty()) return why;
   }

@@ -1,5 +1,6 @@
 #include "tools/system/process_tree.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -85,6 +86,18 @@ std::string variable_of(pid_t id, std::string_view name) {
     if (entry.starts_with(start)) return entry.substr(start.size());
   }
   return {};
+}
+
+std::optional<std::set<uint32_t>> socket_inodes_of(pid_t id) {
+  std::set<uint32_t> inodes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/" + std::to_string(id) + "/fd", error);
+       !error && entry != end(entry); entry.increment(error)) {
+    struct stat file {};
+    if (stat(entry->path().c_str(), &file) != 0 && errno == EACCES) return std::nullopt;
+    if (S_ISSOCK(file.st_mode)) inodes.insert(static_cast<uint32_t>(file.st_ino));
+  }
+  return error ? std::nullopt : std::optional(inodes);
 }
 
 bool has_thread(pid_t id, std::string_view name_prefix) {
