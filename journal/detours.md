@@ -60,3 +60,27 @@ The test of which end goes failed there in 6 of its 10 shapes.
 - After a link is mended, its messages may take the hop for up to 128 s more.
 - Calls can still fail while the fault is being found. TCP takes 2 s to give up a connection that is open, and the check 0.3 s.
 - A detour has one hop. Two ranks that no third reaches are as good as partitioned.
+
+## Where neither end can go
+
+In a job of three nodes, or of four while one leaves, no complaint helps (bugs 2720 and 2722).
+
+| Option | Outcome |
+|---|---|
+| Rounds always take the detour | Not built. Nobody would complain, and every job's writes could come to depend on a hop. |
+| They take it once a complaint has gone unanswered for a time | Not built. A verdict on large packets may take 10 s, so keys would stop for longer than that. |
+| The primary moves to the third node | Not built. It does not help a hand-over from one end to the other. |
+| The accuser weighs its complaint by the council's own rule | Built. It needs no timer and no new message. |
+
+## Ways that deliver, but too late
+
+A link that loses 12% of its packets, or a hop of 10 Mbit/s, passes a probe of 12 KiB (bugs 2721 and 2724).
+
+| Option | Outcome |
+|---|---|
+| Judge by TCP's count of lost packets | Not built. It says nothing of a slow path, or of a hop's far half. |
+| One probe as large as the call | Not built. Calls mostly run out of time under overload, which it would add to. |
+| Many laps of one probe, against another hop | Built, as `WayRace`. A rank runs one race at a time, with 24 KiB in flight. |
+
+- At first the rival had 50 ms for its small probe. A burst of gets on full links then sent 1.005 times its data, where a test allows 0.984 (simulated). It now has 12.5 ms, so no race runs on a full or a long path.
+- At first a link that had lost was tried again by a race alone. A cut link can lose one too, and an idle job then sent 7 MB in 20 s (simulated). A single probe must now pass first.

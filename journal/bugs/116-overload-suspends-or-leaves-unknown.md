@@ -55,4 +55,4 @@ A trial for lossy nodes was not built: a lucky 0.1 s would clear one that does l
 **Cost.** Such a node's verdict comes a trial later, which is 0.1 s or more.
 
 **With that fix,** 22 of the fresh seeds 30,001 to 40,000 fail, so the rate is no lower. Four suspend a rank: 31901 and 35328 for loss, and 32778 and 39787 for silence. None does for delay.
-Seventeen have too many `Unknown` writes. In 36557 a get of the final audit is never sent, as its rank lets one out every 0.8 s. That looks like the closed window of bug 1744.
+Seventeen have too many `Unknown` writes. In 36557 a get of the final audit is never sent, as its rank lets one out every 0.8 s. That is [bug 3061](3061-large-gets-wait-after-overload.md).

@@ -16,6 +16,8 @@ constexpr Duration kRoomRequestGap = milliseconds(50);
 // A scrub reads 10 MiB a second.
 constexpr uint64_t kScrubStepBytes = uint64_t{1} << 20;
 constexpr Duration kScrubStepGap = milliseconds(100);
+// Between two passes, or a keeper with one fragment would be as busy as a full one.
+constexpr Duration kScrubRest = seconds(10);
 
 }  // namespace
 
@@ -99,6 +101,9 @@ void Keeper::scrub() {
   scrub_from_ = next == fragments_.end() ? StripeName{} : next->first;
   scrub_at_ = parts_.context.now +
               kScrubStepGap * std::max<int64_t>(static_cast<int64_t>(bytes / kScrubStepBytes), 1);
+  if (next != fragments_.end() || bytes == 0) return;
+  parts_.context.count("fragments_scrubbed");
+  scrub_at_ += kScrubRest;
 }
 
 void Keeper::on(const Drop& drop) {

@@ -24,13 +24,19 @@ struct Detours {
     Time forget_at;
     bool is_wanted = false;
     bool had_no_way = false;  // It outlasts a check that passes, as idle connections are closed.
+    bool carries_rounds = false;  // Neither end can be suspended, so no complaint helps.
+    bool won_race = false;        // Its hop did, so a single probe does not clear it.
   };
 
   // The hop that the message is to take, if any.
   std::optional<Member> hop_for(Member to, const Message& message, Time now) {
     const auto found = links.find(to);
-    if (found == links.end() || way_round(message) != WayRound::kDetour) return std::nullopt;
+    if (found == links.end()) return std::nullopt;
     Link& link = found->second;
+    const WayRound way = way_round(message);
+    if (way != WayRound::kDetour && (way != WayRound::kComplaint || !link.carries_rounds)) {
+      return std::nullopt;
+    }
     // One loss may be an accident, and is not worth the dial that a check could cost.
     const uint32_t forgiven = lane_of(message) == Lane::kSmall ? 1 : 0;
     if (now >= link.check_at && (link.hop || link.losses > forgiven) &&
@@ -57,6 +63,10 @@ struct Detours {
   }
   // An answer is overdue, and its asker cannot wait for TCP to give the connection up.
   void doubt(Member peer, Time now) { note(peer, now).losses += 2; }
+  void take_rounds_too(Member peer, Time now) {
+    doubt(peer, now);
+    links.at(peer).carries_rounds = true;
+  }
   void try_link_again(Member peer) {
     links.at(peer).try_direct_at = Time::min();
     wanted.push_back(peer);
@@ -64,6 +74,7 @@ struct Detours {
 
   absl::btree_map<Member, Link> links;
   std::vector<Member> wanted;  // They have been used while a check was due.
+  std::optional<Member> late;  // A call or a block has just run out of time on the way there.
 };
 
 }  // namespace holdfast::core

@@ -46,6 +46,8 @@ inline constexpr Duration kSetbackPause = milliseconds(50);
 inline constexpr uint64_t kPacketBytes = 1448;  // What TCP fits in a standard Ethernet frame.
 // More than any Ethernet's largest packet.
 inline constexpr size_t kFullProbeBytes = size_t{12} << 10;
+// For a dial and a full-sized probe. TCP may resend a packet once in that time.
+inline constexpr Duration kTimeForLink = milliseconds(300);
 
 // The delay that a window aims for, each time that a flight crosses the network. The least
 // still lets a link stay busy, and the most is well below the silence that gets a rank accused.

@@ -107,6 +107,7 @@ void BlockArrivals::pull_answer(Reply&& reply) {
       whole.outcome.value = value;
     } else if (how == Arrival::kTooLate && !is_lasting) {
       whole.outcome = late_answer(block.size);
+      context_.detours.late = block.source;
     } else {
       // Another reader's failure is no reason to pause before asking again.
       whole.verdict = block.is_referral() ? Verdict::kOversize : Verdict::kRefused;

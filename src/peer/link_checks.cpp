@@ -10,8 +10,6 @@ constexpr size_t kMostLinkChecks = 8;
 constexpr size_t kHopsProbed = 3;
 constexpr uint32_t kRanksSearchedForHops = 1024;
 constexpr size_t kHopsLookedUp = 32;  // Each may cost a system call.
-// For a dial and a full-sized probe. TCP may resend a packet once in that time.
-constexpr Duration kTimeForLink = milliseconds(300);
 constexpr int kRoundTripsForLink = 8;
 constexpr Duration kDetourCheckPeriod = seconds(2);
 constexpr Duration kLongestCheckPause = seconds(8);
@@ -152,6 +150,10 @@ void LinkChecks::try_hop(Member peer, Check& check) {
 void LinkChecks::on(Member from, Member hop, LinkProbe&& probe) {
   if (probe.padding.is_refused()) return;
   if (!std::exchange(probe.is_answer, true)) return context_.send_by(hop, from, std::move(probe));
+  if (probe.is_lap) {
+    if (race_) race_->on_answer(from, hop, probe);
+    return;
+  }
   const auto found = checks_.find(from);
   const Time sent = time_of(probe.stamp);
   if (found == checks_.end() || sent < found->second.began) return;
@@ -160,11 +162,7 @@ void LinkChecks::on(Member from, Member hop, LinkProbe&& probe) {
     // The peer has dialed, which says nothing of large packets.
     if (probe.padding.size() > 0) this->probe(from, from, kFullProbeBytes);
   } else if (hop == from) {
-    checks_.erase(found);
-    set_hop(from, std::nullopt);
-    Detours::Link& link = detours_.links.at(from);
-    link.losses = link.failed_checks = 0;
-    link.check_at = context_.now + kDetourCheckPeriod;
+    on_link_passed(from);
   } else if (check.step == Step::kSeeksHop) {
     check.hop = hop;
     try_link(from, check, context_.now - sent);
@@ -176,8 +174,11 @@ void LinkChecks::on(Member from, Member hop, LinkProbe&& probe) {
 }
 
 // Only the end whose bytes are stuck sees a link fail. The other may just wait for them.
-void LinkChecks::on(Member from, Member hop, const DetourTaken& /*taken*/) {
-  if (context_.view->is_current(from) && !detours_.note(from, context_.now).hop) {
+void LinkChecks::on(Member from, Member hop, const DetourTaken& taken) {
+  if (!context_.view->is_current(from)) return;
+  if (taken.won_race) {
+    take_winner(from, hop);
+  } else if (!detours_.note(from, context_.now).hop) {
     take_hop(from, hop);
   }
 }
@@ -190,7 +191,66 @@ void LinkChecks::on(Member from, const DialBack& ask) const {
 }
 
 void LinkChecks::set_hop(Member peer, std::optional<Member> hop) {
-  if (std::exchange(detours_.note(peer, context_.now).hop, hop) != hop) rerouted_.push_back(peer);
+  Detours::Link& link = detours_.note(peer, context_.now);
+  if (!hop) link.won_race = false;
+  if (std::exchange(link.hop, hop) != hop) rerouted_.push_back(peer);
+}
+
+void LinkChecks::on_link_passed(Member peer) {
+  Detours::Link& link = detours_.links.at(peer);
+  if (!link.hop || !link.won_race) return clear(peer);
+  checks_.erase(peer);
+  link.check_at = context_.now + kDetourCheckPeriod;
+  link.try_direct_at = context_.now + kShortestDetour;  // Until then, checks are of the hop.
+  if (may_race()) race_.emplace(context_, peer, peer, Members{*link.hop});
+}
+
+void LinkChecks::clear(Member peer) {
+  checks_.erase(peer);
+  set_hop(peer, std::nullopt);
+  Detours::Link& link = detours_.links.at(peer);
+  link.losses = link.failed_checks = 0;
+  link.carries_rounds = false;
+  link.check_at = context_.now + kDetourCheckPeriod;
+}
+
+void LinkChecks::take_winner(Member peer, Member hop) {
+  if (!context_.view->is_up(hop)) return;
+  checks_.erase(peer);
+  take_hop(peer, hop);
+  detours_.links.at(peer).won_race = true;
+}
+
+// A peer that is not heard at all is for the detector, or for a check.
+void LinkChecks::race_if_late() {
+  const std::optional<Member> late = std::exchange(detours_.late, std::nullopt);
+  if (!late || !may_race() || !context_.view->is_up(context_.self)) return;
+  const Member peer = *late;
+  if (!context_.view->is_up(peer) || context_.path_to(peer.rank) == 0 ||
+      context_.last_heard(peer) < context_.now - kPromisedBound) {
+    return;
+  }
+  const Member way = detours_.note(peer, context_.now).hop.value_or(peer);
+  race_.emplace(context_, peer, way, hops_to(peer));
+}
+
+Time LinkChecks::advance_race() {
+  if (!race_) return kNever;
+  const WayRace::Result result = race_->result();
+  if (result == WayRace::Result::kOpen) return race_->due();
+  const WayRace race = *race_;
+  race_.reset();
+  race_at_ = context_.now + kDetourCheckPeriod;
+  if (context_.view->is_gone(race.peer())) return kNever;
+  if (result == WayRace::Result::kRivalWon) {
+    context_.count("way_outrun");
+    take_winner(race.peer(), race.rival());
+    context_.send_by(race.rival(), race.peer(), DetourTaken{.won_race = true});
+    race_at_ = context_.now;  // One fault often spoils many links.
+  } else if (result == WayRace::Result::kWayIsGood && race.way() == race.peer()) {
+    clear(race.peer());
+  }
+  return kNever;
 }
 
 void LinkChecks::take_hop(Member peer, Member hop) {
@@ -261,9 +321,10 @@ void LinkChecks::on_view(const ViewNews& news) {
 
 Time LinkChecks::tick() {
   const Time now = context_.now;
-  if (detours_.links.empty() && !has_news()) return kNever;
+  if (detours_.links.empty() && !has_news() && !race_) return kNever;
+  race_if_late();
   for (const Member peer : std::exchange(detours_.wanted, {})) begin(peer);
-  Time next = kNever;
+  Time next = advance_race();
   for (auto each = checks_.begin(); each != checks_.end();) {
     if (now >= each->second.due && advance(each->first, each->second)) {
       each = checks_.erase(each);

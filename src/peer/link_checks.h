@@ -6,6 +6,7 @@
 #include "kademlia/router.h"
 #include "membership/context.h"
 #include "membership/view/view_news.h"
+#include "peer/way_race.h"
 
 namespace holdfast::core {
 
@@ -18,6 +19,7 @@ namespace holdfast::core {
 //   3. Another goes by the hop. If only that is answered, both ends take the hop.
 //
 // Where that has found no way before, the peer is also asked to dial from its end.
+// A way that delivers, but too late, is put to a WayRace.
 // See journal/detours.md.
 class LinkChecks {
  public:
@@ -35,7 +37,9 @@ class LinkChecks {
   void on_link_lost(Member peer);
   void on_view(const ViewNews& news);
   Time tick();
-  [[nodiscard]] bool has_news() const { return !detours_.wanted.empty() || !rerouted_.empty(); }
+  [[nodiscard]] bool has_news() const {
+    return !detours_.wanted.empty() || detours_.late || !rerouted_.empty();
+  }
 
  private:
   enum class Step : uint8_t { kSeeksHop, kTriesLink, kTriesHop, kHopPassed };
@@ -58,6 +62,12 @@ class LinkChecks {
   void try_link(Member peer, Check& check, Duration round_trip);
   void try_hop(Member peer, Check& check);
   bool advance(Member peer, Check& check);
+  [[nodiscard]] bool may_race() const { return !race_ && context_.now >= race_at_; }
+  void race_if_late();
+  Time advance_race();
+  void take_winner(Member peer, Member hop);
+  void on_link_passed(Member peer);
+  void clear(Member peer);
   void take_hop(Member peer, Member hop);
   void set_hop(Member peer, std::optional<Member> hop);
 
@@ -67,6 +77,8 @@ class LinkChecks {
   Detours& detours_ = context_.detours;
   std::map<Member, Check> checks_;
   std::vector<Member> rerouted_;
+  std::optional<WayRace> race_;
+  Time race_at_ = Time::min();
   Time forget_at_;
 };
 

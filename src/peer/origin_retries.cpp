@@ -244,6 +244,8 @@ void Origin::run_due() {
   for (const uint64_t number : due) {
     Pending& pending = sent_.at(number);
     if (now >= give_up_at(pending)) {
+      if (pending.call.op != Op::kWait)
+        context_.detours.late = context_.view->member(pending.target);
       expire(number, pending);
       continue;
     }

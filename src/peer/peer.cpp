@@ -249,7 +249,9 @@ class Peer::Parts final : private RouterHost {
     } else if (const auto* ask = std::get_if<DialBack>(&forwarded.message)) {
       link_checks_.on(from, *ask);
     } else if (auto message = repacked<Message>(std::move(forwarded.message))) {
-      context.detours.note(from, context.now).heard = context.now;
+      Detours::Link& link = context.detours.note(from, context.now);
+      link.heard = context.now;
+      if (way_round(*message) == WayRound::kComplaint) link.carries_rounds = true;
       take(from, {forwarded.epoch, std::move(*message)});
     }
   }

@@ -4,6 +4,7 @@
 
 #include "wire/coding_messages.h"
 #include "wire/membership_messages.h"
+#include "wire/replication_messages.h"
 #include "wire/transfer_messages.h"
 
 // The way round a bad link. See peer/link_checks.h.
@@ -14,12 +15,14 @@ struct LinkProbe {
   uint64_t stamp = 0;
   bool is_answer = false;
   Value padding;
-  HOLDFAST_FIELDS(stamp, is_answer, padding)
+  bool is_lap = false;  // Of a WayRace.
+  HOLDFAST_FIELDS(stamp, is_answer, padding, is_lap)
 };
 
 // The sender has just found its link to the receiver bad, and the way that this took good.
 struct DetourTaken {
-  HOLDFAST_FIELDS()
+  bool won_race = false;
+  HOLDFAST_FIELDS(won_race)
 };
 
 // The sender reaches the receiver neither directly nor by a hop, perhaps only because no dial gets
@@ -30,7 +33,8 @@ struct DialBack {
 };
 
 using Forwardable = std::variant<LinkProbe, DetourTaken, DialBack, Request, Reply,
-                                 MembershipMessage, TransferMessage, CodingMessage>;
+                                 MembershipMessage, TransferMessage, CodingMessage, Append,
+                                 Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk, CopyPage>;
 
 // Goes from one end of a bad link to a hop, and from there to the other end.
 struct Forwarded {

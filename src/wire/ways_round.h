@@ -11,6 +11,7 @@ namespace holdfast::core {
 enum class WayRound : uint8_t {
   kDetour,     // A hop forwards it, for as long as the link is bad.
   kComplaint,  // The primary that it holds up has one end suspended, or replaces the follower.
+               // If the job can do without neither end, it takes the detour.
   kOtherRank,  // Its sender turns to another rank, which does as well.
   kNone,       // It is there to test that very link, or is on a detour already.
 };

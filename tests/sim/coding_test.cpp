@@ -216,6 +216,14 @@ TEST(Coding, ACallerCannotStoreAHead) {
   EXPECT_EQ(outcome.value_or(Outcome{}).status, Status::kInvalid);
 }
 
+TEST(Coding, AKeeperWithFewFragmentsRestsBetweenScrubs) {
+  CodedScript job;
+  const Call put{Op::kPut, Script::kKey, Value::copy_of(CodedScript::block(1))};
+  ASSERT_EQ(job.finish(job.start(job.client(), put)).status, Status::kOk);
+  job.pass(55s);
+  EXPECT_EQ(job.count("fragments_scrubbed"), 6 * job.head().rows.size());
+}
+
 struct CodedBurst {
   double seconds = 0;
   double crossings = 0;  // All that the nodes sent, over the data.

@@ -187,6 +187,35 @@ TEST_P(LastingCut, SoItIsInSmallerJobsAndInTwoDomains) {
   for_each_pair(demand_restart_leave_and_close, 6, 2);
 }
 
+TEST_P(LastingCut, CallsWorkWhereNeitherEndCanBeSuspended) {
+  for_each_pair(demand_calls_and_quiet, 3, 1);
+  Job crowded = job_for_cuts(3, 1);
+  crowded.sites = uniform_sites(3, 4, 1);
+  CutJob job(crowded);
+  for (const Rank one : job.domain_of({0})) {
+    for (const Rank other : job.domain_of({4})) job.spoil(GetParam(), one, other);
+  }
+  const Ranks callers = job.faults.all_but({});
+  job.learn_from(callers);
+  EXPECT_EQ(job.failures_of(callers), 0);
+}
+
+TEST_P(LastingCut, AnyOfFourRanksLeavesAndTheRestWorkOn) {
+  for (const Rank leaver : {Rank{0}, Rank{1}, Rank{2}, Rank{3}}) {
+    SCOPED_TRACE(fmt::format("{} leaves", leaver.value));
+    const auto test = [&](CutJob& job, Rank one, Rank other) {
+      const Ranks rest = job.faults.all_but({leaver});
+      job.spoil(GetParam(), one, other);
+      job.learn_from(rest);
+      job.departures.leave({leaver}, kForGood);
+      EXPECT_TRUE(job.exits(leaver));
+      job.learn_from(rest);
+      EXPECT_EQ(job.failures_of(rest), 0);
+    };
+    for_each_pair(test, 4, 1);
+  }
+}
+
 TEST_P(LastingCut, AThirdRankAndThenOneEndAreDrained) {
   for_each_pair([](CutJob& job, Rank one, Rank other) {
     job.spoil(GetParam(), one, other);

@@ -22,7 +22,7 @@ struct SlowJob : CodedScript {
   }
 };
 
-Status get_after_delay(Span delay, Span length) {
+Status get_after_delay(Span delay, Span length, Span rest = 5s) {
   constexpr double kBytesPerSecond = 5e6 / 8;
   SlowJob job(kBytesPerSecond);
   const Rank reader = job.client();
@@ -36,7 +36,7 @@ Status get_after_delay(Span delay, Span length) {
   }
   job.faults.heal();
   job.cluster.network().set_rate(kBytesPerSecond);
-  job.pass(5s);
+  job.pass(rest);
   return job.finish(job.start(reader, {Op::kGet, "last"})).status;
 }
 
@@ -47,6 +47,12 @@ TEST(SlowGets, ALargeGetWorksFiveSecondsAfterADelayHasEnded) {
           << seconds_of(delay) << " s for " << seconds_of(length);
     }
   }
+}
+
+TEST(SlowGets, ALargeGetWorksTwoSecondsAfterADelayHasEnded) {
+  const auto works = [](Span delay) { return get_after_delay(delay, 12s, 2s) == Status::kOk; };
+  ASSERT_FALSE(works(180ms) && works(360ms) && works(600ms)) << "If bug 3061 is fixed, expect it.";
+  GTEST_SKIP() << "Expected to fail: bug 3061.";
 }
 
 TEST(SlowGets, TheThirdGetOfABlockWorksAsTheFirstTwoDo) {

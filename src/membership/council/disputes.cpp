@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "membership/view/leavers.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -87,7 +89,7 @@ class Disputes {
   }
 
   [[nodiscard]] Harm harm_to(RangeId range, absl::FunctionRef<bool(Rank)> stays,
-                             const Nodes& returning) const {
+                             absl::FunctionRef<bool(Rank)> will_be_up) const {
     const auto is_left = [&](Member who) { return view_.is_current(who) && stays(who.rank); };
     Members left;
     std::ranges::copy_if(view_.range(range).list(), std::back_inserter(left), is_left);
@@ -95,13 +97,7 @@ class Disputes {
       return Harm::kOutage;
     }
     if (view_.meets_floor(left)) return Harm::kNone;
-    Members next;
-    const auto will_be_up = [&](Rank rank) {
-      return stays(rank) ||
-             (view_.state(rank).bad_path && returning.contains(layout_.node_of(rank)));
-    };
-    for (const Rank rank : view_.placement(range, will_be_up)) next.push_back(view_.member(rank));
-    return view_.meets_floor(next) ? Harm::kStall : Harm::kOutage;
+    return suffice_for_list(view_, range, will_be_up) ? Harm::kStall : Harm::kOutage;
   }
 
   [[nodiscard]] Harm harm_of(const Nodes& nodes) const {
@@ -116,12 +112,21 @@ class Disputes {
     Nodes returning;
     for (const NodeId node : nodes) returning.merge(out_because_of(node));
     std::erase_if(returning, [&](NodeId node) { return nodes.contains(node); });
+    const auto will_be_up = [&](Rank rank) {
+      return stays(rank) ||
+             (view_.state(rank).bad_path && returning.contains(layout_.node_of(rank)));
+    };
+    // A node that leavers must hand over to would return at once.
+    const auto will_take_roles = [&](Rank rank) {
+      return will_be_up(rank) && !view_.is_leaving(rank);
+    };
+    if (!suffice_for_list(view_, {0}, will_take_roles)) return Harm::kOutage;
     Harm harm = Harm::kNone;
     for (const NodeId node : nodes) {
       const auto ranges = ranges_on_.find(node);
       if (ranges == ranges_on_.end()) continue;
       for (const RangeId range : ranges->second) {
-        harm = std::max(harm, harm_to(range, stays, returning));
+        harm = std::max(harm, harm_to(range, stays, will_be_up));
       }
     }
     return harm;
@@ -378,6 +383,11 @@ std::vector<Complaint> settle_disputes(const std::vector<Complaint>& complaints,
                                        Change& change) {
   if (complaints.empty()) return {};
   return Disputes(complaints, view, change).settle();
+}
+
+bool must_be_borne(const Complaint& complaint, const View& view) {
+  Change change;
+  return !settle_disputes({complaint}, view, change).empty();
 }
 
 }  // namespace holdfast::core

@@ -11,5 +11,6 @@ namespace holdfast::core {
 // Returns the complaints that must be borne, because the job cannot do without either end.
 std::vector<Complaint> settle_disputes(const std::vector<Complaint>& complaints, const View& view,
                                        Change& change);
+bool must_be_borne(const Complaint& complaint, const View& view);
 
 }  // namespace holdfast::core

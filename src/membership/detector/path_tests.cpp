@@ -1,6 +1,7 @@
 #include "membership/detector/path_tests.h"
 
 #include "membership/council/council_client.h"
+#include "membership/council/disputes.h"
 #include "membership/detector/node_check.h"
 #include "membership/detector/rate_trial.h"
 #include "membership/detector/witness.h"
@@ -326,6 +327,11 @@ void PathTests::complain(Member suspect, PathFault fault) {
   }
   council_client_.complain(suspect, fault);
   complaints_[suspect] = {fault, context_.now};
+  if (!is_between_two(fault) || !must_be_borne({suspect, fault, context_.self}, view)) return;
+  context_.count("rounds_sent_round");
+  for (const Rank rank : view.layout().ranks_of(node_of(suspect))) {
+    if (view.is_up(rank)) context_.detours.take_rounds_too(view.member(rank), context_.now);
+  }
 }
 
 Time PathTests::give_up(const Test& test) {

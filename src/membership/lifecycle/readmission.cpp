@@ -4,6 +4,7 @@
 #include "kademlia/placement.h"
 #include "membership/council/council_client.h"
 #include "membership/view/announcements.h"
+#include "membership/view/leavers.h"
 
 namespace holdfast::core {
 namespace {
@@ -62,11 +63,9 @@ void Readmission::on_wake(Duration late) {
 
 Readmission::Need Readmission::need() const {
   const View& view = *context_.view;
-  Members up;
-  for (const Rank rank : view.placement({0}, [&](Rank each) { return view.takes_roles(each); })) {
-    up.push_back(view.member(rank));
-  }
-  if (!view.meets_floor(up) || view.holds_last_copy(context_.self)) return Need::kIrreplaceable;
+  const auto takes_roles = [&](Rank each) { return view.takes_roles(each); };
+  if (!suffice_for_list(view, {0}, takes_roles) || view.holds_last_copy(context_.self))
+    return Need::kIrreplaceable;
   // A range counts on a suspended member only while its rows are below the floor. And nothing
   // waits for a rank that is taken for dead: not repair, and not close.
   return !view.ranges_of(context_.self).empty() || view.is_dead(context_.self) ? Need::kListed

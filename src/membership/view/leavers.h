@@ -23,13 +23,17 @@ inline size_t nodes_left_in(const View& view) {
   return nodes.size();
 }
 
+// Whether those ranks are enough for one that meets the floor.
+inline bool suffice_for_list(const View& view, RangeId range, absl::FunctionRef<bool(Rank)> ranks) {
+  Members best;
+  for (const Rank rank : view.placement(range, ranks)) best.push_back(view.member(rank));
+  return view.meets_floor(best);
+}
+
 // Whether the ranks that are up and stay are too few for a list. The last snapshot needs none.
 inline bool needs_leavers(const View& view, RangeId range) {
-  Members best;
-  for (const Rank rank : view.placement(range, [&](Rank each) { return view.takes_roles(each); })) {
-    best.push_back(view.member(rank));
-  }
-  return !view.is_sealed() && !view.meets_floor(best);
+  return !view.is_sealed() &&
+         !suffice_for_list(view, range, [&](Rank each) { return view.takes_roles(each); });
 }
 
 // Whether such a list may take a leaver on. One goes only in a view that has it down and lists it

@@ -1,7 +1,7 @@
 """In a job of four nodes with one cut link, `leave` on the end that is up never returns.
 
-Calls go on working. The three nodes that would stay reach each other. The other end is brought
-back, suspended and brought back again and again for as long as the cut lasts.
+Calls go on working. The three nodes that would stay reach each other. The other end was brought
+back, suspended and brought back again and again for as long as the cut lasted.
 
 Promise: holdfast.h (a leaver hands its copies over), CHANGELOG.md (`leave` gets round a bad link).
 --control has the suspended end leave instead.
@@ -9,7 +9,6 @@ Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2722.
 
 import time
 

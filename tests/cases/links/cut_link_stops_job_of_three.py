@@ -1,6 +1,6 @@
 """In a job of three nodes, one cut link makes most keys unavailable to every rank, while `status` says SAFE.
 
-Neither end can be suspended, and rounds take no detour, though the third node reaches both. Gets fail too.
+Neither end can be suspended, and rounds took no detour, though the third node reaches both. Gets fail too.
 With --five, the job has five nodes, of which two crashed earlier.
 
 Promise: docs/recovery.md (a bad link gets one end suspended, and all else is routed around it).
@@ -9,7 +9,6 @@ Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 2720.
 
 import sys
 import time

@@ -1,0 +1,12 @@
+# Two seconds after an overload, a rank lets large gets out too slowly
+
+Rank: 3. Status: open. Tests: `sim.SlowGets.ALargeGetWorksTwoSecondsAfterADelayHasEnded`.
+
+**Found by** a search of seeds, in the simulator only: `holdfast sim --overload-alone --seed 36557`, at 20cf70d3. The test closes the window by a delay.
+
+**How it shows.** The audit makes eight gets at once, 2.2 s after the overload has ended. Three are sent, after 0, 0.1 and 0.68 s, and bring 18 to 68 KB in about 0.2 s each. The fourth is never sent, and ends `Unavailable` after 1.25 s.
+
+**Cause,** by the trace and the code. Nothing was in flight for 0.36 s before the third. That is how `Window::room_at` spaces messages that are larger than the window.
+A window that overload has closed doubles once a second, and starts afresh only after a rest of 4 s ([bug 1744](1744-get-crawls-after-slow-links-heal.md)).
+
+**Not tried.** A shorter rest. Callers that are turned away under a lasting overload pause for as long, so their windows would open again and again.
