@@ -1,6 +1,6 @@
 # A link that loses some of its packets is not routed around, and calls keep failing
 
-Rank: 2. Status: fixed. Tests: `cases.links.lossy_link_gets_no_detour`, `sim.WayRace.ASlowLinkIsLeftUntilItIsMended`.
+Rank: 2. Status: open. Tests: `cases.links.lossy_link_gets_no_detour`, `sim.WayRace.ASlowLinkIsLeftUntilItIsMended`.
 
 **Found by** a model testing the detours round bad links.
 
@@ -10,7 +10,9 @@ Rank: 2. Status: fixed. Tests: `cases.links.lossy_link_gets_no_detour`, `sim.Way
 
 **Fix.** A call that runs out of time has its link raced against a hop, over 64 probes. A link that loses is used again only once it passes such a race. See [detours.md](../detours.md).
 
-**Test.** The case passes. The simulator's test has a slow link in place of a lossy one, and fails without the fix.
+**Test.** The case passed 6 of 6 runs, all at once on four cores. The simulator's test has a slow link in place of a lossy one, and fails without the fix.
 
 **Cost.** A call must fail before a race begins. With one call at a time that can be long after the loss began (simulated, at 12 and 25%).
 Only the way to a call's primary, or to the source of its block, is raced. A keeper behind such a link is passed over, as before.
+
+**Open,** as no race runs where a round trip by a hop takes over 12.5 ms: on long paths, or on crowded processors. That is by the code; no run of this case has shown it.

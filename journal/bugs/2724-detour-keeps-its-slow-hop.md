@@ -1,6 +1,6 @@
 # A detour keeps a hop whose path has slowed, and puts fail though other hops are fast
 
-Rank: 2. Status: fixed. Tests: `cases.links.detour_keeps_its_slow_hop`, `sim.WayRace.ASlowHopIsReplaced`.
+Rank: 2. Status: open. Tests: `cases.links.detour_keeps_its_slow_hop`, `sim.WayRace.ASlowHopIsReplaced`.
 
 **Found by** a model testing the detours round bad links.
 
@@ -10,6 +10,8 @@ Rank: 2. Status: fixed. Tests: `cases.links.detour_keeps_its_slow_hop`, `sim.Way
 
 **Fix.** A call that runs out of time has its way raced against another hop's, and a far quicker one replaces it. See [detours.md](../detours.md).
 
-**Test.** The case passes. In the simulator's test every get fails without the fix.
+**Test.** The case passed 4 of 4 runs with the first form of the fix, and 5 of 6 with the last, all six at once on four cores of a busy machine. In the simulator's test every get fails without the fix.
 
 **Cost.** Calls must fail before a race begins. A race moves up to 4.5 MiB.
+
+**Open,** for that one run, which was not traced. A rival must answer within 12.5 ms and be three times as quick, which ranks that wait for processors may not allow.

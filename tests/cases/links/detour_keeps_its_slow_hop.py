@@ -9,6 +9,7 @@ Needs root, ip, tc, nft and nsenter.
 """
 
 # Needs: root.
+# Expected to fail in some runs: bug 2724.
 
 import itertools
 import time

@@ -1,6 +1,6 @@
 """If the link between a caller and a primary loses 12% of its packets, the caller's gets keep failing.
 
-The link often passed its check, which was one probe of 12 KiB, so it stayed in use or was soon used again.
+The link often passes its check, which is one probe of 12 KiB, so it stays in use or is soon used again.
 The two share no range. Nobody is suspended, and `status` says SAFE.
 
 Promise: docs/recovery.md (a bad link that holds up calls gets one end suspended, or is routed around).
@@ -9,6 +9,7 @@ Needs root, ip, nft and nsenter.
 """
 
 # Needs: root.
+# Expected to fail in some runs: bug 2721.
 
 import itertools
 import time
