@@ -152,3 +152,8 @@ In 720091315, which fails at e01a858 too, a rank refused one of the audit's own 
 | 860082948 | A rank refused one of the audit's gets | Not traced. The message is that of 720091315, and it fails at f4dbc75 too |
 | 860077675 | A rank ended the job while another worked | That one was drained, and the last view had put it out, but it had missed that view. Its writes already ended `Closed`. The others had all called `close`, and had lost their council. It fails at f4dbc75 too |
 | 860084143, 860175644 | `recover` asked for its flag needlessly | Each follows an earlier `recover` among faults, and passes at f4dbc75. So it is probably the cost of [bug 920](bugs/920-recover-beside-firewall-hides-old-values.md)'s fix |
+
+## At 20cf70d3
+
+Seeds 860077675 and 4000000000000172 no longer fail, and neither cause is known to be fixed. In the second, a get of the audit had ended `Unavailable` unsent, as in [bug 3061](bugs/3061-large-gets-wait-after-overload.md).
+A script that cuts a drained rank off as it is put out did not show the first: the others closed after 30 s, and its put ended `Closed`. They had their council, though.

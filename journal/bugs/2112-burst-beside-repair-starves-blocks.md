@@ -32,4 +32,4 @@ Two more runs could not be set up, as other programs kept the cores busy. Each o
 **Cost.** On busy processors, a block's put that follows a failed one may end `Unavailable` without being tried. Bursts from guests, and from callers that never repeat, were not measured.
 
 **Open,** as one of those runs still kept a key unwritable for over 30 s.
-In three runs beside other tests the cores were over 85% busy even before the burst, which the case now counts as its fault. The keepers' checks of their fragments, in 240 ranks on two cores, are the suspect.
+In three runs beside other tests the cores were over 85% busy even before the burst, which the case now counts as its fault. The keepers' checks of their fragments, in 240 ranks on two cores, took about a quarter of a core, by the figures of [bug 3060](3060-scrub-never-rests.md). The case has not been run since that was fixed.
