@@ -6,6 +6,7 @@
 
 #include "cli/guest.h"
 #include "config/topology/host_lists.h"
+#include "directory/answering_ranks.h"
 #include "guest/attach.h"
 #include "membership/council/requests.h"
 #include "policy/reading.h"
@@ -110,6 +111,18 @@ bool is_done(const core::Drain& drain, const core::View& view) {
   return std::ranges::none_of(drain.members, is_in) && ranges_left(drain, view) == 0;
 }
 
+// A rank serves until it hears of its release. Until then a launcher takes it for part of the
+// store, and would kill it if all the others died.
+bool have_all_heard(const std::filesystem::path& dir, const core::Drain& drain,
+                    const core::View& view) {
+  std::vector<core::Rank> released;
+  for (const core::Member who : drain.members) {
+    if (view.is_current(who) && view.state(who.rank).is_drained_out()) released.push_back(who.rank);
+  }
+  const std::optional<core::JobRecord> job = core::Directory(dir).read_job();
+  return !job || core::serving_ranks(job->secret, view, released).empty();
+}
+
 // The gateway may have been one of the drained ranks, and the next may hold an older view.
 core::ViewPtr next_view(core::Endpoint& job, const core::ViewPtr& last) {
   core::ViewPtr view;
@@ -175,7 +188,8 @@ int drain(const Arguments& arguments) {
     for (const core::Rank rank : add_processes(drain, nodes, *view))
       notes.note_draining(view->member(rank));
     if (core::is_granted(drain, *view)
-            ? is_done(drain, *view) && !may_need_fragments(*job, drain, view)
+            ? is_done(drain, *view) && !may_need_fragments(*job, drain, view) &&
+                  have_all_heard(arguments.guest.dir, drain, *view)
             : !view->can_grant(drain)) {
       break;
     }

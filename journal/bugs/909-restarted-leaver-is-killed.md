@@ -1,6 +1,6 @@
 # When all others died, a rank that had left and still worked was killed if it was a restart
 
-Rank: 1. Status: open. Tests: `cases.respawning.drained_rank_is_killed_before_it_hears`, `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
+Rank: 1. Status: fixed. Tests: `cases.respawning.drained_restart_is_killed_at_work`, `cases.respawning.restarted_leaver_is_killed`.
 
 **Found by** a model that tried to break the fix of [bug 750](750-living-leaver-blocks-resume.md). It is older than that fix.
 
@@ -19,5 +19,8 @@ A snapshot lists drained ranks among its leavers. `drained_restart_is_killed_at_
 
 A restart that is still inside `leave` is a rank of the dead store, and is run again like the others. The marks need room in `HOLDFAST_DIR`, as do the launcher's own notes.
 
-**Open.** The case still failed in 5 of 30 runs. `drain` ends once the council has released the rank, which itself hears of that some tens of milliseconds later, and only then leaves its mark.
-If all others die in between, it never does. That form, which is the case as it first was, is expected to fail; the other cases now wait for the mark. Having `drain` wait until the rank has heard has not been tried.
+**Third fix.** That case still failed in 5 of 30 runs. `drain` ended once the council had released the rank, which itself heard of that some tens of milliseconds later, and only then left its mark.
+If all others died in between, it never did. `drain` now also dials each released rank as a guest, and waits while one accepts. A rank stops accepting guests in the step that has its mark written.
+The cases' wait for the mark, which had hidden the race, is gone again. Both passed 6 of 6 crowded runs.
+
+**Cost.** A drain makes one more dial for each rank, and waits 1.5 s if one is silent.

@@ -13,10 +13,8 @@ constexpr Duration kRedialPause = std::chrono::milliseconds(20);
 // Half of the kernel's usual table of neighbours, in which each silent host takes a place.
 constexpr size_t kMostDialsAtOnce = 512;
 
-}  // namespace
-
-std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
-                                  std::span<const Rank> ranks) {
+std::vector<Rank> ranks_open_for(Purpose purpose, const Secret& secret, const View& view,
+                                 std::span<const Rank> ranks) {
   Reactor reactor;
   const Identity identity{.secret = secret};
   const size_t at_once = std::clamp<size_t>(descriptor_limit() / 2, 1, kMostDialsAtOnce);
@@ -31,12 +29,13 @@ std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
       for (auto& [rank, channel] : open) {
         if (channel && !channel->ended()) continue;
         channel = std::make_unique<Channel>(Connection::dial(
-            reactor, identity, Purpose::kProbe, view.member(rank), view.state(rank).address));
+            reactor, identity, purpose, view.member(rank), view.state(rank).address));
       }
       const auto sort_out = [&] {
         std::erase_if(open, [&](const auto& each) {
           if (each.second->is_open()) answering.push_back(each.first);
-          return each.second->is_open() || each.second->refused();
+          return each.second->is_open() || each.second->refused() ||
+                 (purpose == Purpose::kGuest && each.second->ended());
         });
         return open.empty();
       };
@@ -45,6 +44,18 @@ std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
   }
   std::ranges::sort(answering);
   return answering;
+}
+
+}  // namespace
+
+std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
+                                  std::span<const Rank> ranks) {
+  return ranks_open_for(Purpose::kProbe, secret, view, ranks);
+}
+
+std::vector<Rank> serving_ranks(const Secret& secret, const View& view,
+                                std::span<const Rank> ranks) {
+  return ranks_open_for(Purpose::kGuest, secret, view, ranks);
 }
 
 }  // namespace holdfast::core

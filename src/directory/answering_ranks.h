@@ -12,5 +12,8 @@ namespace holdfast::core {
 // takes 1.5 s for every 512 that are silent.
 std::vector<Rank> answering_ranks(const Secret& secret, const View& view,
                                   std::span<const Rank> ranks);
+// Those of them that take guests, which a rank that has been drained does not.
+std::vector<Rank> serving_ranks(const Secret& secret, const View& view,
+                                std::span<const Rank> ranks);
 
 }  // namespace holdfast::core

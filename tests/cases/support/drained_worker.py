@@ -23,14 +23,12 @@ await_file("die")
 """
 
 
-def outlive_the_others(place, is_restart, work, waits_until_told=True):
+def outlive_the_others(place, is_restart, work):
     job = place.run(6, RANK.format(is_restart=is_restart, work=work), "--respawn", **place.saving())
     until(lambda: place.has("ready"), "rank 5 to open")
     code, *said = place.tool("drain", "node5")
     assert code == 0, said
     assert place.tool("snapshot")[0] == 0
-    if waits_until_told:
-        until(lambda: place.has("job/holdfast.marks/left.5"), "rank 5 to hear of its release")
     place.touch("die")
     with contextlib.suppress(subprocess.TimeoutExpired):
         job.wait(25)
