@@ -10,22 +10,39 @@ namespace {
 
 // Copying more than this in one step would hold up heartbeats.
 constexpr uint64_t kMostExcerptRoom = uint64_t{32} << 20;
+constexpr uint64_t kBytesCheckedAtOnce = uint64_t{8} << 20;
+constexpr Duration kCheckStepPause = std::chrono::microseconds(50);
 
 void name_after(uint64_t whole, const Value& excerpt, Value& part) {
   if (part.large()) part.set_digest(digest_of_excerpt(whole, excerpt.bytes(), part.checksum()));
 }
 
-// An excerpt gets a checksum of its own, so its reader could not tell. A block that is not stored
-// has just been gathered, and checked.
+// A block that is not stored has just been gathered, and checked.
+bool needs_check(const Value& whole) {
+  return whole.bytes().size() == whole.size() && (!whole.is_block() || whole.was_stored());
+}
+
+// An excerpt gets a checksum of its own, so its reader could not tell.
 bool is_damaged(const Value& whole, const Excerpt& excerpt) {
-  if (whole.is_block() && !whole.was_stored()) return false;
-  return !excerpt.is_intact_in(whole, 0, 0, whole.size(), whole.size());
+  return needs_check(whole) && !excerpt.is_intact_in(whole, 0, 0, whole.size(), whole.size());
 }
 
 }  // namespace
 
 void ExcerptCutter::answer(ReturnPath path, const Asked& asked, Outcome whole) {
   cut(asked, path, whole);
+  // Other ranks check a whole value as it arrives.
+  if (path.origin != services_.context.self || is_excerpt(whole) || !needs_check(whole.value)) {
+    services_.replier.answer(std::move(path), std::move(whole));
+  } else if (whole.value.large()) {
+    unchecked_.emplace_back(std::move(path), std::move(whole));
+  } else {
+    answer_if_intact(std::move(path), std::move(whole));
+  }
+}
+
+void ExcerptCutter::answer_if_intact(ReturnPath path, Outcome whole) {
+  if (!whole.value.intact()) whole = {Status::kUnavailable};
   services_.replier.answer(std::move(path), std::move(whole));
 }
 
@@ -127,7 +144,14 @@ void ExcerptCutter::forget_delivered() {
 }
 
 Time ExcerptCutter::tick() {
+  for (uint64_t bytes = 0; !unchecked_.empty() && bytes < kBytesCheckedAtOnce;
+       unchecked_.pop_front()) {
+    auto& [path, whole] = unchecked_.front();
+    bytes += whole.value.size();
+    answer_if_intact(std::move(path), std::move(whole));
+  }
   forget_delivered();
+  if (!unchecked_.empty()) return services_.context.now + kCheckStepPause;
   return on_their_way_.empty() ? kNever : services_.context.now + kHeartbeatPeriod;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "replication/stripes.h"
@@ -41,12 +42,14 @@ class ExcerptCutter {
                                                const ReturnPath& path) const;
   [[nodiscard]] bool should_cut(uint64_t bytes, uint64_t whole_bytes);
   void note_copy(const Asked& asked, Version version, const Value& part, const ReturnPath& path);
+  void answer_if_intact(ReturnPath path, Outcome whole);
   void forget_delivered();
 
   const Services& services_;
   Stripes& stripes_;
   std::vector<Copy> on_their_way_;  // Large excerpts, until nothing else refers to them.
   MemoryAccount::Charge charge_{services_.context.memory, MemoryAccount::Use::kCached};
+  std::deque<std::pair<ReturnPath, Outcome>> unchecked_;  // Large answers to this rank itself.
 };
 
 }  // namespace holdfast::core

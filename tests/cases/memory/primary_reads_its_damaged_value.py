@@ -4,7 +4,6 @@ The case changes a byte of the primary's copy through /proc. In the control it c
 """
 
 # Needs: root.
-# Expected to fail: bug 2702.
 
 from damage import damage
 from job import run
