@@ -133,12 +133,16 @@ bool Supervisor::is_silent_in_store(const Slot& slot, const StoreNews& store) {
     any_up |= !store.down.contains(rank);
     any_silent |= store.silent.contains(rank);
   }
-  if (any_up) silent_rounds_[slot.node] = 0;
-  // Ranks that have moved stay silent in the view until their program opens the store.
-  if (slot.moves == 0) silent_rounds_.try_emplace(slot.node);
-  const auto rounds = silent_rounds_.find(slot.node);
-  return !any_up && any_silent && rounds != silent_rounds_.end() &&
-         ++rounds->second * orders_.period >= orders_.lost_after;
+  // Until ranks that have moved open the store, the view tells only of their old processes.
+  if (slot.moves > 0 && !silent_rounds_.contains(slot.node)) {
+    if (!any_up) return false;
+    const std::set<uint32_t> joined = rejoined(roster_, JobNotes(board_.job_directory()));
+    const auto has_joined = [&](uint32_t rank) { return joined.contains(rank); };
+    if (std::ranges::none_of(slot.ranks, has_joined)) return false;
+  }
+  uint32_t& rounds = silent_rounds_[slot.node];
+  if (any_up) rounds = 0;
+  return !any_up && any_silent && ++rounds * orders_.period >= orders_.lost_after;
 }
 
 // Only rounds in which this process does reach the store count.

@@ -4,7 +4,6 @@ In the control the cut is shorter than `--lost-after`, so that no spare is waiti
 """
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 2768.
 
 from slurm import verdict
 from spared_nodes import return_and_crash
