@@ -13,7 +13,7 @@ The options were weighed by reading. Only the chosen ones were built.
 | **The last five nodes' leavers wait 5 s, and the last three's for a save** | Chosen, for jobs that save themselves. Ranks that end together reach the seal with five seats and three copies, and save once |
 | Wait only below three nodes | The first guess. A council of three does not outlive two crashes |
 
-`recover` must know which of the dead could have been in a list that no survivor saw. So a leaver whose departure is confirmed is listed anew only if it has been up since the launch. That is wider than need be: [bug 2681](bugs/2681-once-paused-leavers-take-no-copies.md).
+`recover` must know which of the dead could have been in a list that no survivor saw. So a leaver whose departure is confirmed is listed anew only if no view has had it dead since ([bug 2681](bugs/2681-once-paused-leavers-take-no-copies.md)). Such leavers keep seats too ([bug 2940](bugs/2940-crash-in-safe-job-of-leavers.md)).
 
 In random jobs of 5 to 10 ranks that end with one or two crashes, 4 of 302 lost their last snapshot before, and 0 of 273 after.
 

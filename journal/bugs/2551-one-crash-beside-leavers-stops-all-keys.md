@@ -8,6 +8,6 @@ Rank: 2. Status: fixed. Tests: `cases.leaving.one_crash_beside_leavers_stops_all
 
 **Cause.** No list could take on a leaver, and the floor still counts a dead rank among those that stay. So the job was treated as one of three nodes before the others had gone.
 
-**Fix.** A list takes leavers on if the ranks that stay and are up cannot meet the floor. See [the decision](../leavers-hold-a-small-job.md). A second crash is [bug 2680](2680-two-crashes-beside-leavers.md), and leavers that were once suspended are [bug 2681](2681-once-paused-leavers-take-no-copies.md).
+**Fix.** A list takes leavers on if the ranks that stay and are up cannot meet the floor. See [the decision](../leavers-hold-a-small-job.md). A second crash was [bug 2680](2680-two-crashes-beside-leavers.md), and leavers that were once suspended were [bug 2681](2681-once-paused-leavers-take-no-copies.md).
 
 **Cost.** Those leavers serve on until the dead rank is restarted, `recover` names it, or the job closes.

@@ -1,6 +1,6 @@
 # Two crashes among the last three ranks that stay stop every key, though leavers still run
 
-Rank: 3. Status: open. Tests: `cases.leaving.two_crashes_beside_leavers_stop_all_keys`.
+Rank: 3. Status: fixed. Tests: `cases.leaving.two_crashes_beside_leavers_stop_all_keys`.
 
 **Found by** the model that fixed [bug 2551](2551-one-crash-beside-leavers-stops-all-keys.md), by reading.
 
@@ -8,4 +8,4 @@ Rank: 3. Status: open. Tests: `cases.leaving.two_crashes_beside_leavers_stop_all
 
 **Cause.** Leavers whose departure is confirmed take copies, but no seats. So the council has two seats, and loses its majority.
 
-**Considered, not built.** Seating them needs the view to know which have failed, as a seat would keep such a rank past its 5 s.
+**Fix.** That of [bug 2940](2940-crash-in-safe-job-of-leavers.md): leavers that must serve on also keep seats.

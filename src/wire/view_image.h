@@ -104,6 +104,9 @@ struct RankState {
   // is not enough, as a firewall refuses too.
   bool is_gone = false;
   bool drained = false;  // It leaves at the operator's wish, so its work may be undone.
+  // With its departure confirmed, it has come back from the dead, or asked for its release from a
+  // seat. It gets no copy or seat again.
+  bool was_out = false;
   // The last view that found it at work though suspended, or gave reason to expect its restart.
   Epoch awaited_in;
   ListenerId listener;
@@ -120,7 +123,7 @@ struct RankState {
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel, bad_path, is_gone, drained, awaited_in, listener)
+                  kernel, bad_path, is_gone, drained, was_out, awaited_in, listener)
 };
 
 // A member that takes part in a range's rounds as a holder does, but lacks its older rows.

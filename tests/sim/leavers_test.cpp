@@ -75,5 +75,22 @@ TEST(Leavers, TakeTheCopiesOfACrashedRankIfNoOtherCan) {
   EXPECT_GT(needed, 0);
 }
 
+TEST(Leavers, ThatServeOnKeepSeatsUnlessTheyHaveFailed) {
+  for (const uint64_t how : {uint64_t{0}, kAfterError}) {
+    Script job(Script::job(6, 0));
+    job.put("old");
+    job.faults.apply(FaultKind::kKill, {{5}}, kForGood);
+    job.pass(5s);
+    Call leave = kPatientLeave;
+    leave.argument = how;
+    for (Rank rank{1}; rank.value < 5; rank = rank.next()) job.start(rank, leave);
+    job.pass(5900ms);
+    EXPECT_EQ(job.view().council().size(), how == kAfterError ? 1 : 5);
+    for (Rank rank{1}; rank.value < 5; rank = rank.next()) {
+      EXPECT_EQ(job.view().is_up(rank), how != kAfterError);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::sim

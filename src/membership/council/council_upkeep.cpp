@@ -19,6 +19,11 @@ bool is_first_seat_up(const View& view, Member who) {
   return first != seats.end() && *first == who;
 }
 
+bool can_serve_on(const View& view, Rank leaver) {
+  const RankState& state = view.state(leaver);
+  return may_be_listed(state) && !state.drained && !view.has_handed_over(view.member(leaver));
+}
+
 }  // namespace
 
 CouncilUpkeep::CouncilUpkeep(const Context& context) : context_(context), review_at_(kNever) {
@@ -55,6 +60,8 @@ void CouncilUpkeep::on_view(bool standings_changed) {
     seats_.clear();
     unconfirmed_.clear();
   }
+  const auto is_barred = [&](Member seat) { return view.state(seat.rank).was_out; };
+  if (seats_.empty() && std::ranges::any_of(view.council(), is_barred)) seats_in_question_ = true;
   closing_ = false;
   if (standings_changed && context_.now >= calm_at_) calm_at_ = context_.now + kCalm;
   review_at_ = on_duty ? context_.now : kNever;
@@ -130,15 +137,17 @@ std::vector<Member> CouncilUpkeep::better_council() const {
   }
   // Leavers stay for the last snapshot, so the council need not shrink to the others.
   bool is_short = false;
+  bool must_serve_on = false;  // The lists need leavers, so the council may as well have them.
   const auto may_sit = [&](Rank rank) {
     const RankState& state = view.state(rank);
-    return view.takes_roles(rank) ||
+    return view.takes_roles(rank) || (must_serve_on && can_serve_on(view, rank)) ||
            (is_short && view.is_up(rank) && state.counts_for_floor() && !state.drained) ||
            (view.is_sealed() && view.is_up(rank) && view.is_seated(view.member(rank)));
   };
   auto ranks = seat_council(view.layout(), seated, may_sit);
   is_short = ranks.size() < kNodesForTwoCrashes && view.plan().series.saves_itself();
-  if (is_short) ranks = seat_council(view.layout(), seated, may_sit);
+  must_serve_on = !ranks.empty() && needs_leavers(view, {0});
+  if (is_short || must_serve_on) ranks = seat_council(view.layout(), seated, may_sit);
   if (ranks.size() < seated.size() && !staying.empty()) {
     ranks = seat_council(view.layout(), seated, [&](Rank rank) {
       return may_sit(rank) || std::ranges::count(staying, rank) > 0;

@@ -162,8 +162,10 @@ void prune(Requests& requests, const View& view) {
       [&](const LoadReport& each) { return is_stale(each, view.restore()); });
   const std::vector<Member> released = releasable(view, requests.leaves);
   prune_list(requests.leaves, &Leave::member, [&](const Leave& each) {
-    if (each.step == Departure::kReleased)
-      return !std::ranges::binary_search(released, each.member);
+    if (each.step == Departure::kReleased) {
+      return !std::ranges::binary_search(released, each.member) &&
+             !is_held_by_seat(view, each.member);
+    }
     return !view.is_current(each.member) || view.state(each.member.rank).departure >= each.step;
   });
   prune_list(requests.drains, &Drain::members,

@@ -81,6 +81,10 @@ void Closer::on_view() {
     asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
     council_client_.request({.leaves = {{self, asked_}}});
   }
+  // Its seat may be all that stood in the way of its last request for a release.
+  if (state.was_out && !view.is_seated(self) && release_at_ <= context_.now + kReleaseRetry) {
+    release_at_ = context_.now;
+  }
   left_ = false;
   const KeeperNeed need = context_.need_for_keeper(self);
   if (!view.has_handed_over(self)) return;

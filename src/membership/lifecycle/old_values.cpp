@@ -15,7 +15,9 @@ bool is_declared(Rank rank, const Recovery& recovery) {
 // By rank: whether it has left, so that no later list can have taken it on (see may_be_listed).
 std::vector<bool> out_for_good(const Recovery& recovery, const View& view) {
   std::vector<bool> out(view.layout().size());
-  for (const Rank rank : view.suspended()) out[rank.value] = !view.state(rank).counts_for_floor();
+  for (const Rank rank : view.suspended()) {
+    out[rank.value] = view.is_dead(view.member(rank)) && !view.state(rank).counts_for_floor();
+  }
   for (RangeId id; id.value < out.size(); id = id.next()) {
     for (const Member who : view.range(id).list()) out[who.rank.value] = false;
     for (const Reserve& each : view.range(id).reserves) out[each.member.rank.value] = false;

@@ -13,14 +13,17 @@ constexpr size_t kNodesForTwoCrashes = 5;
 // Ranks that leave within this time of each other are ending the job.
 constexpr Duration kTimeToEnd = std::chrono::seconds(5);
 
-// Those that are not leaving, counted up to the three on which a write is otherwise acknowledged.
+// Those that leavers would leave up, counted to the three on which a write is otherwise
+// acknowledged. Failures alone do not shrink a job, as they do not lower its floor.
 inline size_t nodes_left_in(const View& view) {
   std::set<NodeId> nodes;
+  bool has_leavers = false;
   for (Rank rank; rank.value < view.layout().size() && nodes.size() < kSafeNodes;
        rank = rank.next()) {
-    if (!view.is_leaving(rank)) nodes.insert(view.layout().node_of(rank));
+    if (view.takes_roles(rank)) nodes.insert(view.layout().node_of(rank));
+    has_leavers = has_leavers || view.is_leaving(rank);
   }
-  return nodes.size();
+  return has_leavers ? nodes.size() : std::min<size_t>(view.layout().node_count(), kSafeNodes);
 }
 
 // Whether those ranks are enough for one that meets the floor.
@@ -36,10 +39,10 @@ inline bool needs_leavers(const View& view, RangeId range) {
          !suffice_for_list(view, range, [&](Rank each) { return view.takes_roles(each); });
 }
 
-// Whether such a list may take a leaver on. One goes only in a view that has it down and lists it
+// Whether such a list may take a leaver on. One goes only in a view that has it dead and lists it
 // nowhere. `recover` relies on such a view being final, once the departure is confirmed.
 inline bool may_be_listed(const RankState& leaver) {
-  return leaver.standing == Standing::kUp && (leaver.counts_for_floor() || leaver.since == Epoch{});
+  return leaver.standing == Standing::kUp && !leaver.was_out;
 }
 
 }  // namespace holdfast::core

@@ -31,4 +31,10 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
   return {going.begin(), going.end()};
 }
 
+bool is_held_by_seat(const View& view, Member leaver) {
+  if (!view.is_current(leaver) || !view.is_seated(leaver) || view.is_sealed()) return false;
+  const RankState& state = view.state(leaver.rank);
+  return state.departure == Departure::kConfirmed && !state.was_out;
+}
+
 }  // namespace holdfast::core

@@ -28,6 +28,15 @@ size_t entries_in(const Change& change) {
          change.loads.size() + change.leaves.size() + change.exited.size() + change.sighted.size();
 }
 
+void set_standing(RankState& rank, Standing standing, Epoch epoch) {
+  if (rank.standing == Standing::kDead && !rank.counts_for_floor()) rank.was_out = true;
+  rank.standing = standing;
+  rank.since = epoch;
+  rank.bad_path.reset();
+  rank.is_gone = false;
+  if (standing == Standing::kUp) rank.claimant = 0;
+}
+
 }  // namespace
 
 void View::apply(const Change& change) {
@@ -96,11 +105,7 @@ std::vector<Member> View::apply_standings(const Change& change) {
   const auto set = [&](Member who, Standing standing) {
     if (!is_current(who) || state(who.rank).standing == standing) return;
     was_up.try_emplace(who, is_up(who));
-    ranks_[who.rank.value].standing = standing;
-    ranks_[who.rank.value].since = epoch_;
-    ranks_[who.rank.value].bad_path.reset();
-    ranks_[who.rank.value].is_gone = false;
-    if (standing == Standing::kUp) ranks_[who.rank.value].claimant = 0;
+    set_standing(ranks_[who.rank.value], standing, epoch_);
   };
   const auto set_dead = [&](Member who, bool is_gone) {
     set(who, Standing::kDead);
@@ -147,6 +152,9 @@ void View::apply_departures(const Change& change) {
     if (is_current(who)) ranks_[who.rank.value].awaited_in = epoch_;
   }
   for (const Leave& leave : change.leaves) {
+    if (leave.step == Departure::kReleased && is_held_by_seat(*this, leave.member)) {
+      ranks_[leave.member.rank.value].was_out = true;
+    }
     if (!is_current(leave.member) || leave.step == Departure::kReleased) continue;
     RankState& leaver = ranks_[leave.member.rank.value];
     leaver.finished = leaver.finished || !leaver.drained;

@@ -3,8 +3,6 @@
 Control: the nine call `close`.
 """
 
-# Expected to fail in some runs: bug 2681.
-
 from crashing_stayers import crash_beside_leavers
 from saving import main
 

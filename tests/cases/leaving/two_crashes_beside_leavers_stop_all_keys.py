@@ -4,8 +4,6 @@ Nine of twelve ranks call `leave`. One of the other three is killed meanwhile, s
 Then another is. Control: the nine call `close`.
 """
 
-# Expected to fail in some runs: bug 2680.
-
 from crashing_stayers import crash_beside_leavers
 from saving import main
 
