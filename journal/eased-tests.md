@@ -23,11 +23,12 @@ Its seed later stopped reaching that race, which `LostUnderOverwrite` now script
 
 Two of the checker's own scenarios changed after they had failed: `weak_lossy_nodes` and `weak_node_returns` now give each node a network card, as real nodes have. The first form of the former is kept as `lossy_on_one_card` ([bug 1855](bugs/1855-lossy-node-stays-on-shared-card.md)).
 
-## Three cases whose set-up had a race
+## Cases whose set-up had a race
 
 | Case | What happened | Change |
 |---|---|---|
-| `reset_erases_rewritten_block` | The slow link that stretches the rewrite got the primary suspended first, in 2 of 10 crowded runs. At 1a94ae0c it was suspended too, but only afterwards. The block, which had lost seven keepers, is then lost | Such a set-up begins again with a new job. The verdict is the same |
+| `reset_erases_rewritten_block` | The slow link that stretches the rewrite got the primary suspended first, in 2 of 10 crowded runs. At 1a94ae0c it was suspended too, but only afterwards. The block, which had lost seven keepers, is then lost | Beginning such a run again hid [bug 3040](bugs/3040-suspended-primary-loses-rewritten-block.md), and was undone. The set-up now repeats late puts, and waits until the block is coded, and then gathered |
+| `full_job_drops_firewalled_holders` | Its first put, of 32 MB, missed its deadline in 30 of 30 runs beside 30 busy processes on three cores. No fault had begun | The put is repeated |
 | `two_slow_nodes_vouch_for_each_other` | It missed a return that was announced together with another node's | It matches that too, which is stricter |
 | `item_of_replaced_array_is_invalid` | The reader came just after the `del`, and died of a right `KeyError` | That error is allowed |
 

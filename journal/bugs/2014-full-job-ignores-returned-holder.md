@@ -1,6 +1,6 @@
 # After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them
 
-Rank: 2. Status: fixed. Tests: `cases.recovery.full_job_ignores_returned_holder`.
+Rank: 2. Status: open. Tests: `sim.LastCopies.AreReadFromAReserveThatHasNoMemory`, `cases.recovery.full_job_ignores_returned_holder`.
 
 **Found by** a model testing copies and fragments, at 1a94ae0c.
 

@@ -60,6 +60,7 @@ void Coding::on(Member /*from*/, const PassedOver& passed) {
 void Coding::on_view() {
   keeper.on_view();
   scatters.on_view();
+  whole_blocks.on_view();
 }
 
 void Coding::on_link_lost(Member peer) {
@@ -71,7 +72,7 @@ void Coding::on_link_lost(Member peer) {
 Time Coding::tick() {
   parts_.has_news = false;
   return std::min({scatters.tick(), gathers.tick(), excerpts.tick(), parts_.receiver.tick(),
-                   keeper.tick(), polls.tick()});
+                   keeper.tick(), polls.tick(), whole_blocks.tick()});
 }
 
 }  // namespace holdfast::core

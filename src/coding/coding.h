@@ -6,6 +6,7 @@
 #include "coding/need_polls.h"
 #include "coding/read_shedder.h"
 #include "coding/scatters.h"
+#include "coding/whole_blocks.h"
 
 namespace holdfast::core {
 
@@ -17,13 +18,14 @@ class Coding {
 
  public:
   Coding(const Context& context, BlockSender& sender, BlockReceiver& receiver)
-      : parts_{context, receiver}, scatters(parts_, keeper, sender) {}
+      : parts_{context, receiver}, scatters(parts_, keeper, sender), whole_blocks(parts_, sender) {}
 
   Keeper keeper{parts_};
   Scatters scatters;
   Gathers gathers{parts_, keeper};
   NeedPolls polls{parts_, keeper};
   ExcerptGathers excerpts{parts_, keeper};
+  WholeBlocks whole_blocks;
 
   [[nodiscard]] uint64_t draw_serial() { return ++last_serial_; }  // For a StripeName.
   // Whether the caller should move fragments of this size to or from their keepers by itself.
@@ -41,6 +43,7 @@ class Coding {
   void on(Member /*from*/, const Drop& drop) {
     keeper.on(drop);
     scatters.on(drop);
+    for (const StripeName name : drop.names) whole_blocks.forget(name);
   }
   void on(Member /*from*/, const NeedAnswer& answer) { polls.on(answer); }
   void on(Member from, const Kept& kept) { scatters.on(from, kept); }
@@ -48,6 +51,9 @@ class Coding {
   void on(Member from, const CutFragment& ask) { excerpts.on(from, ask); }
   void on(Member from, const FragmentExcerpt& answer) { excerpts.on(from, answer); }
   void on(Member from, const PassedOver& passed);
+  void on(Member from, HasBlocks&& notice) { whole_blocks.on(from, std::move(notice)); }
+  void on(Member from, const AskBlock& ask) { whole_blocks.on(from, ask); }
+  void on(Member from, const OfferBlock& offer) { whole_blocks.on(from, offer); }
   // Returns whether the message was for this object alone.
   bool take(Member from, const TransferMessage& message);
   void on_view();

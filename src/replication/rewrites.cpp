@@ -54,9 +54,13 @@ Time Rewrites::begin_next() {
     }
     Job& job = job_.emplace(Job{std::move(*need), context.now, row->version(), row->stripe()});
     if (const std::optional<Head> head = row->head()) {
+      job.notice = stripes_.note_rewrite(head->name);
+      if (const Value* block = services_.coding.whole_blocks.find(head->name)) {
+        keep_and_write(job, *head, Value(*block));
+        break;
+      }
       job.gather = services_.coding.gathers.begin(*head, Gather::Purpose::kRewrite, kNever);
       job.hold = stripes_.hold(*head);
-      job.notice = stripes_.note_rewrite(head->name);
     } else {
       write(job, row->value());
     }
@@ -89,6 +93,12 @@ void Rewrites::write(Job& job, const Value& block) {
                               job.need.urgency == Urgency::kNarrow});
 }
 
+void Rewrites::keep_and_write(Job& job, Head head, const Value& block) {
+  head.sure = stripes_.confirmed(head);
+  services_.coding.whole_blocks.keep(term_.range, head, block, job.notice);
+  write(job, block);
+}
+
 // Returns whether the job is over.
 bool Rewrites::advance(Job& job) {
   if (job.gather) {
@@ -99,7 +109,7 @@ bool Rewrites::advance(Job& job) {
     stripes_.on_denied(gather->head(), gather->denied());
     if (is_needed && gather->state() == Gather::State::kWhole && !gather->block().is_refused()) {
       services_.context.stats.repair_bytes_received += gather->block().size();
-      write(job, gather->block());
+      keep_and_write(job, gather->head(), gather->block());
     }
   }
   return job.write.expired();
@@ -116,6 +126,9 @@ void Rewrites::end(const Job& job) {
     return context.count("block_rewritten");
   }
   context.count("rewrite_failed");
+  if (const std::optional<Head> head = row->head(); head && stripes_.is_within_reach(*head)) {
+    services_.coding.whole_blocks.release(head->name);
+  }
   if (job.stripe) failed_.insert(*job.stripe);
   paused_until_ = context.now + doubled(kSetbackPause, failures_++, kLongestRewritePause);
   // The others in line go first.
@@ -135,6 +148,7 @@ Time Rewrites::tick() {
   if (!takes_writes_) return kNever;
   // A failure gives all primaries work at the same moment, so even the first block follows a rest.
   const bool was_idle = line_.empty() && !job_;
+  const Time ask_at = rescue_last_copies();
   scan_heads();
   scan_whole_blocks();
   if (was_idle && !line_.empty()) {
@@ -144,7 +158,8 @@ Time Rewrites::tick() {
   if (job_ && advance(*job_)) end(*std::exchange(job_, std::nullopt));
   const Time begin_at = job_ ? kNever : begin_next();
   if (scan_from_ || walk_from_) return context.now + kScanStepPause;
-  return std::min({begin_at, scan_at_, walk_at_, fresh_.empty() ? kNever : fresh_.begin()->second,
+  return std::min({begin_at, ask_at, scan_at_, walk_at_,
+                   fresh_.empty() ? kNever : fresh_.begin()->second,
                    job_ ? context.now + kSetbackPause : kNever});
 }
 

@@ -64,6 +64,7 @@ class Rewrites {
   [[nodiscard]] std::optional<Urgency> gain_from(const CodeChoice& choice, const Head& head,
                                                  uint32_t keepers) const;
   void consider(StripeName name);
+  Time rescue_last_copies();
   void on_view();
   void scan_heads();
   void scan_whole_blocks();
@@ -71,6 +72,7 @@ class Rewrites {
   [[nodiscard]] Time own_start() const;
   Time begin_next();
   void write(Job& job, const Value& block);
+  void keep_and_write(Job& job, Head head, const Value& block);
   [[nodiscard]] bool advance(Job& job);
   void end(const Job& job);
 

@@ -59,7 +59,10 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
     if (choice == nullptr || row.value_size() <= kMostLoggedBytes) return std::nullopt;
     return need(Urgency::kImprovable, kMostRows);
   }
-  if (stripes_.lacks_fragments(*head)) return std::nullopt;
+  if (stripes_.lacks_fragments(*head) &&
+      services_.coding.whole_blocks.find(head->name) == nullptr) {
+    return std::nullopt;
+  }
   if (hurried_.contains(head->name)) return need(Urgency::kAwaited, 0);
 
   const RowSet hopeful = hopeful_rows(*head);
@@ -106,6 +109,23 @@ void Rewrites::consider(StripeName name) {
 
 void Rewrites::hurry(StripeName name) {
   if (stripes_.find(name) && hurried_.insert(name).second) consider(name);
+}
+
+// An earlier rewrite may have gathered a block that its keepers can no longer give.
+Time Rewrites::rescue_last_copies() {
+  WholeBlocks& whole_blocks = services_.coding.whole_blocks;
+  Time next = kNever;
+  for (const StripeName name : whole_blocks.known_of(term_.range)) {
+    std::optional<Stripes::Stored> stored = stripes_.find(name);
+    if (!stored || stripes_.is_within_reach(stored->head)) continue;
+    if (whole_blocks.find(name) == nullptr) {
+      stored->head.sure = stripes_.confirmed(stored->head);
+      next = std::min(next, whole_blocks.fetch(term_.range, stored->head));
+    } else if (!failed_.contains(name)) {
+      hurry(name);
+    }
+  }
+  return next;
 }
 
 void Rewrites::on_commit(const Entry& entry) {

@@ -82,6 +82,8 @@ bool Stripes::is_lost_without(const Head& head, RowSet missing) const {
 
 bool Stripes::is_being_rewritten(StripeName name) const {
   if (name == rewritten_ && !rewrite_.expired()) return true;
+  if (std::ranges::count(services_.coding.whole_blocks.known_of(term_.range), name) > 0)
+    return true;
   if (replica_.committed() >= pipeline_.inherited() || !is_in_table(name)) return false;
   const std::string& key = replica_.table.heads().keys().at(name);
   return std::ranges::any_of(
@@ -110,6 +112,7 @@ void Stripes::on_commit(const Entry& entry) {
     if (!replaced) return;
     watch(*replaced).is_live = false;
     reports_.erase(replaced->name);
+    services_.coding.whole_blocks.forget(replaced->name);
     undropped_bytes_ += replaced->size;
     // The caller of an erase may want the room next.
     if (!entry.value.is_head() ||

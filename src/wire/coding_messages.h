@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "wire/block_handle.h"
 #include "wire/head.h"
 #include "wire/replication_messages.h"
 
@@ -170,14 +171,36 @@ struct PassedOver {
   HOLDFAST_FIELDS(name)
 };
 
-using CodingMessage = std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery,
-                                   NeedAnswer, CutFragment, FragmentExcerpt, PassedOver>;
+// To the members of a range's list: all of its blocks that the sender has whole, for rewrites.
+struct HasBlocks {
+  RangeId range;
+  std::vector<StripeName> names;
+  HOLDFAST_FIELDS(range, names)
+};
+
+// From a primary that cannot gather one of those. The answer is OfferBlock, or else HasBlocks.
+struct AskBlock {
+  RangeId range;
+  StripeName name;
+  HOLDFAST_FIELDS(range, name)
+};
+
+struct OfferBlock {
+  StripeName name;
+  BlockHandle handle;
+  HOLDFAST_FIELDS(name, handle)
+};
+
+using CodingMessage =
+    std::variant<Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery, NeedAnswer,
+                 CutFragment, FragmentExcerpt, PassedOver, HasBlocks, AskBlock, OfferBlock>;
 
 // The others go with the bytes, so that a coder needs only one connection to each keeper.
 inline bool is_between_primary_and_keeper(const CodingMessage& message) {
   return std::holds_alternative<Inventory>(message) || std::holds_alternative<Drop>(message) ||
          std::holds_alternative<CutFragment>(message) ||
-         std::holds_alternative<NeedQuery>(message) || std::holds_alternative<NeedAnswer>(message);
+         std::holds_alternative<HasBlocks>(message) || std::holds_alternative<NeedQuery>(message) ||
+         std::holds_alternative<NeedAnswer>(message);
 }
 
 }  // namespace holdfast::core

@@ -23,7 +23,8 @@ template <class T>
 constexpr WayRound way_round(const T& /*message*/) {
   if constexpr (OneOf<T, Request, Reply, Offer, Ready, Pull, Piece, Release> ||
                 OneOf<T, Keep, Kept, ScatterOrder, Scattered, Inventory, Drop, NeedQuery,
-                      NeedAnswer, CutFragment, FragmentExcerpt, PassedOver> ||
+                      NeedAnswer, CutFragment, FragmentExcerpt, PassedOver, HasBlocks, AskBlock,
+                      OfferBlock> ||
                 OneOf<T, Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally> ||
                 OneOf<T, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Roll>) {
     return WayRound::kDetour;

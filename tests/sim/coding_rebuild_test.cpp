@@ -89,6 +89,50 @@ TEST_F(Rebuilding, ARewriteNeverUndoesALaterWrite) {
   EXPECT_TRUE(job.stripes().empty());
 }
 
+// Seven keepers die, the last five once the primary has gathered the block to rewrite it.
+class LastCopyInRewrite : public Rebuilding {
+ protected:
+  void lose_keepers_and_pause(Rank sleeper, Duration pause) {
+    const Ranks keepers = job.plain_keepers(7);
+    job.faults.apply(FaultKind::kKill, {keepers[5], keepers[6]}, kForGood);
+    job.until_sent(primary, "Keep");
+    job.faults.apply(FaultKind::kPause, {sleeper}, pause);
+    job.faults.apply(FaultKind::kKill, Ranks(keepers.begin(), keepers.begin() + 5), kForGood);
+  }
+  Outcome read() { return job.finish(job.start(client, Op::kGet)); }
+
+  const Rank primary = job.primary();
+  const Rank client = job.client();
+};
+
+TEST_F(LastCopyInRewrite, OutlastsAChangeOfTheList) {
+  lose_keepers_and_pause(job.holder(1), 60s);
+  job.pass(10s);
+  EXPECT_TRUE(read().value.bytes() == block);
+}
+
+TEST_F(LastCopyInRewrite, IsNotLostWhileItsPrimaryIsSuspended) {
+  lose_keepers_and_pause(primary, 40s);
+  job.pass(35s);
+  const Outcome meanwhile = read();
+  EXPECT_EQ(meanwhile.status, Status::kUnavailable);
+  EXPECT_FALSE(meanwhile.is_lost);
+  job.pass(15s);
+  const Outcome after = read();
+  EXPECT_TRUE(after.value.bytes() == block);
+  EXPECT_EQ(after.version, written.version);
+}
+
+TEST_F(LastCopyInRewrite, IsLostOnceThatPrimaryIsGone) {
+  lose_keepers_and_pause(primary, 60s);
+  job.pass(5s);
+  job.faults.apply(FaultKind::kKill, {primary}, kForGood);
+  job.pass(1s);
+  for (const Rank rank : Ranks(job.view().suspended())) job.cluster.restart(rank);
+  job.pass(10s);
+  EXPECT_TRUE(read().is_lost);
+}
+
 TEST_F(Rebuilding, AHolderThatMissedARewriteIsSentTheNewHead) {
   job.pass(1s);
   const Rank sleeper = job.holder(1);

@@ -14,7 +14,7 @@ Needs root, ip, nft and nsenter.
 
 import time
 
-from lab import CONTROL, run, say
+from lab import CONTROL, put_surely, run, say
 from place import until
 from thin import CROWD
 
@@ -28,7 +28,7 @@ REFUSE = """table ip wall { chain input { type filter hook input priority 0;
 
 
 def write(store):
-    store.put(KEY, b"v" * SIZE)
+    put_surely(store, KEY, b"v" * SIZE)
 
 
 def read(store):
