@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/guest.h"
+#include "cli/replaced_member.h"
 #include "config/topology/host_lists.h"
 #include "directory/answering_ranks.h"
 #include "guest/attach.h"
@@ -169,6 +170,7 @@ void note_timeout(const tools::JobNotes& notes, const core::Drain& drain, const 
 int drain(const Arguments& arguments) {
   const auto began = Clock::now();
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
+  refuse_replaced_member(arguments.guest.dir);
   const auto job = core::attach(arguments.guest.dir);
   core::ViewPtr view = fetch_view(*job);
   const std::set<std::string> nodes = nodes_named(arguments.nodes, view->layout());

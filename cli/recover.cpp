@@ -10,6 +10,7 @@
 
 #include "cli/command.h"
 #include "cli/guest.h"
+#include "cli/replaced_member.h"
 #include "config/topology/host_lists.h"
 #include "directory/answering_ranks.h"
 #include "directory/directory.h"
@@ -315,6 +316,7 @@ int recover(const Arguments& arguments) {
   if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
     throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
   }
+  refuse_replaced_member(arguments.guest.dir);
   const auto job = core::attach(arguments.guest.dir);
   const core::ViewPtr before = fetch_view(*job);
   const auto record = core::Directory(arguments.guest.dir).read_job();

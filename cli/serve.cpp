@@ -4,6 +4,7 @@
 
 #include "api/boundary.h"
 #include "cli/command.h"
+#include "cli/replaced_member.h"
 #include "config/carried_settings.h"
 #include "config/launch_variables.h"
 #include "directory/directory.h"
@@ -52,6 +53,7 @@ std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gat
   if (member && record && member->launch != record->launch().value) {
     throw core::StoreReplaced(dir);
   }
+  if (record && !record->finished) refuse_replaced_member(dir);
   if (!record || !tools::JobNotes(dir).ask_servers_to_stop()) {
     throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
   }

@@ -23,6 +23,16 @@ bool is_back(const core::View& view, const OldRanks& old) {
   return std::ranges::any_of(old.members, [&](core::Member who) { return view.is_up(who); });
 }
 
+// As when its `open` has timed out. Only the old rank can then do the work.
+bool has_a_successor_ended(const Roster& roster, const Evidence& evidence, const OldRanks& old) {
+  return std::ranges::any_of(old.members, [&](core::Member who) {
+    return std::ranges::any_of(roster.slots, [&](const Slot& slot) {
+      return std::ranges::binary_search(slot.ranks, who.rank.value) &&
+             evidence.exit_codes.contains({false, who.rank.value, slot.moves});
+    });
+  });
+}
+
 // An eviction counts as a crash, so each waits until the last has happened and is repaired.
 bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr& view,
                const OldRanks& next) {
@@ -52,7 +62,8 @@ void list_old_ranks(Roster& roster, const std::vector<Slot>& before, const Store
   }
 }
 
-void review_old_ranks(Roster& roster, core::Endpoint* store, const core::LauncherMarks& marks) {
+void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* store,
+                      const core::LauncherMarks& marks) {
   const core::ViewPtr view = roster.old_ranks.empty() ? nullptr : view_of_job(store);
   if (!view) return;
   for (OldRanks& old : roster.old_ranks) {
@@ -61,7 +72,9 @@ void review_old_ranks(Roster& roster, core::Endpoint* store, const core::Launche
     });
   }
   for (const OldRanks& old : roster.old_ranks) {
-    if (may_evict(roster, *store, view, old)) roster.evicted.push_back(old.node);
+    if (!has_a_successor_ended(roster, evidence, old) && may_evict(roster, *store, view, old)) {
+      roster.evicted.push_back(old.node);
+    }
     mark_all(marks, old, is_evicted(roster, old) ? Move::kEvicted : Move::kSpared);
   }
   std::erase_if(roster.old_ranks, [](const OldRanks& old) { return old.members.empty(); });

@@ -13,6 +13,7 @@ void list_old_ranks(Roster& roster, const std::vector<Slot>& before, const Store
                     const core::LauncherMarks& marks);
 
 // Also evicts those that were spared for their copies, once they are back and no data needs them.
-void review_old_ranks(Roster& roster, core::Endpoint* store, const core::LauncherMarks& marks);
+void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* store,
+                      const core::LauncherMarks& marks);
 
 }  // namespace holdfast::tools

@@ -385,7 +385,7 @@ bool Supervisor::run_round() {
     return false;
   }
   look_for_stranded_ranks(evidence);
-  review_old_ranks(roster_, store_.get(), core::LauncherMarks(board_.job_directory()));
+  review_old_ranks(roster_, evidence, store_.get(), core::LauncherMarks(board_.job_directory()));
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);

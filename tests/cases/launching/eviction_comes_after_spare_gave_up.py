@@ -7,7 +7,6 @@ Promise: docs/slurm.md: a lost node's "ranks restart on a spare". In the control
 """
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 2945.
 
 import re
 

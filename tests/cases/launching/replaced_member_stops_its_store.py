@@ -8,7 +8,6 @@ Control: the old process only puts.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 2947.
 
 from slurm import CONTROL, give_up, play, verdict
 

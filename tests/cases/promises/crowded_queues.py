@@ -1,6 +1,6 @@
 """Calls take over 2 s beside a queue on a crowded core."""
 
-# Needs: cores.
+# Needs: quiet cores.
 # Needs: root.
 # Expected to fail in some runs: bug 115.
 

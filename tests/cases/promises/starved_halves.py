@@ -1,6 +1,6 @@
 """Calls take over 2 s when 48 ranks and 24 busy processes share one core."""
 
-# Needs: cores.
+# Needs: quiet cores.
 # Needs: root.
 # Expected to fail in some runs: bug 115.
 

@@ -1,6 +1,6 @@
 """Calls take over 2 s beside a queue on a starved rank."""
 
-# Needs: cores.
+# Needs: quiet cores.
 # Needs: root.
 # Expected to fail in some runs: bug 115.
 

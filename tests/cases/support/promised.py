@@ -8,7 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from place import give_up
+from place import check_answers, give_up
+
+CHECKS_OF_TIME = "prompt:", "recovers:", "scenario:"
 
 
 def unknown_breaches(breaches, check, like):
@@ -40,7 +42,9 @@ def play(scenario, seed, check, like=""):
     if not (kept := re.search(r"^  \w+: \d+ in (.+)$", done.stdout, re.MULTILINE)):
         give_up("the checker failed")
     folder = Path(kept[1])
-    if new := unknown_breaches(json.loads((folder / "breaches.json").read_text()), check, like):
+    breaches = json.loads((folder / "breaches.json").read_text())
+    if new := unknown_breaches(breaches, check, like):
+        check_answers([each for each in new if not each.startswith(CHECKS_OF_TIME)][:3])
         give_up(f"this is not the known bug: {new[:3]}")
     shutil.rmtree(folder.parent)
     sys.exit(1)
