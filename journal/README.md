@@ -118,6 +118,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [startup](startup.md) | How 16,000 ranks meet | [few-neighbours](few-neighbours.md): gathering |
 | [network-choice](network-choice.md) | Choosing the job's network | |
 | [one-job](one-job.md) | One job in a directory | |
+| [claims-are-kept-up](claims-are-kept-up.md) | A running store keeps its claim on its series up | |
 | [restarts-and-eras](restarts-and-eras.md) | Restarts, eras and old values | [restarts-in-numbers](restarts-in-numbers.md): a council of two |
 | [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | [proof-of-loss](proof-of-loss.md): a rendezvous |
 | [closing-and-recovery](closing-and-recovery.md) | Ending a job, and rescuing one | [one-way-out](one-way-out.md): the roll call, and refusals |
@@ -165,6 +166,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 | [quick-build](quick-build.md) | Compiling in large units | |
 | [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | |
+| [starved-host](starved-host.md) | Tests on a host that withholds its processors | |
 | [exact-values](exact-values.md) | What is stored is what was given | |
 | [zarr-store-is-its-handle](zarr-store-is-its-handle.md) | A Zarr store is its handle | |
 

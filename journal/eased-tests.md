@@ -79,3 +79,5 @@ With `close` taken out, as in the old form, those two ranks gave no answer and t
 | `support/side_store.py` | All but the side store's data, so also an empty store or a hang | The job has its own data, or is refused for that reason while a snapshot still has the data. Both cases fail at 1a94ae0c |
 | The ensemble's simulation | Any `invalid_argument`, if the latest step was two higher | Only that refusal, and only if two higher steps are whole. Some seed must reach it |
 | `erasure_test` | Any digest but 0 | A newly drawn one above the right checksum. Where none is drawn, the same one |
+
+Some cases are [not judged on a starved host](starved-host.md#cases-that-need-their-cores), which is an easing too.

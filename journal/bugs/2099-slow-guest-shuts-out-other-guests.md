@@ -1,6 +1,6 @@
 # One guest on a slow link makes the block calls of its gateway's other guests fail
 
-Rank: 2. Status: fixed. Tests: `cases.memory.slow_guest_shuts_out_other_guests`, `guest.GuestRoom.OneGuestHoldsUpNoOther`.
+Rank: 2. Status: open. Tests: `cases.memory.slow_guest_shuts_out_other_guests`, `guest.GuestRoom.OneGuestHoldsUpNoOther`.
 
 **Found by** a model testing memory, at 1a94ae0c.
 
@@ -15,3 +15,5 @@ With --control the monitor is neither slowed down nor stopped, and repeats its c
 **Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
 
 **Cost.** A gateway may hold two values beyond its room, where it held one. A lone guest has half as many bytes under way. A third value of over half of the room still waits for one of two such, as memory must have a bound.
+
+**Open** for its remainder, [bug 2700](2700-slow-host-shuts-out-other-guests.md), which has the test.

@@ -1,6 +1,6 @@
 # A full store refuses to replace a block by a smaller value
 
-Rank: 3. Status: fixed. Tests: `cases.memory.full_store_refuses_smaller_value`.
+Rank: 3. Status: open. Tests: `cases.memory.full_store_refuses_smaller_value`.
 
 **Found by** a model testing memory, at 1a94ae0c.
 
@@ -16,3 +16,5 @@ Promise: the manual (in a full store, writes that take no more room succeed).
 **Cost.** None.
 
 That rule let holders overfill (bug 2704). A value now needs no room only if it is no larger than one fragment, as a larger one does take more of each holder.
+
+**Open** for its remainder, [bug 2903](2903-full-store-refuses-to-shrink-block.md), which has the test.

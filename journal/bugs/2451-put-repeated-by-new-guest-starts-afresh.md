@@ -1,6 +1,6 @@
 # A put that is repeated through a new attachment never goes on from its pieces
 
-Rank: 3. Status: fixed. Tests: `cases.coding.put_repeated_by_new_guest_starts_afresh`.
+Rank: 3. Status: open. Tests: `cases.coding.put_repeated_by_new_guest_starts_afresh`.
 
 **Found by** a model testing the fixes of series and recipes.
 
@@ -13,3 +13,5 @@ Rank: 3. Status: fixed. Tests: `cases.coding.put_repeated_by_new_guest_starts_af
 **Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
 
 **Cost.** A gateway hashes a guest's block that has failed, and its repeat.
+
+**Open** for its remainder, [bug 2601](2601-put-repeated-by-other-rank-starts-afresh.md), which has the test.

@@ -1,6 +1,6 @@
 # After a reset, an absent Zarr shard at the edge of its array can never be written
 
-Rank: 2. Status: fixed. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`.
+Rank: 2. Status: open. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`.
 
 **Found by** a model testing the fixes for erasures and resets.
 
@@ -11,3 +11,5 @@ Rank: 2. Status: fixed. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`
 **Fix.** The stand-in has only the chunks that lie within the array, at each level of shards.
 
 **Test.** The case passes, also with `--control`.
+
+**Open** for its remainder, [bug 2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md), which has the test.

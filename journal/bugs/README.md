@@ -19,40 +19,44 @@ Numbers are not consecutive. All testers were models.
 | [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
 | [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
-| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
+| [2004](2004-full-job-drops-firewalled-holders.md) | 1 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
+| [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
 | [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
-| [2702](2702-primary-reads-its-damaged-value.md) | 1 | On a key's primary, a get and a large slice return bytes that were damaged in memory |
-| [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
-| [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
-| [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
+| [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
-| [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
-| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
 | [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
+| [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
+| [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
 | [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
+| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
+| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
 | [2503](2503-cut-link-fails-gets-in-safe-job.md) | 2 | With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end |
 | [2700](2700-slow-host-shuts-out-other-guests.md) | 2 | Several guests on one slow link make the block calls of their gateway's other guests fail |
 | [2701](2701-small-rank-and-small-keys-do-not-restore.md) | 2 | A store of blocks and small keys does not fit its own settings again if one rank has less memory |
-| [2720](2720-cut-link-stops-job-of-three.md) | 2 | With three nodes up, one cut link makes most keys unavailable, while `status` says SAFE |
 | [2721](2721-lossy-link-gets-no-detour.md) | 2 | A link that loses some of its packets is not routed around, and calls keep failing |
-| [2722](2722-cut-link-hangs-leave-in-job-of-four.md) | 2 | In a job of four nodes with one cut link, `leave` on the end that is up never returns |
 | [2724](2724-detour-keeps-its-slow-hop.md) | 2 | A detour keeps a hop whose path has slowed, and puts fail though other hops are fast |
-| [2744](2744-snapshot-beside-erasure-has-step-without-parts.md) | 2 | A snapshot that is taken beside an erasure has whole steps with no parts |
+| [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
 | [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
+| [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
+| [2924](2924-guests-on-full-link-keep-moving.md) | 2 | Guests that fill their link keep leaving healthy gateways, and their puts fail |
+| [2926](2926-guest-believes-cut-off-gateway.md) | 2 | A guest that only watches the job believes a cut-off gateway for good |
+| [2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard can never be written if the array ends within one of its chunks |
+| [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
+| [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -65,9 +69,7 @@ Numbers are not consecutive. All testers were models.
 | [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
-| [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks |
 | [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
-| [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
@@ -75,22 +77,27 @@ Numbers are not consecutive. All testers were models.
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
 | [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
+| [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
 | [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
 | [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
 | [2211](2211-some-turns-still-grow-with-the-data.md) | 3 | Some turns of a rank's loop still grow with the data |
+| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
+| [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
 | [2502](2502-one-slow-writer-shuts-fuller-range.md) | 3 | Where holders have little room, one writer on a slow link keeps all blocks of its size out of a range |
-| [2531](2531-record-is-refused-for-good-after-reset.md) | 3 | After a reset, a process can never again append a record whose append was `Unknown` |
-| [2532](2532-parts-outlive-their-lost-record.md) | 3 | If a reset takes the record of some checkpoints, their parts stay in memory for good |
 | [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
 | [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
-| [2680](2680-two-crashes-beside-leavers.md) | 3 | Two crashes among the last three ranks that stay stop every key, though leavers still run |
-| [2681](2681-once-paused-leavers-take-no-copies.md) | 3 | One crash beside leavers still stops keys, if each leaver was once suspended or restarted |
-| [2703](2703-guest-misses-end-if-directory-is-moved.md) | 3 | A guest without a rank never ends `Closed` if the finished job's directory is renamed or emptied |
-| [2743](2743-snapshot-after-reset-has-no-ledger.md) | 3 | After a reset, the reader of a snapshot is told that a finished ledger is not there |
-| [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
+| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
+| [2903](2903-full-store-refuses-to-shrink-block.md) | 3 | A full store refuses to replace a block by a value of an eighth of its size |
+| [2904](2904-shrunk-job-stays-degraded.md) | 3 | Once most ranks of most nodes have left, ranges stay short of a copy for good |
+| [2925](2925-put-array-takes-end-of-job-for-outage.md) | 3 | A guest's put of a large array ends Unavailable at once when the job closes |
+| [2929](2929-outage-holds-up-zarr-reads-of-snapshot.md) | 3 | Zarr calls that wait out an outage hold up all others of their process, even on a snapshot |
+| [2930](2930-get-fields-starves-beside-a-writer.md) | 3 | get_fields neither returns nor fails while a model keeps saving the same step |
+| [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
+| [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
+| [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
 
 ## Fixed
 
@@ -375,6 +382,7 @@ Numbers are not consecutive. All testers were models.
 | [451](451-plotting-writers-lose-a-step.md) | 1 | All puts of a last step succeeded and it was not saved, if two writers had each read a whole step |
 | [452](452-new-handle-mixes-first-step.md) | 1 | A restart in the first step mixed it, if one survivor kept its handle and another opened a new one |
 | [453](453-drained-rank-costs-a-step.md) | 3 | After a drain, one writer's call of `latest` cost the step that the drained rank had put |
+| [454](454-old-ledger-without-header.md) | 2 | A ledger of e3f1ec6 was `Lost` once a reset took its header, even in a job of the same size |
 | [460](460-server-swallows-sigterm.md) | 1 | In a restored job a server could swallow its SIGTERM, so the job had no last snapshot |
 | [461](461-limit-between-two-stores.md) | 1 | If the save before the time limit fell between two stores of a program, the second was never saved |
 | [462](462-dead-store-without-spare.md) | 2 | A job whose ranks all died after it had lost a node, with no spare, neither resumed nor was requeued |
@@ -537,6 +545,7 @@ Numbers are not consecutive. All testers were models.
 | [842](842-stop-takes-cut-off-servers-for-workers.md) | 1 | `serve --stop` took servers that were cut off from the job for ranks that still work |
 | [843](843-start-waits-for-its-own-ports.md) | 3 | After a killed job, the next one on the same ports waited 5 s for itself, or never started |
 | [845](845-waiting-job-cuts-in-between-stages.md) | 1 | A job that waited for another's series took it between two stages, and the next stage resumed from the wrong data |
+| [846](846-look-at-series-outlasts-the-start.md) | 3 | If a rank is late, the look at the series' last store outlasts the start, and ranks blame the list of ranks |
 | [861](861-stop-takes-restoring-servers-for-workers.md) | 3 | While servers still loaded a large snapshot, `serve --stop` exited with 0 before the last one |
 | [880](880-refused-lifes-look-is-miscounted.md) | 1 | Without `resume`, a start after a `Conflict` could mix a model's first step |
 | [881](881-prefix-ends-inside-the-mark.md) | 1 | `erase_prefix(b"model\0")` erased the checkpoints and the ledger named "model" |
@@ -549,6 +558,7 @@ Numbers are not consecutive. All testers were models.
 | [906](906-silence-during-drain-stops-ranges.md) | 2 | A failure during a drain can stop ranges that the drained nodes could have kept serving |
 | [907](907-shrinking-council-doubles-close.md) | 3 | With two of five seats silent, `close` could wait 60 s for them, not 30 |
 | [908](908-crashing-job-with-leaver-restarts-for-ever.md) | 2 | A job that crashed in every life was restarted for ever if a rank left and worked on |
+| [909](909-restarted-leaver-is-killed.md) | 1 | When all others died, a rank that had left and still worked was killed if it was a restart |
 | [910](910-slow-node-of-two-domains-returns-while-slow.md) | 3 | With two domains and a limited uplink, a slow node returns from its suspension while it is still slow |
 | [920](920-recover-beside-firewall-hides-old-values.md) | 1 | After a `recover` beside a firewall, a later one undid acknowledged puts without asking for its flag |
 | [921](921-recover-cannot-reach-rejected-survivors.md) | 2 | `recover` could not reach survivors that a firewall had made look dead |
@@ -629,6 +639,7 @@ Numbers are not consecutive. All testers were models.
 | [1431](1431-range-of-large-array-is-its-head.md) | 1 | `get_range` and `holdfast get` gave the head of an array above 8 MiB as its data |
 | [1432](1432-follower-carries-on-in-new-log.md) | 1 | A follower of an erased log could carry on in the next log of that name, and miss its first records |
 | [1433](1433-read-of-erased-log-is-empty.md) | 1 | Python's `log.read(position)` gave nothing, and not `Lost`, once the log had been erased |
+| [1434](1434-follower-sleeps-through-erase.md) | 3 | A follower that waits at a log's end does not hear that the log has been erased |
 | [1435](1435-read-only-handle-ignores-retry-for.md) | 3 | Through a read-only handle, `stat` and the ensemble calls ignored `retry_for` |
 | [1436](1436-get-fields-fails-if-step-is-saved-again.md) | 3 | `get_fields` raised `InvalidArgument` if the step was saved again meanwhile with other fields |
 | [1437](1437-get-file-drops-link-and-mode.md) | 3 | `get_file` replaced a link whose file did not exist, and applied the umask to a file that did |
@@ -676,7 +687,6 @@ Numbers are not consecutive. All testers were models.
 | [2001](2001-last-snapshot-ignores-returned-holder.md) | 1 | A job loses one domain, and then its whole last snapshot, though a rank that runs has the keys |
 | [2002](2002-leavers-ignore-returned-holder.md) | 1 | In a job of three domains, two crashes cost the whole last snapshot, if its ranks end by `leave` |
 | [2003](2003-last-snapshot-forgets-paused-holders.md) | 1 | One crash costs a job its whole last snapshot, though two holders that run have every key |
-| [2004](2004-full-job-drops-firewalled-holders.md) | 1 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
 | [2005](2005-launch-kills-cut-off-keepers-of-blocks.md) | 1 | Under `holdfast launch`, a network cut of 40 s loses every coded block for good, though nothing crashed |
 | [2006](2006-programs-own-gf-mul-spoils-parity.md) | 1 | A program that has a function of its own named `gf_mul` stores blocks that one crash destroys |
 | [2007](2007-slow-bad-task-takes-the-store.md) | 1 | One ledger task that outlasts its lease and then crashes its owner kills every rank |
@@ -686,7 +696,6 @@ Numbers are not consecutive. All testers were models.
 | [2011](2011-reset-drops-paused-copies.md) | 1 | After `recover --reset-lost`, one crash loses keys that were acknowledged on three nodes |
 | [2012](2012-reset-erases-rewritten-block.md) | 1 | `recover --reset-lost` erases a block that has survived, and that a get has just returned |
 | [2013](2013-two-busy-nodes-stop-repair-of-blocks.md) | 2 | While two nodes keep putting blocks in a range, its other blocks are never repaired, and the next fault loses them |
-| [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2015](2015-rolling-deaths-leave-blocks-lost.md) | 2 | If all ranks of a coded job die in turn, and are restarted, the job is LOST and never resumes |
 | [2016](2016-ensemble-with-lost-blocks-is-never-requeued.md) | 2 | An ensemble with `--requeue` that has lost nodes and blocks is never requeued, and idles on its nodes |
 | [2017](2017-doomed-snapshot-keeps-blocks-unsafe.md) | 2 | After the loss of a domain, a snapshot that can no longer succeed keeps blocks unsafe and keys unwritable |
@@ -706,7 +715,6 @@ Numbers are not consecutive. All testers were models.
 | [2031](2031-paused-job-loses-its-series.md) | 1 | A job that is paused for over 5 s counts as ended, so a second store is let into its series of snapshots |
 | [2032](2032-requeued-launch-starts-empty.md) | 1 | After a requeue, `launch` says that it is resuming, yet its only store opens empty, and the job exits with 0 |
 | [2033](2033-second-store-ignores-its-own-snapshot.md) | 1 | A second store opens empty, with no error, although HOLDFAST_RESTORE names a snapshot that this store itself saved |
-| [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
 | [2036](2036-closed-guest-keeps-its-task.md) | 2 | A guest that claims a task and then closes keeps it for the whole lease |
 | [2037](2037-forked-process-1-hangs-at-exit.md) | 2 | A rank's forked child hangs when it exits, if both are process 1 of their PID namespaces |
 | [2038](2038-guest-of-killed-job-misses-end-if-port-is-reused.md) | 2 | A guest of a killed job never gets `Closed` while another program listens on one rank's old port |
@@ -770,11 +778,9 @@ Numbers are not consecutive. All testers were models.
 | [2096](2096-planned-store-is-full-after-two-crashes.md) | 2 | A store with the memory that `holdfast plan` sets is Full, and stays unsafe, after two node crashes |
 | [2097](2097-store-stays-full-after-a-pause.md) | 2 | After one node's pause, a store refuses all new keys for good, though its data has not grown and all ranks are up |
 | [2098](2098-gateway-keeps-each-guests-puts.md) | 2 | A gateway keeps the last large puts of each of its guests for 30 s, far beyond its budget |
-| [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2100](2100-dead-guests-call-keeps-gateways-room.md) | 2 | A killed guest's put keeps its gateway's room while its range is down, which shuts out the other guests |
 | [2101](2101-snapshot-makes-coded-store-full.md) | 3 | Puts that fit without a snapshot end Full while one is being saved |
 | [2102](2102-full-coded-restore-fails-if-rank-dies.md) | 3 | The restore of a rather full store of coded blocks fails on every rank if one rank dies during it |
-| [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
 | [2104](2104-coded-writer-gets-full-with-room-to-spare.md) | 3 | A checkpoint writer that is one step ahead gets Full, though the store has room for four more steps |
 | [2105](2105-woken-keeper-makes-empty-store-full.md) | 3 | After a pause of two ranks, puts of blocks end Full in a store that is nearly empty |
 | [2106](2106-small-limit-gives-store-half-of-memory.md) | 3 | With many ranks on a node, the store's default budget is half of the job's memory, not a quarter |
@@ -815,7 +821,6 @@ Numbers are not consecutive. All testers were models.
 | [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
 | [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
 | [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
-| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
 | [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
 | [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
@@ -829,11 +834,9 @@ Numbers are not consecutive. All testers were models.
 | [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
 | [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
 | [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
-| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
 | [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
 | [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
 | [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |
-| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
 | [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
 | [2400](2400-python-atexit-close-hides-failed-last-save.md) | 1 | A close in Python's atexit turns a failed save into exit code 0 |
 | [2401](2401-signalled-child-drops-background-put.md) | 1 | A child whose end is interrupted by sys.exit(0) drops its background put in silence |
@@ -870,7 +873,6 @@ Numbers are not consecutive. All testers were models.
 | [2448](2448-respawn-passes-over-named-snapshot.md) | 3 | After all ranks have died, a job passes over its newest snapshot if the program named it |
 | [2449](2449-next-job-spoils-last-save.md) | 1 | A job that starts just before another's last snapshot is done makes that fail, and starts empty |
 | [2450](2450-unseen-healthy-job-loses-its-series.md) | 1 | A second job takes the series of a healthy one whose directory it cannot see |
-| [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
 | [2452](2452-requeue-passes-over-named-snapshot.md) | 1 | A requeued job starts empty beside a snapshot that its program has named |
 | [2453](2453-repeat-of-done-finish-ends-full.md) | 3 | In a full store, the repeat of a finish that has happened ends Full |
 | [2454](2454-short-timeout-never-outlasts-removed-record.md) | 3 | Once an ended job's record is removed, a start with a short timeout fails and gives no reason |
@@ -893,6 +895,8 @@ Numbers are not consecutive. All testers were models.
 | [2528](2528-two-resets-split-barrier.md) | 2 | Once resets have taken every range, barriers hang and a guest claims one task for ever |
 | [2529](2529-next-ledger-is-born-retired.md) | 1 | In a job that has had a reset, the ledger after an erased one can be retired from the start |
 | [2530](2530-put-across-reset-commits-lost-chunks.md) | 1 | A large `put_array` that spans a reset ends OK, and replaces a sound array with a lost one |
+| [2531](2531-record-is-refused-for-good-after-reset.md) | 3 | After a reset, a process can never again append a record whose append was `Unknown` |
+| [2532](2532-parts-outlive-their-lost-record.md) | 3 | If a reset takes the record of some checkpoints, their parts stay in memory for good |
 | [2533](2533-results-read-beside-erasure-are-short.md) | 1 | A ledger's results that are read beside its erasure are short, with no error |
 | [2534](2534-put-across-reset-is-dropped-with-ok.md) | 1 | A checkpoint's put that spans a reset discards its own step, and ends OK |
 | [2535](2535-finish-is-true-twice-during-erasure.md) | 1 | While a ledger's erasure is paused, its finished tasks are claimed and finished again |
@@ -904,7 +908,6 @@ Numbers are not consecutive. All testers were models.
 | [2545](2545-run-overlooks-unsaved-earlier-store.md) | 1 | `run` exits with 0 though the first of two stores left no last snapshot |
 | [2546](2546-named-snapshot-outranks-later-last-one.md) | 3 | A named snapshot is taken to be newer than its job's later last snapshot, which stops the chain |
 | [2547](2547-watch-fails-job-that-saved-in-the-end.md) | 3 | `status --watch` exits with 3, in silence, for a job that ended with its last snapshot |
-| [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2549](2549-long-chain-passes-for-reset.md) | 3 | After 512 runs of a chain, a Zarr array's unwritten chunks are `Lost` |
 | [2550](2550-damaged-manifest-rolls-job-back.md) | 3 | One wrong bit in the newest manifest rolls a chain back |
 | [2551](2551-one-crash-beside-leavers-stops-all-keys.md) | 2 | One crash while most ranks hand over stops every key, though the leavers still run |
@@ -917,12 +920,41 @@ Numbers are not consecutive. All testers were models.
 | [2640](2640-slow-squeue-leaves-ending-job-unsaved.md) | 1 | A job that ends with its batch node is not saved if `squeue` is slow |
 | [2660](2660-old-member-shuts-out-next-stages-member.md) | 3 | An earlier stage's member shut out the next stage's healthy one |
 | [2661](2661-stop-succeeds-beside-working-rank.md) | 1 | `serve --stop` exited with 0 with nothing saved, if one rank ran a program |
+| [2680](2680-two-crashes-beside-leavers.md) | 3 | Two crashes among the last three ranks that stay stop every key, though leavers still run |
+| [2681](2681-once-paused-leavers-take-no-copies.md) | 3 | One crash beside leavers still stops keys, if each leaver was once suspended or restarted |
+| [2702](2702-primary-reads-its-damaged-value.md) | 1 | On a key's primary, a get and a large slice return bytes that were damaged in memory |
+| [2703](2703-guest-misses-end-if-directory-is-moved.md) | 3 | A guest without a rank never ends `Closed` if the finished job's directory is renamed or emptied |
 | [2704](2704-smaller-values-overfill-store.md) | 2 | Values that replace blocks fill a rank's whole budget, and the snapshot does not restore |
 | [2705](2705-second-snapshot-stops-writes.md) | 2 | If two snapshots overlap in a rather full store, puts stop for as long as a whole save takes |
+| [2720](2720-cut-link-stops-job-of-three.md) | 2 | With three nodes up, one cut link makes most keys unavailable, while `status` says SAFE |
+| [2722](2722-cut-link-hangs-leave-in-job-of-four.md) | 2 | In a job of four nodes with one cut link, `leave` on the end that is up never returns |
 | [2723](2723-few-good-hops-are-found-late.md) | 3 | If a node's large packets pass only within its domain, its gets fail for over 30 s |
-| [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
+| [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
+| [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
+| [2743](2743-snapshot-after-reset-has-no-ledger.md) | 3 | After a reset, the reader of a snapshot is told that a finished ledger is not there |
+| [2744](2744-snapshot-beside-erasure-has-step-without-parts.md) | 2 | A snapshot that is taken beside an erasure has whole steps with no parts |
 | [2760](2760-unsaved-store-elsewhere-is-overlooked.md) | 1 | `run` exits with 0 though an earlier store in its own directory left no last snapshot |
 | [2761](2761-second-try-at-restore-fails-job.md) | 3 | A saved job exits with 1 if its program tried `open` again after a failed restore |
+| [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
 | [2765](2765-changed-note-after-token-fails-requeue.md) | 3 | A requeued job is refused though its comment still has its token |
+| [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
 | [2767](2767-eviction-leaves-one-copy.md) | 1 | `launch` evicts returned holders down to one copy, so one crash loses a range |
+| [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 | [2800](2800-late-put-ends-tidewater-rank.md) | 2 | A rank of the Tidewater example failed if it paused just before a put |
+| [2901](2901-unavailable-block-put-has-happened.md) | 1 | A block's put ends `Unavailable`, though it has happened |
+| [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
+| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
+| [2922](2922-lost-coordinate-selects-other-step.md) | 1 | If a reset takes a coordinate's metadata, xarray selects the values of another step |
+| [2923](2923-table-of-64-bit-ints-is-saved-rounded.md) | 1 | The 64-bit integers of a pandas table or masked column are saved rounded, with OK |
+| [2927](2927-snapshot-hangs-on-cut-off-gateway.md) | 2 | A guest's snapshot hangs if its gateway is cut off |
+| [2940](2940-crash-in-safe-job-of-leavers.md) | 1 | One crash in a `SAFE` job loses writes that leavers still hold |
+| [2941](2941-dead-ranks-stop-save-of-shrinking-job.md) | 1 | After two ranks have crashed, leavers shrink a job to one node with no save |
+| [2942](2942-drained-ranks-stop-hides-failed-save.md) | 1 | `serve --stop` succeeds though the last snapshot fails, if a drained rank runs it |
+| [2943](2943-failed-restore-elsewhere-fails-saved-job.md) | 3 | A saved job exits with 1 if its second try at `open` used another directory |
+| [2944](2944-earlier-jobs-record-hides-unsaved-store.md) | 1 | `run` exits with 0 though a store left no last snapshot, if the job before it was killed |
+| [2945](2945-eviction-comes-after-spare-gave-up.md) | 2 | `launch` kills a returned rank after its spare has given up |
+| [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
+| [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
+| [3040](3040-suspended-primary-loses-rewritten-block.md) | 1 | A block is lost if its range changes while the primary has the last copy for a rewrite |
+| [3060](3060-scrub-never-rests.md) | 3 | A keeper with few fragments checks them ten times a second |
+| [3120](3120-spares-leave-one-copy.md) | 1 | Spares replace silent holders while a range has one copy up, so one crash loses it |

@@ -1,0 +1,12 @@
+# In a full store, `drain` sends its rank away and then never returns
+
+Rank: 3. Status: open. Tests: `cases.memory.drain_of_full_store_never_returns`.
+
+**Found by** a model testing the core under a recorded load.
+
+**How it showed.** Eight nodes were filled until puts ended `Full`, and one was drained. Its rank was released and ended `Closed`, and 4 ranges stayed a copy short.
+The command waited for its whole timeout, which is an hour by default, and failed with "the ranks go on handing over". That was so in 3 of 3 runs, and at 1a94ae0c. Both controls, a third full, passed.
+The manual says that a drain moves every copy off its nodes, and then returns.
+
+**Cause** (read). `Learner::give_up_if_over` refuses a copy beyond four fifths of the budget unless the floor needs it. `with_unreplaced` then drops the leaver, as three holders meet the floor.
+But `ranges_left` in `cli/drain.cpp` waits for full lists. The drain is neither refused nor finished, and `JobNotes::may_restart` holds back a respawn meanwhile.
