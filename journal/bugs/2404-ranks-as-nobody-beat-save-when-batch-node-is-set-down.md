@@ -1,6 +1,6 @@
 # Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.ranks_as_nobody_beat_save_when_batch_node_is_set_down`.
+Rank: 2. Status: open. Tests: `cases.snapshots.ranks_as_nobody_beat_save_when_batch_node_is_set_down`, `cases.guards.other_user_holds_back_sigterm`.
 
 **Found by** a model testing the fixes of endings and guards.
 
@@ -10,4 +10,4 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.ranks_as_nobody_beat_save_when_b
 
 **Fix.** Ranks ask `may_exist`, for which an equal ID is enough: a forged name can only make them wait, or look at the directory sooner. The tasks' signs, which can kill, still need proof.
 
-**Cost.** In such a container another user can delay a rank's death by SIGTERM, as at 1a94ae0c.
+**Open.** The loss, which had rank 1, is fixed. But in such a container another user can keep SIGTERM from ending a rank, as at 1a94ae0c. Not tried: a secret in the name of the hold.
