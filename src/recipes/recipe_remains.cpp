@@ -16,7 +16,7 @@ std::string_view task_folder_of(std::string_view key) {
 }
 
 // Of the keys that only a record gives meaning to. Its ID tells them from those of a later record.
-std::string_view folder_of(std::string_view key) {
+std::string_view folder_of_key(std::string_view key) {
   const std::string_view tasks = task_folder_of(key);
   return tasks.empty() ? CheckpointSeries::save_folder_of(key) : tasks;
 }
@@ -24,13 +24,13 @@ std::string_view folder_of(std::string_view key) {
 }  // namespace
 
 bool RecipeRemains::was_deferred(std::string_view key) const {
-  return folders_.contains(folder_of(key));
+  return folders_.contains(folder_of_key(key));
 }
 
 bool RecipeRemains::defers(std::string_view key) {
   if (!is_hidden(key) || is_hidden(prefix_)) return false;
   if (was_deferred(key)) return true;
-  const std::string_view folder = folder_of(key);
+  const std::string_view folder = folder_of_key(key);
   if (!folder.empty()) folders_.emplace(folder);
   const std::string_view name = user_name_of(key);
   const std::string_view rest = key.substr(name.size() + kHiddenMark.size());
