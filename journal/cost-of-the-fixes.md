@@ -37,4 +37,14 @@ A third run had the follow-up fixes too. Its last four rows are microseconds for
 
 Here large gets lose 13%: their own rate is as before, and the release's was higher. Slices take a fifth longer, presumably for their checksums.
 
+A fourth run also had the check of a primary's own reads, and the races of detours.
+
+| Load | 1a94ae0c | 33678adb |
+|---|---|---|
+| Small calls | 507,000 (483,000 to 532,000) | 497,000 (477,000 to 532,000) |
+| Puts of 8 MiB | 758 (697 to 783) | 748 (725 to 766) |
+| Gets of 8 MiB | 1,669 (1,601 to 1,801) | 1,434 (1,251 to 1,524) |
+
+Large gets lose 14%, much as before. The others are within the release's range.
+
 Recipes, Zarr and repair were not timed, nor was any fix alone.

@@ -28,10 +28,11 @@ I had expected only timing. But two failures were bugs of rank 1.
 |---|---|
 | Run a failed test again | It would have hidden both bugs above |
 | Wider limits, or lighter loads | Weaker on every machine |
+| Let each case wait up to 50 s for a spell to pass | Built, and removed: a spell of 25 to 33% lasted, and 90 tests took nine minutes |
 | Leave them out of CI | They would never run |
 | **Do not judge a failure if the host withheld over a quarter of some five seconds** | Chosen, for 15 marked cases and `users.overload` |
 
 **This is an easing,** as the model that checked it says. On a quiet host nothing changes. On a starved one it also excuses a failed set-up, a count of errors, and a crash that the case does not name.
-A wrong answer fails on any host. Each case also waits up to 50 s for a spell to pass before it begins; what that gains was not measured.
+A wrong answer fails on any host.
 
 That model also called three changes looser, but acceptable: a step of a set-up may take five times as long, the tests of `bench` repeat their calls, and the janitor's limit in `erase_prefix_starves_put_array` follows the put's time alone.

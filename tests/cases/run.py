@@ -17,7 +17,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 from support.network import Host  # noqa: E402
-from support.withheld import Withheld, await_quiet  # noqa: E402
+from support.withheld import Withheld  # noqa: E402
 
 CASES = Path(__file__).resolve().parent
 SOURCE = CASES.parent.parent
@@ -124,7 +124,6 @@ def main(name, *arguments):
         take_cores(CORES)
     if not lacks("root"):
         Host().enter()  # Ranks dial the ports of the dead, which another test may have by then.
-    await_quiet(50)  # Such spells pass, and one more job would make it worse for all.
     host = Withheld()
     code, output = play(script, arguments, needs)
     print(output, end="")

@@ -14,7 +14,7 @@ from overload.scenarios import run  # noqa: E402
 from overload.stage import NoNamespaces, Setup  # noqa: E402
 from overload.trial import Trial  # noqa: E402
 
-from withheld import Withheld, await_quiet  # noqa: E402
+from withheld import Withheld  # noqa: E402
 
 SETUP = Setup(BUILD, BUILD, sorted(os.sched_getaffinity(0)))
 
@@ -22,7 +22,6 @@ SETUP = Setup(BUILD, BUILD, sorted(os.sched_getaffinity(0)))
 class Overload(unittest.TestCase):
     def withstands(self, line, **limits):
         (case,) = cases_in(line)
-        await_quiet(50)
         host = Withheld()
         try:
             figures = run(case, SETUP)

@@ -1,8 +1,6 @@
 """How much processor time the host of a virtual machine withholds from it."""
 
-import os
 import threading
-import time
 
 WINDOW_SECONDS = 5
 MOST_WHILE_QUIET = 0.25
@@ -13,17 +11,6 @@ def ticks():
     with open("/proc/stat") as lines:
         user, nice, system, _, _, irq, softirq, steal = map(int, next(lines).split()[1:9])
     return steal, user + nice + system + irq + softirq + steal
-
-
-def await_quiet(seconds):
-    """Waits, so long at most, while the host withholds over a tenth of all cores."""
-    period, end = 0.2, time.monotonic() + seconds
-    while time.monotonic() < end:
-        before = ticks()[0]
-        time.sleep(period)
-        if ticks()[0] - before <= period * os.sysconf("SC_CLK_TCK") * os.cpu_count() / 10:
-            return
-        period = 3
 
 
 class Withheld:
