@@ -1,6 +1,6 @@
 # A replaced member's `serve --stop` closes the store under its successor
 
-Rank: 2. Status: fixed. Tests: `cases.launching.replaced_member_stops_its_store`.
+Rank: 2. Status: open. Tests: `cases.launching.replaced_member_stops_its_store`.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,3 +13,5 @@ Rank: 2. Status: fixed. Tests: `cases.launching.replaced_member_stops_its_store`
 **Test.** The case passes now, also with `--control`.
 
 **Cost.** A member's `serve --stop` fails if no rank answers it, where it used to leave its note.
+
+**Open** for its remainder, [bug 3182](3182-old-member-stops-store-before-first-call.md), which has the test.

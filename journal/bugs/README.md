@@ -27,6 +27,15 @@ Numbers are not consecutive. All testers were models.
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
 | [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
+| [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
+| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
+| [3120](3120-spares-leave-one-copy.md) | 1 | Spares replace silent holders while a range has one copy up, so one crash loses it |
+| [3161](3161-read-of-one-shard-mixes-two-writes.md) | 1 | One read of a Zarr shard gives parts of two writes |
+| [3162](3162-write-to-lost-shard-overwrites-later-one.md) | 1 | A Zarr write that has raised `Lost` for a shard goes on, and overwrites a later write |
+| [3165](3165-ledger-opened-in-outage-is-lost-to-reset.md) | 1 | A ledger that was made during an outage loses all its results with its header |
+| [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
+| [3183](3183-rank-0-without-mount-starts-empty.md) | 1 | If rank 0's node has not mounted the series' file system, the job starts empty |
+| [3186](3186-two-returned-holders-are-killed.md) | 1 | `launch` kills two returned holders while the third is still being copied, so one crash loses the range |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -44,6 +53,7 @@ Numbers are not consecutive. All testers were models.
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
 | [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
 | [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
+| [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 2 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
 | [2503](2503-cut-link-fails-gets-in-safe-job.md) | 2 | With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end |
 | [2700](2700-slow-host-shuts-out-other-guests.md) | 2 | Several guests on one slow link make the block calls of their gateway's other guests fail |
 | [2701](2701-small-rank-and-small-keys-do-not-restore.md) | 2 | A store of blocks and small keys does not fit its own settings again if one rank has less memory |
@@ -56,7 +66,11 @@ Numbers are not consecutive. All testers were models.
 | [2926](2926-guest-believes-cut-off-gateway.md) | 2 | A guest that only watches the job believes a cut-off gateway for good |
 | [2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard can never be written if the array ends within one of its chunks |
 | [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
+| [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
+| [3182](3182-old-member-stops-store-before-first-call.md) | 2 | An old member's `serve --stop` closes the store if its successor has yet to make a call |
+| [3184](3184-node-that-cannot-enter-snapshot-fails-restore.md) | 2 | One node that may not enter the snapshot's directory makes the restore fail on every rank |
+| [3200](3200-bad-node-stays-among-leavers.md) | 2 | While leavers serve on, no slow or lossy node is suspended, and puts of blocks keep failing |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -98,6 +112,8 @@ Numbers are not consecutive. All testers were models.
 | [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
 | [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
+| [3164](3164-snapshot-beside-erasure-has-log-with-gaps.md) | 3 | A snapshot that is taken beside an erasure has logs with gaps |
+| [3168](3168-resume-after-reset-waits-for-other-range.md) | 3 | After a reset, a resume waits out `retry_for` for a range that it does not need |
 
 ## Fixed
 
@@ -842,7 +858,6 @@ Numbers are not consecutive. All testers were models.
 | [2401](2401-signalled-child-drops-background-put.md) | 1 | A child whose end is interrupted by sys.exit(0) drops its background put in silence |
 | [2402](2402-rendezvous-refuses-masqueraded-ranks.md) | 2 | A rendezvous refuses ranks whose connections are masqueraded |
 | [2403](2403-status-watch-outlives-killed-job.md) | 2 | On another host, `status --watch` never ends if the job is killed |
-| [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 1 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
 | [2405](2405-other-users-lingering-socket-stops-rank.md) | 2 | Another user stops a rank by passing a lingering socket to its board's socket |
 | [2406](2406-watch-takes-superseded-snapshot-for-the-last.md) | 1 | The snapshot of an abandoned close passes for the job's last one |
 | [2407](2407-exit-handler-hides-failed-put.md) | 1 | Some exit handlers swallow a background put's failure, and the exit code stays 0 |
@@ -942,8 +957,6 @@ Numbers are not consecutive. All testers were models.
 | [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 | [2800](2800-late-put-ends-tidewater-rank.md) | 2 | A rank of the Tidewater example failed if it paused just before a put |
 | [2901](2901-unavailable-block-put-has-happened.md) | 1 | A block's put ends `Unavailable`, though it has happened |
-| [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
-| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
 | [2922](2922-lost-coordinate-selects-other-step.md) | 1 | If a reset takes a coordinate's metadata, xarray selects the values of another step |
 | [2923](2923-table-of-64-bit-ints-is-saved-rounded.md) | 1 | The 64-bit integers of a pandas table or masked column are saved rounded, with OK |
 | [2927](2927-snapshot-hangs-on-cut-off-gateway.md) | 2 | A guest's snapshot hangs if its gateway is cut off |
@@ -953,8 +966,12 @@ Numbers are not consecutive. All testers were models.
 | [2943](2943-failed-restore-elsewhere-fails-saved-job.md) | 3 | A saved job exits with 1 if its second try at `open` used another directory |
 | [2944](2944-earlier-jobs-record-hides-unsaved-store.md) | 1 | `run` exits with 0 though a store left no last snapshot, if the job before it was killed |
 | [2945](2945-eviction-comes-after-spare-gave-up.md) | 2 | `launch` kills a returned rank after its spare has given up |
-| [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
 | [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
 | [3040](3040-suspended-primary-loses-rewritten-block.md) | 1 | A block is lost if its range changes while the primary has the last copy for a rewrite |
 | [3060](3060-scrub-never-rests.md) | 3 | A keeper with few fragments checks them ten times a second |
-| [3120](3120-spares-leave-one-copy.md) | 1 | Spares replace silent holders while a range has one copy up, so one crash loses it |
+| [3160](3160-group-made-after-reset-is-lost.md) | 2 | After a reset, a new Zarr group that is made as a parent is `Lost` |
+| [3163](3163-array-with-axis-named-columns-is-refused.md) | 3 | `put_array` refuses an xarray variable with an axis named `columns` |
+| [3166](3166-masked-column-in-xarray-is-saved-rounded.md) | 1 | A masked column of 64-bit integers is saved rounded if xarray holds it |
+| [3167](3167-remade-group-hides-lost-coordinate.md) | 1 | A Zarr group that is made again after a reset hides the loss of a coordinate |
+| [3181](3181-second-job-takes-directory-after-first-rank-died.md) | 1 | Once a node's first rank has died, a second job on that node takes a healthy job's emptied directory |
+| [3185](3185-drained-process-bars-next-job.md) | 3 | The process of a drained rank bars the next job from the removed directory of a finished one |

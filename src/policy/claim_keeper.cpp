@@ -39,11 +39,17 @@ class ClaimKeeper::Claim {
   [[nodiscard]] bool is_wanted() const { return plan_.tenant.has_value(); }
 
   void look(const JobRecord& record, Time now) {
+    if (is_ousted_) return;
     if (!presence_ || !presence_->is_held()) presence_.emplace(keepers_name(series_));
     const fs::path claim = series_ / plan_.tenant->claim;
     if (!Directory(claim).read_job() || !read_tenant(claim)) {
       if (now - seen_ < kClaimUnseenFor || has_last_snapshot()) return;
-      remake(claim, record);
+      try {
+        remake(claim, record);
+      } catch (const SeriesTakenOver&) {
+        is_ousted_ = true;
+        leave_host();
+      }
     }
     seen_ = now;
   }
@@ -80,6 +86,7 @@ class ClaimKeeper::Claim {
   const SavePlan plan_;
   const fs::path series_ = plan_.series.directory;
   Time seen_ = read_clock();
+  bool is_ousted_ = false;  // For good, though what shows that may be moved away.
   std::optional<Presence> presence_;
 };
 

@@ -140,7 +140,10 @@ bool RecordKeeper::is_first(const View& view, bool in_whole_job) const {
 
 void RecordKeeper::review(const View& view) {
   if (config_.dir.empty()) return;
-  if (!std::exchange(has_reviewed_, true) && is_first(view, /*in_whole_job=*/false)) {
+  if (view.is_gone(identity_.self) || view.state(identity_.self.rank).is_drained_out()) {
+    presence_.reset();
+  } else if (!has_left_host_ && !(presence_ && presence_->is_held()) &&
+             is_first(view, /*in_whole_job=*/false)) {
     presence_.emplace(LauncherMarks(config_.dir).job_name());
   }
   if (!is_keeper(view)) return posted_.reset();

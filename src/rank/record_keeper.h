@@ -24,7 +24,10 @@ class RecordKeeper {
   // Call before stopping, if the job has ended. Ranks and guests that were left behind depend on
   // the record saying so, and its keeper may have died or missed the last view.
   void confirm_end(const View& view);
-  void leave_host() { presence_.reset(); }
+  void leave_host() {
+    has_left_host_ = true;
+    presence_.reset();
+  }
 
  private:
   class Writer;
@@ -40,7 +43,7 @@ class RecordKeeper {
   std::shared_ptr<Writer> writer_;
   // Makes a launch on this host wait for the record, if the whole directory has been emptied.
   std::optional<Presence> presence_;
-  bool has_reviewed_ = false;
+  bool has_left_host_ = false;
 };
 
 }  // namespace holdfast::core

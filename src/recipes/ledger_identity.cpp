@@ -46,25 +46,32 @@ bool LedgerPages::is_without_copies() {
 
 // The ledger may have been retired or erased meanwhile, and then the copies must go again.
 void LedgerPages::write_copies() {
-  std::vector<Version> made(copies());
+  // The header answers for a missing copy, and one that fails must not cost the others.
+  const auto run_what_can = [&](size_t count, Client::Make make, Client::Take take) {
+    try {
+      client_.run_all(count, kSmallCallWindow, make, take);
+    } catch (const CallFailed& failed) {
+      if (failed.is_interruption) throw;
+    }
+  };
+  std::vector<std::pair<size_t, Version>> made;
   try {
-    client_.run_all(
-        made.size(), kSmallCallWindow,
+    run_what_can(
+        copies(),
         [&](size_t index) {
           return Call{Op::kPut, copy_key(name_, index), as_unconfirmed_copy()};
         },
-        [&](size_t index, Outcome&& put) { made[index] = put.version; });
+        [&](size_t index, Outcome&& put) { made.emplace_back(index, put.version); });
     const bool stands = is_own(header().read()) && !is_sealed(0);
-    client_.run_all(
-        made.size(), kSmallCallWindow,
+    run_what_can(
+        made.size(),
         [&](size_t index) {
-          return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, index),
-                      stands ? as_copy(shape_) : Value{}, made[index]};
+          return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, made[index].first),
+                      stands ? as_copy(shape_) : Value{}, made[index].second};
         },
         [](size_t, Outcome&&) {});
   } catch (const CallFailed& failed) {
-    if (failed.is_interruption)
-      throw_after_write(failed);  // The header answers for a missing copy.
+    if (failed.is_interruption) throw_after_write(failed);
   }
 }
 

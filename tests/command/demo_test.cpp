@@ -33,6 +33,9 @@ TEST(Tidewater, ForecastsWhatOneProcessWithNoStoreDoes) {
 
 TEST(Demo, Passes) {
   std::vector<int> cores = allowed_cores();
+#ifdef __SANITIZE_THREAD__
+  std::ranges::reverse(cores);  // It runs beside the one under ASan.
+#endif
 #if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
   cores.resize(std::min<size_t>(cores.size(), 8));  // A larger job takes minutes longer.
 #endif

@@ -8,6 +8,8 @@ since. A job that has had no reset stores no marks.
 from __future__ import annotations
 
 import json
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 from . import _native
@@ -29,7 +31,7 @@ def check_not_lost(store: Store, key: str) -> None:
     store.stat(key)  # Brings the handle's view up to that of the key's holders.
     if not _was_reset_since(store, 0):
         return
-    if any(not _was_reset_since(store, int(mark)) for mark in _along(store, key, MARK)):
+    if _is_marked(store, key):
         return
     if name != ".zattrs":
         raise Lost(
@@ -58,10 +60,25 @@ def check_members(store: Store, key: str) -> None:
         )
 
 
-def note_if_group(store: Store, key: str, value: Any) -> None:
-    """After a put."""
-    if _name_in(key) in OF_GROUPS and not _describes_array(value) and (now := _last_reset(store)):
+@contextmanager
+def noting_group(store: Store, key: str, value: Any) -> Iterator[None]:
+    """Around a put. Making a group again accepts no loss, but writing one that is there does."""
+    is_group = _name_in(key) in OF_GROUPS and not _describes_array(value)
+    is_remade = is_group and _last_reset_if_absent(store, key) and _has_old_arrays(store, key)
+    yield
+    if is_group and not is_remade and (now := _last_reset(store)):
         store.put(key + MARK, b"%d" % now)
+
+
+def _has_old_arrays(store: Store, group: str) -> bool:
+    """A new array has its mark before its chunks."""
+    keys = store.scan(group.rpartition("/")[0] + "/")
+    chunks = (key for key in keys if _name_in(key) not in METADATA and not key.endswith(MARK))
+    return not all(_is_marked(store, key) for key in chunks)
+
+
+def _is_marked(store: Store, key: str) -> bool:
+    return any(not _was_reset_since(store, int(mark)) for mark in _along(store, key, MARK))
 
 
 def metadata_above(store: Store, key: str) -> dict[str, Any]:

@@ -74,12 +74,15 @@ def _check_columns(values: Any, array: Any) -> None:
     """pandas, Arrow and Polars give all columns one type, and make NaN of missing elements."""
     import numpy
 
-    if array.ndim == 2 and hasattr(values, "columns"):
+    kind = type(values)  # An object may also give its labels as attributes.
+    if array.ndim == 2 and hasattr(kind, "columns"):
         for index, column in enumerate(_columns_of(values)):
             _check_kept(exact_array(column), array[:, index])
+    elif array.ndim == 1 and hasattr(kind, "dims") and hasattr(kind, "data"):
+        _check_columns(values.data, array)  # xarray may hold such a column.
     elif array.ndim == 1:
-        missing = getattr(values, "null_count", 0)
-        if hasattr(values, "isna") and not isinstance(values.dtype, numpy.dtype):
+        missing = values.null_count if hasattr(kind, "null_count") else 0
+        if hasattr(kind, "isna") and not isinstance(values.dtype, numpy.dtype):
             missing = values.isna().any()
         if missing() if callable(missing) else missing:
             raise InvalidArgument("the column has missing elements; fill them, and mask apart")

@@ -121,8 +121,8 @@ class ZarrStore(abc.Store):
         key, data = self._path + key, value.as_numpy_array()
         with self._store() as store:
             absent_chunks.note_if_new_array(store, key, data)
-            store.put(key, data)
-            absent_chunks.note_if_group(store, key, data)
+            with absent_chunks.noting_group(store, key, data):
+                store.put(key, data)
 
     def delete_sync(self, key: str) -> None:
         self._check_writable()
@@ -158,9 +158,13 @@ class ZarrStore(abc.Store):
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        key = self._path + key
-        with suppress(Conflict):
-            await self._call(lambda store: store.put_if(key, value.as_numpy_array(), 0))
+        key, data = self._path + key, value.as_numpy_array()
+
+        def make(store: Store) -> None:
+            with suppress(Conflict), absent_chunks.noting_group(store, key, data):
+                store.put_if(key, data, 0)
+
+        await self._call(make)
 
     async def set_partial_values(self, key_start_values: object) -> None:
         """Zarr before 3.1.3 wants every store to have this."""

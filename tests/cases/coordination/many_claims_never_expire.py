@@ -15,12 +15,7 @@ def scenario(job):
     ranks[0].must(OPEN)
     owner = job.guest()
     owner.must(OPEN)
-    assert (
-        owner(
-            f"held = set()\nwhile len(held) < {TASKS}: held.add(next(ledger).index)\nlen(held)", 200
-        )
-        == TASKS
-    )
+    owner.must(f"held = set()\nwhile len(held) < {TASKS}: held.add(next(ledger).index)")
     owner.kill()
     began = time.monotonic()
     ranks[1].must(OPEN)

@@ -1,0 +1,9 @@
+# A Zarr write that has raised `Lost` for a shard goes on, and overwrites a later write
+
+Rank: 1. Status: open. Tests: `cases.zarr.write_to_lost_shard_overwrites_later_one`.
+
+**Found by** a model testing the fixes for Zarr, tables, erasures and resets.
+
+**How it showed.** After a reset, `array[:, 0] = 1` raised `Lost`, and `array[-1] = 2` succeeded. That row then had 1 (3 of 3 runs; 0 of 2 without shards). At 1a94ae0c the first write does not end `Lost`. The manual says that a write that has raised an error of the store writes no more.
+
+**Cause.** The get of a lost shard succeeds with a stand-in, and `_Missing._data` raises later, in Zarr's codec. That is outside `for_chunk`, so the fix of bug 2921 cancels nothing.
