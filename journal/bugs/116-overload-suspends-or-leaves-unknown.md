@@ -56,3 +56,6 @@ A trial for lossy nodes was not built: a lucky 0.1 s would clear one that does l
 
 **With that fix,** 22 of the fresh seeds 30,001 to 40,000 fail, so the rate is no lower. Four suspend a rank: 31901 and 35328 for loss, and 32778 and 39787 for silence. None does for delay.
 Seventeen have too many `Unknown` writes. In 36557 a get of the final audit is never sent, as its rank lets one out every 0.8 s. That is [bug 3061](3061-large-gets-wait-after-overload.md).
+
+**With races of detours,** seeds 609 and 30368 began to suspend a healthy rank. A congested rank now starts no race, as that only adds load. Seed 609 then has 3 races, not 11, and passes.
+Whether the races caused its suspension or only moved its schedule was not traced. Seed 30368 still fails.

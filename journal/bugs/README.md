@@ -70,7 +70,6 @@ Numbers are not consecutive. All testers were models.
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3182](3182-old-member-stops-store-before-first-call.md) | 2 | An old member's `serve --stop` closes the store if its successor has yet to make a call |
 | [3184](3184-node-that-cannot-enter-snapshot-fails-restore.md) | 2 | One node that may not enter the snapshot's directory makes the restore fail on every rank |
-| [3200](3200-bad-node-stays-among-leavers.md) | 2 | While leavers serve on, no slow or lossy node is suspended, and puts of blocks keep failing |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -975,3 +974,4 @@ Numbers are not consecutive. All testers were models.
 | [3167](3167-remade-group-hides-lost-coordinate.md) | 1 | A Zarr group that is made again after a reset hides the loss of a coordinate |
 | [3181](3181-second-job-takes-directory-after-first-rank-died.md) | 1 | Once a node's first rank has died, a second job on that node takes a healthy job's emptied directory |
 | [3185](3185-drained-process-bars-next-job.md) | 3 | The process of a drained rank bars the next job from the removed directory of a finished one |
+| [3200](3200-bad-node-stays-among-leavers.md) | 2 | While leavers serve on, no slow or lossy node is suspended, and puts of blocks keep failing |

@@ -221,10 +221,12 @@ void LinkChecks::take_winner(Member peer, Member hop) {
   detours_.links.at(peer).won_race = true;
 }
 
-// A peer that is not heard at all is for the detector, or for a check.
+// A peer that is not heard at all is for the detector, or for a check. Congestion makes every
+// way late, and a race would add to it.
 void LinkChecks::race_if_late() {
   const std::optional<Member> late = std::exchange(detours_.late, std::nullopt);
   if (!late || !may_race() || !context_.view->is_up(context_.self)) return;
+  if (context_.congestion.is_heavy(context_.now)) return;
   const Member peer = *late;
   if (!context_.view->is_up(peer) || context_.path_to(peer.rank) == 0 ||
       context_.last_heard(peer) < context_.now - kPromisedBound) {

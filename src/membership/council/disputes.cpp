@@ -120,7 +120,13 @@ class Disputes {
     const auto will_take_roles = [&](Rank rank) {
       return will_be_up(rank) && !view_.is_leaving(rank);
     };
-    if (!suffice_for_list(view_, {0}, will_take_roles)) return Harm::kOutage;
+    const auto could_take_roles = [&](Rank rank) {
+      return will_take_roles(rank) || (up_[rank.value] && !view_.is_leaving(rank));
+    };
+    if (!suffice_for_list(view_, {0}, will_take_roles) &&
+        suffice_for_list(view_, {0}, could_take_roles)) {
+      return Harm::kOutage;
+    }
     Harm harm = Harm::kNone;
     for (const NodeId node : nodes) {
       const auto ranges = ranges_on_.find(node);

@@ -62,7 +62,8 @@ def attempt(job, dir):
         return job.add(env, loads=os.path.abspath(__file__))
 
     ranks = opened([start(rank) for rank in range(NODES * PER_NODE)])
-    assert together(ranks, fill) == [{"ok"}] * len(ranks)
+    filled = together(ranks, fill, timeout=300)
+    assert filled == [{"ok"}] * len(ranks), filled
     say("the fullest rank uses", job.until_safe(len(ranks), dir)["memory"]["fullest_rank_ratio"])
     late = ranks[::5]
     for rank in ranks:

@@ -8,7 +8,6 @@ In the control the three call `close`. Needs ip, nft and nsenter.
 """
 
 # Needs: root.
-# Expected to fail: bug 3200.
 
 import time
 

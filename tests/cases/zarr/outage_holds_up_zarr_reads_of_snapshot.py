@@ -24,7 +24,7 @@ for _ in range(readers):
 CALLING_THREADS = """
 import sys, traceback
 stacks = map(traceback.extract_stack, sys._current_frames().values())
-sum(any(frame.name == "get_sync" for frame in stack) for stack in stacks)
+sum(any(frame.filename.endswith("holdfast/zarr.py") for frame in stack) for stack in stacks)
 """
 SECONDS = 10
 
