@@ -46,5 +46,5 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 ## Seen once, in a whole test run
 
-`Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` did not end in 600 s under ASan, and printed nothing. It then passed 96 runs, 48 at a time.
+`Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` did not end in 600 s under ASan, and printed nothing. It then passed 96 runs, 48 at a time. It has [since been traced](starved-host.md#a-start-that-hung-under-asan), and fixed.
 Its cut is timed by a sleep of one second, but I do not know whether the test or the start hung.

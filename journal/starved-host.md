@@ -22,6 +22,12 @@ I had expected only timing. But two failures were bugs of rank 1.
 | `users.memory_limits` | A get and some puts ended `Unavailable` | None |
 | Cases that time calls on full cores | They lacked the cores. The control of `other_user_stalls_rank_at_board_socket` failed too | See below |
 
+## A start that hung under ASan
+
+`Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` had hung once before the release, and did again. Forty at a time, 7 of 240 runs hung.
+I suspected the start, and then the library's handlers for `fork`. A debugger showed a child of `tools::Process`, spinning on a lock of ASan's that another thread had held at the fork.
+It was freeing the text of the error that `fork` had not had. That text is now made only after a failure. glibc's own allocator is safe there.
+
 ## Cases that need their cores
 
 | Option | Verdict |

@@ -45,6 +45,13 @@ std::vector<std::string> environment_of(const Launch& launch, const std::string&
   return entries;
 }
 
+// The child must not free a message: a sanitizer's allocator may have been locked at the fork.
+pid_t checked_fork() {
+  const pid_t id = fork();
+  if (id < 0) checked(id, "cannot start another process");
+  return id;
+}
+
 // Runs in the child. The parent may have died before the request to follow it took effect.
 bool follow_parent(pid_t parent, pid_t group) {
   return setpgid(0, group) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent;
@@ -82,7 +89,7 @@ Process::Process(const Launch& launch)
   const Descriptor reader(ends[0]);
   Descriptor writer(ends[1]);
   const pid_t parent = getpid();
-  id_ = static_cast<pid_t>(checked(fork(), "cannot start another process"));
+  id_ = checked_fork();
   if (id_ == 0) {
     become(launch, parent, arguments.data(), variables.data());
     const int error = errno;
@@ -99,7 +106,7 @@ Process::Process(const Launch& launch)
 
 Process::Process(const std::function<void()>& body) {
   const pid_t parent = getpid();
-  id_ = static_cast<pid_t>(checked(fork(), "cannot start another process"));
+  id_ = checked_fork();
   if (id_ != 0) {
     setpgid(id_, id_);  // Here too, so that a signal finds the group before the child has run.
     return;
