@@ -1,6 +1,6 @@
 # A Zarr write that has raised Full goes on, and overwrites a later write
 
-Rank: 1. Status: open. Tests: `cases.zarr.failed_write_overwrites_later_one`.
+Rank: 1. Status: open. Tests: `cases.zarr.failed_write_overwrites_later_one`, `cases.zarr.interrupted_write_overwrites_later_one`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -20,6 +20,6 @@ The same must follow `Lost`, `Unavailable` and Ctrl-C, which were not tried.
 
 **Test.** The case showed the fault for its finder, and passes now.
 
-**Cost.** The error waits for the writes under way. It reads two private attributes of asyncio. After Ctrl-C, which the store does not see, Zarr still goes on, as after any write whose outcome is unknown.
+**Cost.** The error waits for the writes under way. It reads two private attributes of asyncio. After Ctrl-C, which the store does not see, Zarr still goes on, so that is open too.
 
 **Open** for its remainder, [bug 3162](3162-write-to-lost-shard-overwrites-later-one.md), which has the test.
