@@ -74,6 +74,7 @@ Numbers are not consecutive. All testers were models.
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 |
+| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
 | [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
@@ -308,7 +309,6 @@ Numbers are not consecutive. All testers were models.
 | [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
 | [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
 | [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
-| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
 | [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
 | [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
 | [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |

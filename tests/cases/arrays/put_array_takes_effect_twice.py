@@ -26,10 +26,7 @@ def scenario(job):
     core = {min(os.sched_getaffinity(0))}
     writers = [job.guest() for _ in range(8)]
     for one in ranks + writers:  # On one core the consumer, which wakes first, runs first.
-        for thread in map(int, os.listdir(f"/proc/{one.process.pid}/task")):
-            os.sched_setaffinity(thread, core)
-            if one in writers:
-                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        one.pin(core, is_idle=one in writers)
     told = []
     for number, writer in enumerate(writers):
         key = f"field/{number}"

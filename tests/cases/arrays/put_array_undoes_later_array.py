@@ -20,10 +20,7 @@ def scenario(job):
     writer = job.guest()
     core = {min(os.sched_getaffinity(0))}
     for one in [*ranks, writer]:  # On one core the consumer, which wakes first, runs first.
-        for thread in map(int, os.listdir(f"/proc/{one.process.pid}/task")):
-            os.sched_setaffinity(thread, core)
-            if one is writer:
-                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        one.pin(core, is_idle=one is writer)
     faults = 0
     for turn in range(TURNS):
         key = f"field/{turn}/"

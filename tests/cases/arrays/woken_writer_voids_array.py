@@ -38,9 +38,7 @@ def attempt(job, b, key):
     cores = os.sched_getaffinity(0)
     for process in a, c:
         process.must(f"array = {BIG.format(1 if process is a else 3)}")
-        for thread in map(int, os.listdir(f"/proc/{process.process.pid}/task")):
-            os.sched_setaffinity(thread, {min(cores)})
-            os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        process.pin({min(cores)}, is_idle=True)
         process.pause()
         process.start(f"store.put_array({key!r}, array)")
     os.sched_setaffinity(0, {min(cores)})

@@ -29,8 +29,7 @@ def scenario(job):
     core = min(os.sched_getaffinity(0))
     for rank in ranks:
         rank.must(f"lists, behind = {{}}, {int(CONTROL)}" + CYCLES)
-        for thread in os.listdir(f"/proc/{rank.process.pid}/task"):
-            os.sched_setaffinity(int(thread), {core})
+        rank.pin({core})
     for rank in ranks[4:]:
         rank("os.nice(10)")
     for first in range(0, 3000, 100):

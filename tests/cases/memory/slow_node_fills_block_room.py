@@ -1,9 +1,7 @@
 """The ranks of one slow node fill a range's room for blocks, and other puts fail."""
 
 # Needs: root.
-
-
-# Needs: root.
+# Expected to fail in some runs: bug 205.
 
 import os
 import time

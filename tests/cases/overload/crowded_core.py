@@ -94,8 +94,7 @@ def scenario(job):
     del os.environ["LD_PRELOAD"]
     core = {max(os.sched_getaffinity(0))}
     for rank in ranks:
-        for thread in os.listdir(f"/proc/{rank.process.pid}/task"):
-            os.sched_setaffinity(int(thread), core)
+        rank.pin(core)
     for _ in range(0 if CONTROL else 90):
         job.spawn(None, node=0, cores=core, program=["sh", "-c", "while :; do :; done"])
     for rank in ranks[6:]:

@@ -70,6 +70,14 @@ class Process:
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
 
+    def pin(self, cores, is_idle=False):
+        """All its threads, some of which last only a moment."""
+        for thread in map(int, os.listdir(f"/proc/{self.process.pid}/task")):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, cores)
+                if is_idle:
+                    os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+
     def mib(self, field="VmRSS"):
         with open(f"/proc/{self.process.pid}/status") as lines:
             return next((int(line.split()[1]) >> 10 for line in lines if line.startswith(field)), 0)
