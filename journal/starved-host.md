@@ -26,7 +26,7 @@ I had expected only timing. But two failures were bugs of rank 1.
 
 `Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` had hung once before the release, and did again. Forty at a time, 7 of 240 runs hung.
 I suspected the start, and then the library's handlers for `fork`. A debugger showed a child of `tools::Process`, spinning on a lock of ASan's that another thread had held at the fork.
-It was freeing the text of the error that `fork` had not had. That text is now made only after a failure. glibc's own allocator is safe there.
+It was freeing the text of the error that `fork` had not had. That text is now made only after a failure. glibc's own allocator is safe there. Afterwards 240 of 240 runs passed.
 
 ## Cases that need their cores
 
