@@ -3,9 +3,11 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "arguments.h"
 #include "batch.h"
@@ -25,9 +27,20 @@ struct Callbacks {
   size_t ranks = 0;
 };
 
+// Lets one thread end the calls of another, as Ctrl-C ends those of the main thread.
+struct Interruption {
+  std::shared_ptr<std::atomic<bool>> is_requested = std::make_shared<std::atomic<bool>>(false);
+};
+
+std::optional<Interruption>& interruption_of_thread() {
+  thread_local std::optional<Interruption> interruption;
+  return interruption;
+}
+
 // Only the main thread runs signal handlers. Their exception stays set until the call returns.
 int interrupted(void* context) {
   if (Py_IsInitialized() == 0) return 0;  // A rank that never closed does so after that.
+  if (const auto& own = interruption_of_thread(); own && *own->is_requested) return 1;
   if (PyThread_get_thread_ident() != static_cast<Callbacks*>(context)->main_thread) return 0;
   const py::gil_scoped_acquire gil;
   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ? 1 : 0;
@@ -334,6 +347,12 @@ PYBIND11_MODULE(_native, module) {
       .def_property(
           "retry_for", [](const Options& self) { return self.retry_for.count(); },
           [](Options& self, double seconds) { self.retry_for = holdfast::Seconds(seconds); });
+  py::class_<Interruption>(module, "Interruption")
+      .def(py::init<>())
+      .def("request", [](const Interruption& self) { *self.is_requested = true; });
+  module.def("set_thread_interruption", [](std::optional<Interruption> interruption) {
+    interruption_of_thread() = std::move(interruption);
+  });
   py::class_<Task>(module, "Task")
       .def("done", &Task::done)
       .def("wait", &Task::wait)

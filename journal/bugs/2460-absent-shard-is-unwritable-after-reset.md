@@ -19,3 +19,5 @@ A write of all of it uses none. Any read, and a write that keeps an old chunk, r
 | Return a shard of garbage | A partial write would store it |
 
 **Test.** The case showed the fault before the fix. It passes now, also with `--control`. A second case tries partial writes, an index at the start and nested shards.
+
+The fix of [bug 2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md) has since replaced the stand-in.

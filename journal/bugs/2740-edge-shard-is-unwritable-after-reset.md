@@ -1,6 +1,6 @@
 # After a reset, an absent Zarr shard at the edge of its array can never be written
 
-Rank: 2. Status: open. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`.
+Rank: 2. Status: fixed. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`.
 
 **Found by** a model testing the fixes for erasures and resets.
 
@@ -12,4 +12,4 @@ Rank: 2. Status: open. Tests: `cases.zarr.edge_shard_is_unwritable_after_reset`.
 
 **Test.** The case passes, also with `--control`.
 
-**Open** for its remainder, [bug 2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md), which has the test.
+The fix of its remainder, [bug 2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md), has since replaced the stand-in.

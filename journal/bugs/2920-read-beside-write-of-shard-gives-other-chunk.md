@@ -1,6 +1,6 @@
 # A read beside a write of the same Zarr shard gives the elements of another chunk
 
-Rank: 1. Status: open. Tests: `cases.zarr.read_beside_write_of_shard_gives_other_chunk`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.read_beside_write_of_shard_gives_other_chunk`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -22,4 +22,4 @@ An index of another layout, or a request for several chunks at once, then raises
 
 **Cost.** A read that meets a write moves the whole shard for each chunk.
 
-**Open** for its remainder, [bug 3161](3161-read-of-one-shard-mixes-two-writes.md), which has the test.
+The fix of its remainder, [bug 3161](3161-read-of-one-shard-mixes-two-writes.md), has since replaced `shard_reads.py`.

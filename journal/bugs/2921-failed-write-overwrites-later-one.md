@@ -1,6 +1,6 @@
 # A Zarr write that has raised Full goes on, and overwrites a later write
 
-Rank: 1. Status: open. Tests: `cases.zarr.failed_write_overwrites_later_one`, `cases.zarr.interrupted_write_overwrites_later_one`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.failed_write_overwrites_later_one`, `cases.zarr.interrupted_write_overwrites_later_one`, `tests/science/test_zarr_operations.py`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -10,16 +10,18 @@ It also shows at 1a94ae0c. The manual says that after any error but `Unknown`, a
 **Cause.** Zarr starts a task for each chunk, and raises the first error without cancelling the rest, with any store. `ZarrStore` raises at once, and serves those tasks as they come.
 The same must follow `Lost`, `Unavailable` and Ctrl-C, which were not tried.
 
-**Fix.** `chunk_tasks.py`: a call that fails lets no write begin, waits for those under way, and has the other tasks of its Zarr operation cancelled as the error passes their gather.
+**Fix.** An operation ends before its caller goes on (`operations.py`). It then admits no more calls, and its caller waits for the writes under way. Ctrl-C and a cancellation interrupt those first.
+If one of them ended `Unknown`, the operation raises that in place of another error. The erasure of a folder cannot be interrupted, so later writes there wait for it (`erasures.py`).
+
+Zarr tells a store nothing of operations, so `zarr_hooks.py` wraps its `sync`, and the `create_codec_pipeline` and `concurrent_map` of its arrays. A context variable carries the operation to their tasks.
 
 | Option | Verdict |
 |---|---|
+| Find the failed call's sibling tasks, and cancel them | The first fix. It read private attributes of asyncio, and saw neither Ctrl-C nor [an error in a codec](3162-write-to-lost-shard-overwrites-later-one.md) |
 | Hold the error until the other tasks end | They wait for Zarr's semaphore, which the failed ones hold |
-| Cancel them at once | The gather would raise `CancelledError`, and hide the cause |
-| Mark the operation in a context variable | Zarr calls nothing of the store before it makes its tasks |
+| Name a pipeline in Zarr's configuration | It displaces the program's own choice, and does not see Ctrl-C |
 
-**Test.** The case showed the fault for its finder, and passes now.
+**Test.** Before this fix, the second case had 10 puts go on after Ctrl-C, and 500 chunks written. Both cases pass now. So does the test file, with Zarr 3.1.1, 3.1.6 and 3.4.1, the last with both of its pipelines.
 
-**Cost.** The error waits for the writes under way. It reads two private attributes of asyncio. After Ctrl-C, which the store does not see, Zarr still goes on, so that is open too.
-
-**Open** for its remainder, [bug 3162](3162-write-to-lost-shard-overwrites-later-one.md), which has the test.
+**Cost.** An error waits for the writes under way. Three functions of Zarr are wrapped for the whole process, and a later Zarr may move them; CI installs the newest.
+An array gets the pipeline only if its store is a `ZarrStore`, or a `WrapperStore` around one.

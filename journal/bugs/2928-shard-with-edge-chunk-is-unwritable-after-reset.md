@@ -1,6 +1,6 @@
 # After a reset, an absent Zarr shard can never be written if the array ends within one of its chunks
 
-Rank: 2. Status: open. Tests: `cases.zarr.shard_with_edge_chunk_is_unwritable_after_reset`.
+Rank: 2. Status: fixed. Tests: `cases.zarr.shard_with_edge_chunk_is_unwritable_after_reset`, `cases.zarr.last_row_of_lost_shard_is_unwritable`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -12,5 +12,9 @@ so Zarr merges the new elements with the stand-in's, which raises.
 
 A model testing the operator's tools found it too.
 
-**Open.** Zarr decodes that chunk both for a write of all of it and for a write of a part, and the store sees the same calls. Giving it the fill value would let a partial write hide the loss.
-Deleting the shard through the Zarr store, before the write, gives it up on purpose.
+**Fix.** The store's calls alone do not tell a write of all of a shard from one of a part, so the array's pipeline now says which it is (`chunk_pipeline.py`).
+A lost shard counts as absent only for a write that covers all of it within the array. That replaces the stand-in.
+
+Zarr's own flag for a complete chunk misses `array[4] = 2` where row 4 is all that the last chunk holds. So the selection is also compared with the array's shape, which mends that for plain chunks too.
+
+**Test.** Both cases showed the fault before the fix. They pass now, also with `--control`.

@@ -1,4 +1,4 @@
-"""A store for Zarr 3, and so for xarray and Dask. Nothing else in the package imports Zarr.
+"""A store for Zarr 3, and so for xarray and Dask. Only it and its own modules import Zarr.
 
 dataset.to_zarr(store.zarr("out"))
 xarray.open_zarr(holdfast.open_snapshot("saved").zarr("out"))
@@ -6,7 +6,6 @@ xarray.open_zarr(holdfast.open_snapshot("saved").zarr("out"))
 
 from __future__ import annotations
 
-import asyncio
 import itertools
 import os
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -17,12 +16,11 @@ from typing import TYPE_CHECKING, TypeVar
 from zarr.abc import store as abc
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
-from . import _native, absent_chunks
-from .chunk_tasks import for_chunk
+from . import _native, absent_chunks, erasures, zarr_hooks
+from .chunk_pipeline import chunk_in_use, map_in_turns
 from .daemons import in_daemon
 from .errors import Conflict, InvalidArgument, Lost
-from .lost_shards import stand_in_for
-from .shard_reads import ChunkGone, read_of_this_task
+from .operations import call_of_operation
 from .sources import PortableHandle
 
 if TYPE_CHECKING:
@@ -58,13 +56,19 @@ class ZarrStore(abc.Store):
         super().__init__(read_only=read_only or handle.is_read_only)
 
     @contextmanager
-    def _store(self) -> Iterator[Store]:
-        with _patience():
+    def _store(self, *, writes: str | None = None) -> Iterator[Store]:
+        """`writes` is the key or folder that the calls change."""
+        with call_of_operation(writes=writes is not None), _patience():
+            if writes is not None:
+                erasures.wait_for_those_of(self._place_of(writes))
             yield self._handle.here()
 
-    async def _call(self, call: Callable[[Store], T]) -> T:
+    def _place_of(self, key: str) -> erasures.Place:
+        return erasures.Place(self._identity[0], self._handle.prefix + os.fsencode(key))
+
+    async def _call(self, call: Callable[[Store], T], *, writes: str | None = None) -> T:
         def with_store() -> T:
-            with self._store() as store:
+            with self._store(writes=writes) as store:
                 return call(store)
 
         return await in_daemon(with_store)
@@ -93,40 +97,33 @@ class ZarrStore(abc.Store):
         prototype: BufferPrototype | None = None,
         byte_range: abc.ByteRequest | None = None,
     ) -> Buffer | None:
-        return self._getter(key, prototype, byte_range)()
-
-    def _getter(
-        self, key: str, prototype: BufferPrototype | None, byte_range: abc.ByteRequest | None
-    ) -> Callable[[], Buffer | None]:
-        """To be made in the task that reads, and called on any thread."""
-        key = self._path + key
-        span = byte_range and _span(byte_range)
-        shard = span and read_of_this_task((self._identity, key), span)
-
-        def get() -> Buffer | None:
-            with self._store() as store, suppress(ChunkGone):
-                if span and shard:
-                    view = shard.get(store, key, span)
-                else:
-                    view = None if (item := store.get(key)) is None else item.view
-                if view is None:
-                    return _absent(store, key, is_whole=byte_range is None)
+        key, chunk = self._path + key, chunk_in_use()
+        with self._store() as store:
+            if byte_range is None:
+                view = None if (item := store.get(key)) is None else item.view
+            else:
+                view = chunk.get_part(store, self._identity, key, *_span(byte_range))
+            if view is not None:
                 return (prototype or default_buffer_prototype()).buffer.from_bytes(view)
-            return None
-
-        return get
+            try:
+                absent_chunks.check_not_lost(store, key)
+            except Lost:
+                # Zarr gets a shard even before it writes all of it.
+                if not chunk.is_replaced(store, key):
+                    raise
+        return None
 
     def set_sync(self, key: str, value: Buffer) -> None:
         self._check_writable()
         key, data = self._path + key, value.as_numpy_array()
-        with self._store() as store:
+        with self._store(writes=key) as store:
             absent_chunks.note_if_new_array(store, key, data)
             with absent_chunks.noting_group(store, key, data):
                 store.put(key, data)
 
     def delete_sync(self, key: str) -> None:
         self._check_writable()
-        with self._store() as store:
+        with self._store(writes=self._path + key) as store:
             store.erase(self._path + key)
             absent_chunks.note_deleted(store, self._path + key)
 
@@ -136,13 +133,14 @@ class ZarrStore(abc.Store):
         prototype: BufferPrototype | None = None,
         byte_range: abc.ByteRequest | None = None,
     ) -> Buffer | None:
-        return await for_chunk(self._getter(key, prototype, byte_range))
+        return await in_daemon(
+            lambda: self.get_sync(key, prototype=prototype, byte_range=byte_range)
+        )
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, abc.ByteRequest | None]]
     ) -> list[Buffer | None]:
-        gets = [self.get(key, prototype, part) for key, part in key_ranges]
-        return [*await asyncio.gather(*gets)]
+        return await map_in_turns(lambda each: self.get(each[0], prototype, each[1]), key_ranges)
 
     async def exists(self, key: str) -> bool:
         return await self._call(lambda store: self._path + key in store)
@@ -154,7 +152,7 @@ class ZarrStore(abc.Store):
         return found.size
 
     async def set(self, key: str, value: Buffer) -> None:
-        await for_chunk(lambda: self.set_sync(key, value), writes=True)
+        await in_daemon(lambda: self.set_sync(key, value))
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
@@ -164,19 +162,22 @@ class ZarrStore(abc.Store):
             with suppress(Conflict), absent_chunks.noting_group(store, key, data):
                 store.put_if(key, data, 0)
 
-        await self._call(make)
+        await self._call(make, writes=key)
 
     async def set_partial_values(self, key_start_values: object) -> None:
         """Zarr before 3.1.3 wants every store to have this."""
         raise NotImplementedError("a chunk is written whole")
 
     async def delete(self, key: str) -> None:
-        await for_chunk(lambda: self.delete_sync(key), writes=True)
+        await in_daemon(lambda: self.delete_sync(key))
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
         folder = self._path + _folder(prefix)
-        await self._call(lambda store: store.erase_prefix(folder).wait())
+        place = self._place_of(folder)
+        await self._call(
+            lambda store: erasures.wait(store.erase_prefix(folder), place), writes=folder
+        )
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")
@@ -198,17 +199,7 @@ class ZarrStore(abc.Store):
             yield name
 
 
-def _absent(store: Store, key: str, *, is_whole: bool) -> Buffer | None:
-    try:
-        absent_chunks.check_not_lost(store, key)
-    except Lost as loss:
-        shard = stand_in_for(
-            key, absent_chunks.metadata_above(store, key) if is_whole else {}, loss
-        )
-        if shard is None:
-            raise
-        return shard
-    return None
+zarr_hooks.install(ZarrStore)
 
 
 @contextmanager

@@ -5,7 +5,6 @@ With --control there is no Ctrl-C and no outage.
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 2921.
 
 from job import CONTROL, run
 from place import until

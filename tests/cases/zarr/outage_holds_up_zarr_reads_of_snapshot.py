@@ -5,7 +5,6 @@ With --control only two threads wait.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2929.
 
 from job import CONTROL, run
 from place import until

@@ -5,7 +5,6 @@ With --control the array is one chunk, and has no shards.
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 3161.
 
 from job import CONTROL, run
 

@@ -5,7 +5,6 @@ With --control the array ends between two of them.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 2928.
 
 from job import CONTROL, run
 from zarr_losses import lose_a_chunk, reader

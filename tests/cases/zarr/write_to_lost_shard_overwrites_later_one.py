@@ -5,7 +5,6 @@ With --control the array has chunks in place of the shards.
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 3162.
 
 from job import CONTROL, run
 from losing import lose_and_reset
