@@ -1,0 +1,11 @@
+# While `put_file` waits for the file system to open its file, the whole rank stands still
+
+Rank: 2. Status: open. Tests: `cases.checkpoints.slow_restart_file_stops_rank`.
+
+**Found by** a model testing the clients in C and C++.
+
+**How it showed.** Five ranks each called `put_file` on a file whose `open` had to wait, as another process held a lease on it. Within 10 s no rank served: every get of a guest ended `Unavailable`, and gets in the ranks' other threads took up to 17 s, until the files were open (3 of 3 runs; 0 of 2 if the program waited in an `open` of its own). With one such rank, the job suspended it for silence, and its `put_file` ended `Unknown`. A model's ranks all save at the same step, so one stall of a shared file system stops the store.
+
+**Promise.** holdfast.h: every plain call returns within 2 s.
+
+**Cause.** `pack_restart_file` calls `open` inside the constructor of `Descriptor`, which holds the process's one lock on descriptors. The rank's loop then blocks as soon as it opens or closes any: a socket, or a file in /proc for its gauges. So would `fork`. `replace_restart_file` does the same for `get_file`, and `Guest::Guest` for the job's directory (both read). src/directory/directory.cpp avoids this with `adopt_opened`. 1a94ae0c has the same code (read, not run).
