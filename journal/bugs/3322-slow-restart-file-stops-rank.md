@@ -4,7 +4,7 @@ Rank: 2. Status: open. Tests: `cases.checkpoints.slow_restart_file_stops_rank`.
 
 **Found by** a model testing the clients in C and C++.
 
-**How it showed.** Five ranks each called `put_file` on a file whose `open` had to wait, as another process held a lease on it. Within 10 s no rank served: every get of a guest ended `Unavailable`, and gets in the ranks' other threads took up to 17 s, until the files were open (3 of 3 runs; 0 of 2 if the program waited in an `open` of its own). With one such rank, the job suspended it for silence, and its `put_file` ended `Unknown`. A model's ranks all save at the same step, so one stall of a shared file system stops the store.
+**How it showed.** Five ranks each called `put_file` on a file whose `open` had to wait, as another process held a lease on it. After one `holdfast status`, no rank served: every get of a guest ended `Unavailable`, and gets in the ranks' other threads took 31 s, until the files were open (3 of 3 runs; 3 of 4 with no `status`, at other moments; 0 of 3 if the program waited in an `open` of its own). With one such rank, the job suspended it for silence, and its `put_file` ended `Unknown`. A model's ranks all save at the same step, so one stall of a shared file system stops the store.
 
 **Promise.** holdfast.h: every plain call returns within 2 s.
 

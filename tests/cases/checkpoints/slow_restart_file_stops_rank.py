@@ -1,8 +1,8 @@
 """While `put_file` waits for the file system to open its file, the whole rank stands still.
 
 Every rank saves its restart file, and the file system makes each `open` wait, as a busy metadata
-server does. Here the case holds a lease on the files. Within 10 s no rank serves: a guest's gets
-fail, and a get from another thread of a rank does not return until the file is open.
+server does. Here the case holds a lease on the files. A rank stops as soon as it opens a socket or a
+file itself, as it does for `holdfast status`. A get from another thread then does not return.
 
 Promise: holdfast.h (every plain call returns within 2 s), and the brief (no stall with no failure).
 
@@ -69,6 +69,7 @@ def scenario(job):
     )
     for rank in ranks:
         rank.start(GET)
+    job.tool("status")  # For its report, a rank opens files in /proc.
     end, answers = time.monotonic() + STALL_SECONDS, []
     while time.monotonic() < end:
         answers.append(guest("store.get('key')"))
