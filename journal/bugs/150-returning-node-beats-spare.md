@@ -1,6 +1,6 @@
 # A lost node that returned shut its spare's rank out, and was then killed
 
-Rank: 1. Status: fixed. Tests: `cases.launching.needed_node_returns_before_its_spare`, `cases.launching.rank_returns_before_its_task`, `cases.launching.returning_node_beats_its_spare`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
+Rank: 1. Status: fixed. Tests: `cases.launching.needed_node_returns_before_its_spare`, `cases.launching.rank_returns_before_its_task`, `cases.launching.returning_node_beats_its_spare`.
 
 **Found by** a model testing the operator's tools.
 

@@ -1,6 +1,6 @@
 # `launch` kills a returned rank after its spare has given up
 
-Rank: 2. Status: fixed. Tests: `cases.launching.eviction_comes_after_spare_gave_up`.
+Rank: 2. Status: fixed. Tests: `cases.launching.eviction_comes_after_spare_gave_up`, `cases.launching.eviction_comes_after_spare_failed_at_once`.
 
 **Found by** a model testing the operator's tools.
 
@@ -11,5 +11,8 @@ Rank: 2. Status: fixed. Tests: `cases.launching.eviction_comes_after_spare_gave_
 **Fix.** A node is not evicted once a successor of one of its ranks has ended.
 
 **Test.** The case passes now, also with `--control`.
+
+**Second fix.** A node that was evicted as its slot moved was still killed on its return, though its spare had failed long before. The fix of [bug 3186](3186-two-returned-holders-are-killed.md) removed that eviction.
+The second case fails before and passes after.
 
 **Cost.** The spare's rank still fails, and so does the launch, as at 1a94ae0c.

@@ -1,6 +1,6 @@
 # Spares replace silent holders while a range has one copy up, so one crash loses it
 
-Rank: 1. Status: open. Tests: `cases.launching.spares_leave_one_copy`, `membership.View.ARestartWaitsWhileTheOnlyOtherCopyIsBeingCopied`.
+Rank: 1. Status: fixed. Tests: `cases.launching.spares_leave_one_copy`, `membership.View.ARestartWaitsWhileTheOnlyOtherCopyIsBeingCopied`.
 
 **Found by** tracing why `eviction_leaves_one_copy` failed in 2 of 6 runs on crowded cores.
 
@@ -13,4 +13,4 @@ The first lost power 10 s afterwards, before repair had ended. With the returns 
 
 **Cost.** Such a restart waits for that repair. `View.NoJoinReplacesASilentRankThatMayHoldTheLastCopy` demanded the old rule, and now demands both halves of the new one.
 
-**Open** for its remainder, [bug 3186](3186-two-returned-holders-are-killed.md), which has the test.
+`launch` had a way round this rule, which was [bug 3186](3186-two-returned-holders-are-killed.md).

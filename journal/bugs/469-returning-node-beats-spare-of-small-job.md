@@ -1,6 +1,6 @@
 # In a small job, a lost node that returned shut its spare's rank out
 
-Rank: 2. Status: fixed. Tests: `cases.launching.returning_node_beats_spare_of_small_job`, `batch.Dispatch.AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem`.
+Rank: 2. Status: fixed. Tests: `cases.launching.returning_node_beats_spare_of_small_job`.
 
 **Found by** reading the code, and then reproduced.
 

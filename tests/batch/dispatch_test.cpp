@@ -186,15 +186,21 @@ TEST_F(Dispatch, AMemberIsNotDoneIfItExitsWithZeroAsItsNodeIsLost) {
   EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{.attempt = 1}));
 }
 
-TEST_F(Dispatch, AReplacedNodeEndsItsRanksUnlessARangeMayNeedThem) {
-  for (const bool has_all_data : {true, false}) {
-    start();
-    evidence.nodes["b"] = NodeHealth::kGone;
-    evidence.store = {
-        .is_running = true, .has_all_data = has_all_data, .down = {2, 3}, .silent = {2, 3}};
-    decide();
-    EXPECT_EQ(std::ranges::count(roster.evicted, "b"), has_all_data ? 1 : 0);
-  }
+TEST_F(Dispatch, AMoveEndsNoRankOfARunningStore) {
+  start();
+  evidence.nodes["b"] = NodeHealth::kSilent;
+  evidence.store.down = evidence.store.silent = {2, 3};
+  EXPECT_THAT(decide(), ElementsAre("node b is lost; restarting ranks 2 to 3 on s"));
+  EXPECT_THAT(roster.evicted, IsEmpty());
+
+  evidence.nodes["b"] = NodeHealth::kAnswering;
+  evidence.store.is_unreachable = true;
+  evidence.nodes["s"] = NodeHealth::kGone;
+  decide();
+  EXPECT_EQ(roster.slots[1].node, "s") << "to use b as a spare would end its old ranks";
+  roster.evicted = {"b"};
+  decide();
+  EXPECT_EQ(roster.slots[1].node, "b");
 }
 
 TEST_F(Dispatch, TheStoreIsKeptOpenForARankThatASpareWillRun) {

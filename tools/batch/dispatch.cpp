@@ -120,7 +120,8 @@ class Dispatcher {
     const StoreNews& store = evidence_.store;
     if (has_spare_to_come() || !store.is_running || !store.is_unreachable) return;
     const auto node = std::ranges::find_if(roster_.reserves, [&](const std::string& each) {
-      return health_of(each) == NodeHealth::kAnswering;
+      return health_of(each) == NodeHealth::kAnswering &&
+             std::ranges::count(roster_.evicted, each) > 0;
     });
     if (node == roster_.reserves.end()) return;
     roster_.spares.push_back(*node);
@@ -162,13 +163,14 @@ class Dispatcher {
     }
     lines_.push_back(
         fmt::format("node {} is lost; restarting {} on {}", slot.node, ranks_of(slot), *spare));
-    // Ranks that came back would shut their successors out. A last copy must be able to, though.
+    // Processes that a running store knows may have copies, so review_old_ranks decides on those.
     const bool never_joined = evidence_.cut_off_spares.contains(slot.node) &&
                               count_in(evidence_.store.restarted, slot) == 0;
-    if (!evidence_.store.is_running || never_joined ||
-        (evidence_.store.has_all_data && count_in(evidence_.store.silent, slot) > 0)) {
-      roster_.evicted.push_back(slot.node);
-      if (health_of(slot.node) != NodeHealth::kGone) roster_.reserves.push_back(slot.node);
+    const bool keeps_nothing = !evidence_.store.is_running || never_joined;
+    if (keeps_nothing) roster_.evicted.push_back(slot.node);
+    if ((keeps_nothing || count_in(evidence_.store.silent, slot) > 0) &&
+        health_of(slot.node) != NodeHealth::kGone) {
+      roster_.reserves.push_back(slot.node);
     }
     slot = {*spare, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);

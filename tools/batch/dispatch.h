@@ -24,7 +24,6 @@ struct StoreNews {
   bool is_unreachable = false;        // It has started and not finished, but does not answer.
   bool is_loading = false;            // Its snapshot.
   bool is_sound = false;              // No key is known to be unavailable or lost.
-  bool has_all_data = false;          // No copy or fragment of a rank that is down is needed.
   uint64_t launch = 0;                // 0 until the job's own store is on record.
   std::vector<core::Member> members;  // By rank, while it runs.
   std::set<uint32_t> down;

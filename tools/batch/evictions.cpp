@@ -33,6 +33,11 @@ bool has_a_successor_ended(const Roster& roster, const Evidence& evidence, const
   });
 }
 
+void evict(Roster& roster, OldRanks& old) {
+  if (!is_evicted(roster, old)) roster.evicted.push_back(old.node);
+  old.may_run_on = false;
+}
+
 // An eviction counts as a crash, so each waits until the last has happened and is repaired.
 bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr& view,
                const OldRanks& next) {
@@ -40,6 +45,8 @@ bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr&
     return is_evicted(roster, old) && is_back(*view, old);
   };
   if (!is_back(*view, next) || std::ranges::any_of(roster.old_ranks, is_going)) return false;
+  // It has been evicted before, and recalled.
+  if (std::ranges::count(roster.slots, next.node, &Slot::node) > 0) return false;
   const core::Safety safety = core::read_safety(store, view);
   return safety.is_repaired() && safety.can_lose(next.members);
 }
@@ -51,7 +58,11 @@ void list_old_ranks(Roster& roster, const std::vector<Slot>& before, const Store
   for (size_t index = 0; index < before.size() && !store.members.empty(); ++index) {
     if (roster.slots[index].moves == before[index].moves) continue;
     OldRanks old{before[index].node, store.launch};
-    for (const uint32_t rank : before[index].ranks) old.members.push_back(store.members.at(rank));
+    for (const uint32_t rank : before[index].ranks) {
+      if (std::ranges::count(roster.slots[index].done, rank) > 0) continue;
+      old.members.push_back(store.members.at(rank));
+      old.may_run_on |= store.silent.contains(rank) && !is_evicted(roster, old);
+    }
     // If a spare is lost before its ranks have joined, these are still those of the first node.
     for (const OldRanks& listed : roster.old_ranks) {
       if (listed.launch != store.launch) continue;
@@ -71,9 +82,12 @@ void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* 
       return old.launch != view->plan().lineage.launch || !view->is_current(who);
     });
   }
-  for (const OldRanks& old : roster.old_ranks) {
-    if (!has_a_successor_ended(roster, evidence, old) && may_evict(roster, *store, view, old)) {
-      roster.evicted.push_back(old.node);
+  for (OldRanks& old : roster.old_ranks) {
+    // While they are silent, the view alone decides whether their successors may replace them.
+    const bool are_replaced = old.members.empty() && old.may_run_on;
+    if (are_replaced ||
+        (!has_a_successor_ended(roster, evidence, old) && may_evict(roster, *store, view, old))) {
+      evict(roster, old);
     }
     mark_all(marks, old, is_evicted(roster, old) ? Move::kEvicted : Move::kSpared);
   }

@@ -12,7 +12,7 @@ namespace holdfast::tools {
 void list_old_ranks(Roster& roster, const std::vector<Slot>& before, const StoreNews& store,
                     const core::LauncherMarks& marks);
 
-// Also evicts those that were spared for their copies, once they are back and no data needs them.
+// Also evicts them once the store has replaced them, or once they are back and no data needs them.
 void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* store,
                       const core::LauncherMarks& marks);
 

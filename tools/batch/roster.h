@@ -70,15 +70,16 @@ struct MemberRun {
   HOLDFAST_FIELDS(attempt, failures, exit_code)
 };
 
-// Who runs where. Only the supervisor writes it.
 // The processes on a node whose ranks have moved to a spare.
 struct OldRanks {
   std::string node;
   uint64_t launch = 0;
   std::vector<core::Member> members;  // Those that the store has yet to replace.
-  HOLDFAST_FIELDS(node, launch, members)
+  bool may_run_on = false;            // They were only silent, and have yet to be evicted.
+  HOLDFAST_FIELDS(node, launch, members, may_run_on)
 };
 
+// Who runs where. Only the supervisor writes it.
 struct Roster {
   uint32_t term = 0;  // Rises when a node takes over as supervisor.
   uint64_t round = 0;
@@ -90,7 +91,7 @@ struct Roster {
   std::string cut_off;  // The last supervisor's node, if it stood down for that reason.
   uint64_t launch = 0;  // Of the store that the members use. They wait until there is one.
   std::vector<std::string> evicted;   // Nodes that must end their ranks, as a spare has them now.
-  std::vector<std::string> reserves;  // Of those, the ones that were only silent.
+  std::vector<std::string> reserves;  // Replaced nodes that were only silent.
   std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
   bool has_stranded_ranks = false;  // See DeadStoreWatch.
   std::vector<OldRanks> old_ranks;

@@ -154,16 +154,13 @@ bool Supervisor::is_cut_off_spare(const Slot& slot, const StoreNews& store) {
 }
 
 // A survey costs every rank a message, so it is made only when a decision may rest on it: that to
-// end silent ranks, or to requeue without a snapshot. Otherwise neither is allowed.
+// requeue without a snapshot. Otherwise that is not allowed.
 void Supervisor::add_safety(StoreNews& news, const core::ViewImage& image) {
-  const bool has_spares = !roster_.spares.empty() || !roster_.reserves.empty();
   news.is_sound = true;
-  if (!saves_.is_to_requeue() && (news.silent.empty() || !has_spares)) return;
+  if (!saves_.is_to_requeue()) return;
   const core::ViewPtr view = core::View::from_image(image, layout_);
   layout_ = view->shared_layout();
-  const core::Safety safety = core::read_safety(*store_, view);
-  news.is_sound = safety.is_usable();
-  news.has_all_data = safety.can_lose({});
+  news.is_sound = core::read_safety(*store_, view).is_usable();
 }
 
 StoreNews Supervisor::ask_store() {

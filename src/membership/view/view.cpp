@@ -6,6 +6,7 @@
 #include "kademlia/capacity.h"
 #include "kademlia/odds.h"
 #include "kademlia/placement.h"
+#include "membership/view/leavers.h"
 #include "membership/view/restoring.h"
 #include "membership/view/seating.h"
 
@@ -193,11 +194,7 @@ std::optional<Rank> View::rank_on(Kernel kernel) const {
 
 bool View::is_being_copied(RangeId id) const {
   if (serves(id)) return is_filling(id) && !has_log_only_members(id);
-  Members due;
-  for (const Rank rank : placement(id, [&](Rank each) { return takes_roles(each); })) {
-    due.push_back(member(rank));
-  }
-  return meets_floor(due);
+  return suffice_for_list(*this, id, [&](Rank each) { return takes_roles(each); });
 }
 
 const View::LastHolders& View::last_holders() const {

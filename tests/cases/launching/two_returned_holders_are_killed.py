@@ -6,7 +6,6 @@ not needed". In the control the cut is shorter than `--lost-after`, so that no r
 """
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 3186.
 
 from slurm import CONTROL, give_up, play, verdict
 from spared_nodes import CHOOSE, MOVES, RANK, READ
