@@ -9,8 +9,8 @@ killed the ranks first ([bug 271](bugs/271-batch-node-set-down.md)). A prototype
 | The prototype | 3 of 3 |
 | The prototype under `sh` | 3 of 3 |
 
-**The rule.** A task that gets SIGTERM holds a name on its host until the save has ended, or for 2 s if there is none. A rank that would die of SIGTERM waits while that name is held, and then does.
-Slurm may signal the rank first, so the rank gives the name a second to appear, unless the task sent the signal.
+**The rule.** A task that gets SIGTERM shows a sign on its host ([bug 2404](bugs/2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md)) until the save has ended, or for 2 s if there is none. A rank that would die of SIGTERM waits while it sees that sign, and then does.
+Slurm may signal the rank first, so the rank gives the sign a second to appear, unless the task sent the signal.
 
 These were reasoned, not tried:
 

@@ -31,8 +31,8 @@ std::map<std::string, std::string> changes_to_leave_launch(const Environment& en
   std::map<std::string, std::string> changes;
   for (const char* name :
        {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable, kUsersRestoreVariable,
-        kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchStageVariable,
-        kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable}) {
+        kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchHoldVariable,
+        kLaunchStageVariable, kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);

@@ -23,8 +23,9 @@ inline constexpr const char* kResumedDirVariable = "HOLDFAST_LAUNCH_RESUMED_DIR"
 // What snapshots record of their owner; see StoreOwner. `run` sets only the second.
 inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";
-// The process ID of the rank's task; see policy/sigterm_hold.h.
+// The process ID of the rank's task, and the key of its hold; see policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
+inline constexpr const char* kLaunchHoldVariable = "HOLDFAST_LAUNCH_HOLD";
 // For a member of an ensemble: its MemberStart and its store's directory, as
 // MEMBER:START:LAUNCH:DIRECTORY.
 inline constexpr const char* kLaunchLifeVariable = "HOLDFAST_LAUNCH_LIFE";

@@ -1,7 +1,6 @@
 #include "policy/sigterm_hold.h"
 
 #include <absl/strings/numbers.h>
-#include <fmt/format.h>
 #include <semaphore.h>
 #include <unistd.h>
 
@@ -11,7 +10,7 @@
 #include <thread>
 
 #include "config/launch_variables.h"
-#include "runtime/presence.h"
+#include "runtime/secret_switch.h"
 #include "runtime/thread.h"
 
 namespace holdfast::core {
@@ -25,18 +24,25 @@ sem_t sigterm_arrived;
 std::atomic<pid_t> sigterm_sender = 0;
 std::atomic<pid_t> deferring_process = 0;  // The one that has the thread.
 
-pid_t task_of_launch() {  // 0 if there is none.
-  pid_t task = 0;
-  return absl::SimpleAtoi(of_own_job(process_environment)(kLaunchTaskVariable), &task) ? task : 0;
+struct HoldingTask {
+  pid_t id = 0;
+  std::string key;
+};
+
+std::optional<HoldingTask> task_of_launch() {
+  const Environment environment = of_own_job(process_environment);
+  HoldingTask task{.key = environment(kLaunchHoldVariable)};
+  if (!absl::SimpleAtoi(environment(kLaunchTaskVariable), &task.id)) return std::nullopt;
+  return task;
 }
 
-void await_hold_of(pid_t task, pid_t sender) {
-  const PresenceWatch hold(sigterm_hold_name(task));
+void await_hold_of(const HoldingTask& task, pid_t sender) {
+  const auto is_held = [&] { return SecretSwitch::is_on(task.key); };
   const auto begins_by = std::chrono::steady_clock::now() + kTimeToBeginHold;
-  while (sender != task && !hold.may_exist() && std::chrono::steady_clock::now() < begins_by) {
+  while (sender != task.id && !is_held() && std::chrono::steady_clock::now() < begins_by) {
     std::this_thread::sleep_for(kLookAtHold);
   }
-  while (hold.may_exist()) std::this_thread::sleep_for(kLookAtHold);
+  while (is_held()) std::this_thread::sleep_for(kLookAtHold);
 }
 
 void die_of_sigterm() {
@@ -70,7 +76,7 @@ void drop_handler_in_child() {
   if (sigterm_action().sa_sigaction == on_sigterm) std::signal(SIGTERM, SIG_DFL);
 }
 
-void die_after_hold(pid_t task) {
+void die_after_hold(const HoldingTask& task) {
   while (sem_wait(&sigterm_arrived) != 0) continue;
   try {
     await_hold_of(task, sigterm_sender);
@@ -88,16 +94,14 @@ bool would_die_of_sigterm() {
 
 }  // namespace
 
-std::string sigterm_hold_name(pid_t task) { return fmt::format("holdfast-hold/{}", task); }
-
 void defer_sigterm_under_launch() noexcept {
   try {
-    const pid_t task = task_of_launch();
-    if (task == 0 || !would_die_of_sigterm()) return;
+    const std::optional<HoldingTask> task = task_of_launch();
+    if (!task || !would_die_of_sigterm()) return;
     if (deferring_process.exchange(getpid()) != getpid()) {
       sem_init(&sigterm_arrived, 0, 0);
       // It outlives the store, and a thread named holdfast* shows that one is open.
-      Thread("hf-sigterm", [task] { die_after_hold(task); }).detach();
+      Thread("hf-sigterm", [task = *task] { die_after_hold(task); }).detach();
       pthread_atfork(nullptr, nullptr, drop_handler_in_child);
     }
     struct sigaction action {};
@@ -110,7 +114,7 @@ void defer_sigterm_under_launch() noexcept {
 }
 
 void await_end_of_hold(pid_t sender) {
-  if (const pid_t task = task_of_launch(); task != 0) await_hold_of(task, sender);
+  if (const std::optional<HoldingTask> task = task_of_launch()) await_hold_of(*task, sender);
 }
 
 }  // namespace holdfast::core

@@ -2,15 +2,11 @@
 
 #include <sys/types.h>
 
-#include <string>
-
 // When Slurm ends a job with its batch node, `holdfast launch` saves the store, for which the ranks
 // must outlive SIGTERM. Some sites have Slurm send that to the ranks themselves, and a wrapper may
-// pass it on. So under `launch` a rank defers it for as long as its task holds it.
+// pass it on. So under `launch` a rank defers it for as long as its task holds it,
+// which that shows by a SecretSwitch.
 namespace holdfast::core {
-
-// The name of the Presence by which a task says that it holds a SIGTERM.
-std::string sigterm_hold_name(pid_t task);
 
 // Under `launch`, if SIGTERM would kill this process, installs a handler that lets it do so only
 // after await_end_of_hold. A handler that the program installs later takes its place.

@@ -26,9 +26,8 @@ std::string padded_path(const std::string& name) {
 }
 
 // A new socket to which bind or connect has been applied.
-ExposedSocket socket_at(const std::string& path, decltype(connect) action) {
-  ExposedSocket local(
-      [] { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
+ExposedSocket socket_at(const std::string& path, decltype(connect) action, int type = SOCK_STREAM) {
+  ExposedSocket local([&] { return socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof address.sun_path);
   if (action(local.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
@@ -68,6 +67,16 @@ ExposedSocket connect_locally(const std::string& name) {
   const std::optional<ucred> other = credentials_at(link);
   if (!other || other->uid != geteuid()) link.close();
   return link;
+}
+
+ExposedSocket mark_locally(const std::string& name) {
+  ExposedSocket mark = socket_at(padded_path(name), bind, SOCK_DGRAM);
+  if (mark) shutdown(mark.get(), SHUT_RD);
+  return mark;
+}
+
+bool is_marked_locally(const std::string& name) {
+  return static_cast<bool>(socket_at(padded_path(name), connect, SOCK_DGRAM));
 }
 
 std::vector<uid_t> users_with_name(const std::string& name) {

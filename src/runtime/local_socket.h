@@ -20,6 +20,10 @@ std::vector<uid_t> users_with_name(const std::string& name);  // One for each so
 bool tells_users_apart();                                     // Whether only this user has its ID.
 pid_t process_at(const Descriptor& socket);  // The other end's, or 0 if this one cannot see it.
 
+// A name that is only held. Nothing can be sent to it, and nobody can hide it.
+ExposedSocket mark_locally(const std::string& name);
+bool is_marked_locally(const std::string& name);  // By any user.
+
 struct LocalMessage {
   bool has_token = false;
   Descriptor passed;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "policy/sigterm_hold.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -102,7 +101,7 @@ void SignalRelay::work() {
       hold_.compare_exchange_strong(brief, Hold::kNone);
     }
     if (is_holding()) continue;
-    hold_sign_.reset();
+    hold_sign_.turn(false);
     for (const Kin& kin : std::exchange(spared_, {})) {
       if (getpgid(kin.id) == kin.group) kill(kin.id, SIGTERM);
     }
@@ -130,7 +129,7 @@ void SignalRelay::pass_on(int number) {
 }
 
 void SignalRelay::begin_hold() {
-  if (!hold_sign_) hold_sign_.emplace(core::sigterm_hold_name(task_));
+  hold_sign_.turn(true);
   if (is_holding()) return;
   brief_hold_ends_ = Clock::now() + kBriefHold;
   hold_ = Hold::kBrief;

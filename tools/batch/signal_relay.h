@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/presence.h"
+#include "runtime/secret_switch.h"
 #include "tools/system/process.h"
 #include "tools/system/process_tree.h"
 
@@ -37,6 +37,7 @@ class SignalRelay {
   // True once for each SIGTERM, by which time it has been passed on or is held.
   bool take_sigterm() { return has_sigterm_.exchange(false); }
 
+  [[nodiscard]] const std::string& hold_key() const { return hold_sign_.key(); }
   void hold_from_handlers_too() { holds_from_all_ = true; }
   // A hold ends by itself after 2 s, unless it is prolonged.
   [[nodiscard]] bool is_holding() const { return hold_ != Hold::kNone; }
@@ -63,7 +64,7 @@ class SignalRelay {
   std::mutex mutex_;
   std::vector<pid_t> ranks_;  // Under mutex_.
   std::vector<Kin> spared_;
-  std::optional<core::Presence> hold_sign_;
+  core::SecretSwitch hold_sign_;
   Clock::time_point brief_hold_ends_;
   std::atomic<Hold> hold_ = Hold::kNone;
   std::atomic<bool> holds_from_all_ = false;

@@ -87,6 +87,7 @@ Launch SlurmTask::launch_of(const Child& child) const {
                           {"HOLDFAST_SIZE", size},
                           {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                           {core::kLaunchTaskVariable, std::to_string(getpid())},
+                          {core::kLaunchHoldVariable, signals_.hold_key()},
                           {"SLURM_PROCID", number},
                           {"SLURM_LOCALID", std::to_string(place)},
                           {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},

@@ -4,7 +4,6 @@ With --control the rank has the ID 1000 in its user namespace.
 """
 
 # Needs: root.
-# Expected to fail: bug 2404.
 
 import subprocess
 
