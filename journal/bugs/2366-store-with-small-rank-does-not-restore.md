@@ -1,6 +1,6 @@
 # With no fault, a store of blocks does not fit its own settings again if one rank has less memory
 
-Rank: 2. Status: open. Tests: `cases.snapshots.store_with_small_rank_does_not_restore`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.store_with_small_rank_does_not_restore`.
 
 **Found by** a model testing the operator's tools.
 
@@ -14,4 +14,4 @@ Rank: 2. Status: open. Tests: `cases.snapshots.store_with_small_rank_does_not_re
 
 **Cost.** A store with one small rank is `Full` as soon as that rank is, which the manual always said.
 
-**Open** for its remainder, [bug 2701](2701-small-rank-and-small-keys-do-not-restore.md), which has the test.
+Its remainder was [bug 2701](2701-small-rank-and-small-keys-do-not-restore.md).

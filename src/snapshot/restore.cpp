@@ -84,8 +84,7 @@ class Loader {
       const auto share =
           std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
       if (share == orders.shares.end()) {
-        rest(retrier, fmt::format("only {} of {} shares of the snapshot were loaded",
-                                  layout_.size() - left, layout_.size()));
+        rest(retrier, fmt::format("{} shares of the snapshot were not loaded", left));
       } else {
         load_share(*share, read_share);
         retrier.renew();
@@ -248,9 +247,16 @@ void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& r
   loader.run([&](Rank share) {
     if (is_unreadable_) throw SnapshotError(problem_);
     if (!problem_.empty()) throw Unloadable(problem_);
-    for (size_t index = share.value; index < manifest_.parts.size(); index += layout.size()) {
-      read_part(path_, manifest_.parts[index],
-                [&](std::vector<Item>&& items) { loader.load(std::move(items)); });
+    const ShareKind kind = kind_of_share(share, layout.size());
+    const auto is_of_other_share = [&](const Item& item) {
+      return kind == (item.value.is_block() ? ShareKind::kAllButBlocks : ShareKind::kBlocks);
+    };
+    for (size_t index = share.value % layout.size(); index < manifest_.parts.size();
+         index += layout.size()) {
+      read_part(path_, manifest_.parts[index], [&](std::vector<Item>&& items) {
+        std::erase_if(items, is_of_other_share);
+        loader.load(std::move(items));
+      });
     }
   });
 }

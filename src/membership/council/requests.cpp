@@ -126,8 +126,9 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
          [&](const Drain& each) { return std::ranges::all_of(each.members, exists); });
   append(into.sightings, from.sightings, bound,
          [&](const Sighting& each) { return exists(each.member); });
-  append(into.loads, from.loads, bound,
-         [&](const LoadReport& each) { return exists({each.share}); });
+  append(into.loads, from.loads, bound, [&](const LoadReport& each) {
+    return kind_of_share(each.share, layout.size()) != ShareKind::kEnd;
+  });
   append(into.joins, from.joins, bound, [&](const Join& each) { return exists(each.replaces); });
   append(into.promotions, from.promotions, bound,
          [&](const Promotion& each) { return each.range.value < layout.size(); });

@@ -22,7 +22,7 @@ std::vector<Rank> loaders_of(Rank share, const View& view, const std::set<NodeId
   const uint32_t size = layout.size();
   std::vector<Rank> loaders;
   for (uint32_t step = 0; step <= size && loaders.size() < count; ++step) {
-    const Rank rank = step == 0 ? share : Rank{(share.value + size / 2 + step - 1) % size};
+    const Rank rank{(share.value + (step == 0 ? 0 : size / 2 + step - 1)) % size};
     const NodeId node = layout.node_of(rank);
     const auto is_there = [&](Rank loader) { return layout.node_of(loader) == node; };
     if (view.is_up(rank) && !unfit.contains(node) && std::ranges::none_of(loaders, is_there)) {
@@ -41,11 +41,26 @@ bool note_failed_read(RestoreState& state, FailedRead read, const Layout& layout
          2 * nodes_with_failed_reads(state, layout).size() <= layout.node_count();
 }
 
+// A restore may take a quarter more than a rank's limit, which covers lesser differences.
+bool has_small_rank(std::span<const uint64_t> budgets) {
+  return !budgets.empty() && std::ranges::min(budgets) < std::ranges::max(budgets) / 8 * 7;
+}
+
 }  // namespace
 
-RestoreState restore_of(const Layout& layout) {
+RestoreState restore_of(const Layout& layout, std::span<const uint64_t> budgets) {
   RestoreState state;
-  for (Rank share; share.value < layout.size(); share = share.next()) state.shares.push_back(share);
+  const auto add = [&](ShareKind kind) {
+    for (uint32_t rank = 0; rank < layout.size(); ++rank) {
+      state.shares.push_back({static_cast<uint32_t>(kind) * layout.size() + rank});
+    }
+  };
+  if (has_small_rank(budgets)) {
+    add(ShareKind::kAllButBlocks);
+    add(ShareKind::kBlocks);
+  } else {
+    add(ShareKind::kAll);
+  }
   return state;
 }
 
@@ -77,7 +92,9 @@ LoadOrders orders_for(Rank rank, const View& view, uint64_t loaders) {
                     .failure = state.failure,
                     .steps = state.steps};
   const std::set<NodeId> unfit = nodes_with_failed_reads(state, view.layout());
+  const uint32_t size = view.layout().size();
   for (const Rank share : state.shares) {
+    if (kind_of_share(share, size) != kind_of_share(state.shares.front(), size)) break;
     if (std::ranges::count(loaders_of(share, view, unfit, loaders), rank) > 0)
       orders.shares.push_back(share);
   }

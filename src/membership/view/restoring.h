@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -19,8 +21,18 @@ struct LoadOrders {
   HOLDFAST_FIELDS(shares_left, shares, failure, steps)
 };
 
-// At launch: one share for each rank.
-RestoreState restore_of(const Layout& layout);
+// Which items of its files a share has. A full rank can be left out of a block, but not out of its
+// own ranges. So if a rank may become full, no block is loaded until all else has its room.
+enum class ShareKind : uint8_t { kAll, kAllButBlocks, kBlocks, kEnd };
+
+// Shares are numbered by kind, and then by the rank whose files they have.
+inline ShareKind kind_of_share(Rank share, uint32_t size) {
+  return static_cast<ShareKind>(
+      std::min(share.value / size, static_cast<uint32_t>(ShareKind::kEnd)));
+}
+
+// At launch: the shares of each rank. `budgets` may be empty.
+RestoreState restore_of(const Layout& layout, std::span<const uint64_t> budgets);
 
 [[nodiscard]] bool is_stale(const LoadReport& report, const RestoreState& state);
 // The first failure is final, so a restore ends the same way on every rank. A failed read counts

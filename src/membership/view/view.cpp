@@ -52,7 +52,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
     for (size_t rank = 0; rank < kernels.size(); ++rank) view->ranks_[rank].kernel = kernels[rank];
     if (std::ranges::count(kernels, kernels[0]) == layout->size()) view->only_kernel_ = kernels[0];
   }
-  if (restoring) view->restore_ = restore_of(*layout);
+  if (restoring) view->restore_ = restore_of(*layout, budgets);
   plan.source.first_generation = first_generation;
   view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
@@ -76,7 +76,9 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
       require(known({&reserve.member, 1}), "a range has an unknown reserve");
     }
   }
-  require(std::ranges::all_of(image.restore.shares, [&](Rank share) { return share.value < size; }),
+  require(std::ranges::all_of(
+              image.restore.shares,
+              [&](Rank share) { return kind_of_share(share, size) != ShareKind::kEnd; }),
           "its restore names an unknown rank");
   require(std::ranges::is_sorted(image.moves, {}, &Move::rank), "its moves are out of order");
   auto view = std::make_shared<View>();

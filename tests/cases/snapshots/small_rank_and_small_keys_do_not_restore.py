@@ -4,8 +4,6 @@ That rank is paused while the blocks are put, and so keeps none. The restore fil
 and then has no room for the small keys. In the control there are no small keys.
 """
 
-# Expected to fail: bug 2701.
-
 from job import CONTROL, opened, run
 
 SIZE, SMALL_RANK, BLOCKS = 9, 5, 700
