@@ -1,6 +1,6 @@
 # Several guests on one slow link make the block calls of their gateway's other guests fail
 
-Rank: 2. Status: open. Tests: `cases.memory.slow_host_shuts_out_other_guests`.
+Rank: 2. Status: partly. Tests: `cases.memory.slow_hosts_shut_out_other_guests`, `cases.memory.slow_host_shuts_out_other_guests`, `guest.GuestRoom.OneHostLeavesRoomForOthers`.
 
 **Found by** a model testing the fix of bug 2099.
 
@@ -8,3 +8,10 @@ Rank: 2. Status: open. Tests: `cases.memory.slow_host_shuts_out_other_guests`.
 That was so in 3 of 3 runs, and at 1a94ae0c. Both controls passed, whose link is fast. Calls of 1 MiB passed too. The manual says that a slow link delays only its own calls.
 
 **Cause** (read). About five such values fill a gateway's room at a budget of 512 MiB. `GuestRoom::admits` discounts only two guests, and only down to the new call's size. Guests that share a link get a part each.
+
+**Fix.** The guests of another host begin no call while they have over half of the room. The first case passes now, also with `--control`.
+
+**Cost.** The guests of one fast host have half as many bytes under way at one gateway.
+
+**Open** for several slow hosts: with four, 14 of 20 calls of the others failed. Two guests of one host also still fill the room with values of over half of it.
+A fix must take room back from a transfer that is under way, as nobody is known to be slow before that. That was not tried.

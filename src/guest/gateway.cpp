@@ -56,8 +56,13 @@ bool Gateway::free_a_place() {
 void Gateway::adopt(ConnectionPtr connection, MemoryAccount& memory) {
   if (!charges_) charges_.emplace(memory);
   if (!free_a_place()) return;  // The newcomer tries another rank.
-  const ClientPtr& guest = guests_.emplace_back(
-      std::make_shared<Client>(reactor_, std::move(connection), ++last_serial_));
+  GuestRoom::Sharer sharer{++last_serial_};
+  if (const Address far = remote_address(connection->socket());
+      far.ip != local_address(connection->socket()).ip && !is_loopback(far)) {
+    sharer.host = far.ip;
+  }
+  const ClientPtr& guest =
+      guests_.emplace_back(std::make_shared<Client>(reactor_, std::move(connection), sharer));
   const std::weak_ptr weak = guest;
   guest->connection->on.ended = [this, weak](Ending) {
     const ClientPtr ended = weak.lock();
@@ -212,18 +217,18 @@ void Gateway::dismiss_a_stopped_guest() {
 void Gateway::hold(Client& guest, uint64_t number, uint64_t bytes) {
   guest.moving[number] += bytes;
   guest.moving_bytes += bytes;
-  room_.take(guest.serial, bytes);
+  room_.take(guest.sharer, bytes);
 }
 
 void Gateway::release(Client& guest, uint64_t number) {
   const auto held = guest.moving.extract(number);
   if (!held) return;
   guest.moving_bytes -= held.mapped();
-  free_room(guest.serial, held.mapped());
+  free_room(guest.sharer, held.mapped());
 }
 
-void Gateway::free_room(uint64_t serial, uint64_t bytes) {
-  room_.give_back(serial, bytes);
+void Gateway::free_room(const GuestRoom::Sharer& sharer, uint64_t bytes) {
+  room_.give_back(sharer, bytes);
   if (bytes > 0 && !waiting_.empty()) waiting_due_ = reactor_.now();
 }
 
@@ -266,7 +271,7 @@ void Gateway::dismiss(ClientPtr guest) {
   for (auto& [number, asked] : std::exchange(guest->asked, {})) stop_holding(*guest, asked);
   guest->moving.clear();
   guest->parked.clear();
-  free_room(guest->serial, std::exchange(guest->moving_bytes, 0));
+  free_room(guest->sharer, std::exchange(guest->moving_bytes, 0));
   guests_.remove(guest);
 }
 

@@ -66,8 +66,8 @@ class Gateway {
     Value block;  // A write's.
   };
   struct Client {
-    Client(const Reactor& reactor, ConnectionPtr own, uint64_t own_serial)
-        : serial(own_serial),
+    Client(const Reactor& reactor, ConnectionPtr own, const GuestRoom::Sharer& own_sharer)
+        : sharer(own_sharer),
           connection(std::move(own)),
           link(reactor, *connection, GuestLink::End::kGateway) {}
 
@@ -75,7 +75,7 @@ class Gateway {
       return !waits.empty() || !writes.empty() || !asked.empty() || !moving.empty();
     }
 
-    uint64_t serial;
+    GuestRoom::Sharer sharer;
     ConnectionPtr connection;
     GuestLink link;
     uint64_t name = 0;  // See Op::kGuest.
@@ -121,7 +121,7 @@ class Gateway {
   void dismiss_a_stopped_guest();
   void hold(Client& guest, uint64_t number, uint64_t bytes);
   void release(Client& guest, uint64_t number);
-  void free_room(uint64_t serial, uint64_t bytes);
+  void free_room(const GuestRoom::Sharer& sharer, uint64_t bytes);
   void renew_grant(const ClientPtr& guest);
   void review_guests();
   void release_results(Client& guest);

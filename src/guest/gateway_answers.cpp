@@ -30,7 +30,7 @@ void Gateway::on_outcome(const ClientPtr& guest, const Made& made, OfferedParts*
 
 bool Gateway::has_room_for(const Client& guest, uint64_t bytes, uint64_t reserved) const {
   return bytes <= reserved || (waiting_.empty() && guest.moving_bytes < kGuestAllowance &&
-                               room_.admits(guest.serial, bytes, machine_.room()));
+                               room_.admits(guest.sharer, bytes, machine_.room()));
 }
 
 void Gateway::pass_part(const ClientPtr& guest, uint64_t number, OfferedParts& parts,

@@ -179,7 +179,7 @@ bool Gateway::review_waiting() {
     if (asked.is_held || asked.is_fetching) continue;
     if (now >= asked.deadline) {
       refuse(guest, number, Status::kUnavailable);
-    } else if (room_.admits(guest->serial, large_bytes_of(asked.request), room)) {
+    } else if (room_.admits(guest->sharer, large_bytes_of(asked.request), room)) {
       admit(guest, number);
       has_work = true;
     } else {
@@ -265,11 +265,11 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
                   .waits = ends_with_its_guest(call, reserved),
                   .is_repeated = changes_data(call) && is_patient(call.retry_for),
                   .block = call.value.is_block() ? call.value : Value()};
-  room_.take(guest->serial, reserved);
+  room_.take(guest->sharer, reserved);
   const auto parts = asked.request.wants_parts ? std::make_shared<OfferedParts>() : nullptr;
-  const auto done = [=, this, serial = guest->serial, weak = std::weak_ptr(guest)](
+  const auto done = [=, this, sharer = guest->sharer, weak = std::weak_ptr(guest)](
                         size_t, Outcome&& outcome) {
-    free_room(serial, made.reserved);
+    free_room(sharer, made.reserved);
     if (const ClientPtr asker = weak.lock())
       on_outcome(asker, made, parts.get(), std::move(outcome));
   };

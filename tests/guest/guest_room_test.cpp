@@ -15,11 +15,26 @@ constexpr uint64_t kSharedRoom = uint64_t{32} << 20;
 
 TEST(GuestRoom, OneGuestHoldsUpNoOther) {
   GuestRoom room;
-  while (room.admits(1, kMaxValueBytes, kSharedRoom)) room.take(1, kMaxValueBytes);
-  EXPECT_TRUE(room.admits(2, kMaxValueBytes, kSharedRoom));
-  room.take(2, kMaxValueBytes);
-  EXPECT_FALSE(room.admits(3, kMaxValueBytes, kSharedRoom));
-  EXPECT_TRUE(room.admits(3, kSharedRoom / 4, kSharedRoom));
+  while (room.admits({1}, kMaxValueBytes, kSharedRoom)) room.take({1}, kMaxValueBytes);
+  EXPECT_TRUE(room.admits({2}, kMaxValueBytes, kSharedRoom));
+  room.take({2}, kMaxValueBytes);
+  EXPECT_FALSE(room.admits({3}, kMaxValueBytes, kSharedRoom));
+  EXPECT_TRUE(room.admits({3}, kSharedRoom / 4, kSharedRoom));
+}
+
+TEST(GuestRoom, OneHostLeavesRoomForOthers) {
+  for (uint64_t bytes = kMostLoggedBytes + 1; bytes < kSharedRoom / 2; bytes += bytes / 8) {
+    GuestRoom room;
+    GuestRoom::Sharer slow{1, GuestRoom::Host{1}};
+    for (; room.admits(slow, bytes, kSharedRoom); ++slow.serial) room.take(slow, bytes);
+    EXPECT_TRUE(room.admits({0, GuestRoom::Host{2}}, bytes, kSharedRoom)) << bytes;
+  }
+}
+
+TEST(GuestRoom, OneGuestHoldsUpNoOtherOfItsHost) {
+  GuestRoom room;
+  room.take({1, GuestRoom::Host{1}}, kMaxValueBytes);
+  EXPECT_TRUE(room.admits({2, GuestRoom::Host{1}}, kMaxValueBytes, kSharedRoom));
 }
 
 TEST(GuestRoom, StaysWithinItsBound) {
@@ -31,12 +46,12 @@ TEST(GuestRoom, StaysWithinItsBound) {
   for (int turn = 0; turn < 100'000; ++turn) {
     const uint64_t guest = random() % kGuests;
     const uint64_t most = kMaxValueBytes >> random() % 10;
-    if (const uint64_t bytes = random() % most; room.admits(guest, bytes, kSharedRoom)) {
-      room.take(guest, bytes);
+    if (const uint64_t bytes = random() % most; room.admits({guest}, bytes, kSharedRoom)) {
+      room.take({guest}, bytes);
       all += taken.emplace_back(guest, bytes).second;
     } else if (turn % 8 == 0) {
       std::swap(taken[random() % taken.size()], taken.back());
-      room.give_back(taken.back().first, taken.back().second);
+      room.give_back({taken.back().first}, taken.back().second);
       all -= taken.back().second;
       taken.pop_back();
     }
