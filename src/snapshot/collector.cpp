@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "membership/view/reset.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -12,15 +11,6 @@ namespace {
 
 constexpr size_t kPollWindow = 1024;
 constexpr size_t kMostStandIns = 64;  // Each has a thread.
-
-// A restored job can tell only by its generation that a reset may have taken values. That of a
-// range has raised it already.
-PartReport with_resets(PartReport report, const ViewImage& view) {
-  if (view.block_resets > 0) {
-    report.generation = std::max(report.generation, Generation{kLeastGenerationOfReset});
-  }
-  return report;
-}
 
 }  // namespace
 
@@ -118,7 +108,7 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   bool is_writing = false;
   for (const PartReport& report : reports) {
     if (report.state == PartState::kWritten && report.cut == cut) {
-      progress_.written[pending.range.value] = with_resets(report, view_);
+      progress_.written[pending.range.value] = report;
       pending.is_over = true;
       stalls_ = 0;
       return;

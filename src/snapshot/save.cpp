@@ -99,9 +99,14 @@ SnapshotManifest manifest_of(const SaveProgress& progress) {
 
 // By a new view, as a reset may have come between the save's start and its instant.
 void note_last_reset(Endpoint& endpoint, Duration patience, const fs::path& staging,
-                     const SnapshotManifest& manifest) {
-  if (manifest.generation.value < kLeastGenerationOfReset) return;
+                     SnapshotManifest& manifest) {
   const ViewImage view = view_to_save(endpoint, patience);
+  // A restored job can tell only by its generation that a reset may have taken values. That of a
+  // range has raised it already.
+  if (view.block_resets > 0) {
+    manifest.generation = std::max(manifest.generation, Generation{kLeastGenerationOfReset});
+  }
+  if (manifest.generation.value < kLeastGenerationOfReset) return;
   write_last_reset(staging, Resets(view.ranges, view.block_resets, view.plan.source).last);
 }
 
@@ -249,7 +254,7 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path, Durat
     const bool is_whole =
         PartCollector(endpoint, staging, view, patience, steps, progress).collect();
     if (!is_whole) staging = rename_staging(staging, target);
-    const SnapshotManifest manifest = manifest_of(progress);
+    SnapshotManifest manifest = manifest_of(progress);
     sweep(staging, manifest);
     if (!is_whole) continue;
     note_last_reset(endpoint, patience, staging, manifest);

@@ -7,7 +7,6 @@ Control: the snapshot begins after the reset.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 3340.
 
 import os
 import subprocess
