@@ -198,7 +198,8 @@ HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ran
  *   and their silent and dead ranks. A silent rank may return with its data.
  * - silent: what to name to `holdfast recover`, as nodes and ranks_on_other_nodes. whole_domains
  *   and nodes_outside_those name the same nodes more briefly.
- * - council: seats, and how many are up. A failover needs a majority.
+ * - council: seats, and how many are up. A failover needs a majority. short_of_seats: it has yet
+ *   to take in ranks with which it would outlast more crashes, so the job is not safe.
  * - ranges: short_of_copies, filling (serving while older keys are copied), in_one_domain,
  *   unavailable, lost, in_doubt (perhaps lost), refusing_values, fewest_copies, missing_copies. A
  *   copy counts only if its rank has just answered.

@@ -1,6 +1,6 @@
 # One crash loses an acknowledged put, if its other two holders were behind a firewall at the time
 
-Rank: 1. Status: open. Tests: `sim.LastCopies.AreReadThoughNoOtherRankHasMemoryForTheTail`, `cases.recovery.full_job_drops_firewalled_holders`, `sim.LastCopies.AnEraseOnAThinListSpoilsNoCopyBehindAFirewall`.
+Rank: 2, as the loss is fixed and an outage is left. Status: open. Tests: `sim.LastCopies.AreReadThoughNoOtherRankHasMemoryForTheTail`, `cases.recovery.full_job_drops_firewalled_holders`, `sim.LastCopies.AnEraseOnAThinListSpoilsNoCopyBehindAFirewall`.
 
 **Found by** a model testing copies and fragments, at 1a94ae0c.
 

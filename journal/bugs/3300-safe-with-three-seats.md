@@ -1,6 +1,6 @@
 # Two crashes stop a job of five nodes for good, just after a restart has made it `SAFE`
 
-Rank: 2. Status: open. Tests: `cases.recovery.two_crashes_stop_safe_job_after_restart`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.two_crashes_stop_safe_job_after_restart`.
 
 **Found by** a model testing the core under random faults.
 
@@ -12,3 +12,9 @@ No data is lost, but only `recover` helps. The promise: five nodes in three doma
 of a standing, and once every candidate has answered. So the gap is short, unless a candidate is paused. But a script that restarts ranks in turn and waits for `SAFE` meets it.
 
 `safety.cpp` is new since 1a94ae0c, on which the case was not run.
+
+**Fix.** `Safety::state` is `DEGRADED` while the council would outlast fewer crashes, up to two, than the best one among the ranks that answer. `status` says so, and its JSON has `council.short_of_seats`.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** `SAFE` comes a little later after a restart. It does not come while a rank that the council needs cannot be seated.

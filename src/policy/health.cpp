@@ -164,6 +164,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
                        {"up", std::ranges::count_if(council, [&](Member member) {
                           return now.view->is_up(member) && now.answered[member.rank.value];
                         })}};
+  health["council"]["short_of_seats"] = safety.is_council_short();
   assess_ranges(now, safety, health);
   assess_blocks(now, safety, health);
   assess_figures(earlier, now, health);

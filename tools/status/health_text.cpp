@@ -106,7 +106,9 @@ std::string headline(const HealthReport& health) {
   }
   if (health["verdict"] == "degraded") {
     if (health["ranges"]["short_of_copies"] == 0) {
-      return "DEGRADED: the blocks of some ranges have yet to be counted.";
+      return health["council"]["short_of_seats"] == true
+                 ? "DEGRADED: every key is usable, but the council has yet to fill its seats."
+                 : "DEGRADED: the blocks of some ranges have yet to be counted.";
     }
     return fmt::format("DEGRADED: every key is usable, but {} are short of copies.",
                        ranges("short_of_copies"));

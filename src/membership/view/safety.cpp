@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "membership/view/seating.h"
+
 namespace holdfast::core {
 
 Safety::Safety(const View& view, std::vector<bool> answered, BlockStats blocks,
@@ -53,12 +55,27 @@ Safety::Copies Safety::copies_of(RangeId range) const {
           .nodes = {nodes.begin(), nodes.end()}};
 }
 
+bool Safety::is_council_short() const {
+  const auto outlasts = [](size_t up, size_t seats, size_t crashes) {
+    return up >= majority_of(seats) + crashes;
+  };
+  const size_t seats = view_.council().size();
+  const auto up = static_cast<size_t>(
+      std::ranges::count_if(view_.council(), [&](Member seat) { return answers(seat); }));
+  if (outlasts(up, seats, 2)) return false;
+  const size_t best = seat_council(view_.layout(), {}, [&](Rank rank) {
+                        return view_.takes_roles(rank) && answers(view_.member(rank));
+                      }).size();
+  return outlasts(best, best, outlasts(up, seats, 1) ? 2 : 1);
+}
+
 Safety::State Safety::state() const {
   State worst = State::kSafe;
   const auto note = [&](bool applies, State state) {
     if (applies) worst = std::max(worst, state);
   };
   note(blocks_.unsafe + blocks_.uncounted > 0 || !are_blocks_counted_, State::kDegraded);
+  note(is_council_short(), State::kDegraded);
   note(blocks_.out_of_reach > 0, State::kUnavailable);
   note(blocks_.lost > 0, State::kLost);
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {

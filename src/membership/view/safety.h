@@ -38,6 +38,9 @@ class Safety {
   // Whether all that is not lost serves, and repair has nothing more to do for its safety.
   [[nodiscard]] bool is_repaired() const;
 
+  // Whether two more crashes, or one, would stop the council, though other seats could outlast
+  // them.
+  [[nodiscard]] bool is_council_short() const;
   [[nodiscard]] Copies copies_of(RangeId range) const;  // Those on holders that answer.
   [[nodiscard]] const BlockStats& blocks() const { return blocks_; }
   // Whether every block has been counted since a rank last went up or down.

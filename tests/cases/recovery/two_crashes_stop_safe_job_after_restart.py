@@ -3,7 +3,6 @@
 A rank is killed, so the council shrinks to three seats, and is started again. As soon as the job is
 SAFE with all five up, two seats are killed. Control: they are killed once there are five seats.
 """
-# Expected to fail in some runs: bug 3300.
 
 import time
 
