@@ -31,6 +31,7 @@ holdfast_records holdfast::core::hand_over(RecordBatch batch) {
   auto owned = std::make_unique<OwnedRecords>(OwnedRecords{std::move(batch)});
   owned->items.reserve(owned->batch.records.size());
   for (const auto& [index, value] : owned->batch.records) {
+    value.note_lent();
     owned->items.push_back({index, value.size() > 0 ? value.bytes().data() : "", value.size()});
   }
   holdfast_records records{owned->items.data(), owned->items.size(), owned->batch.next};

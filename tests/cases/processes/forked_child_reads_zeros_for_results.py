@@ -10,8 +10,6 @@ Promise: log.h (what a read returns lasts until holdfast_free_records). The valu
 With --control each result is read with `holdfast_ledger_result`. Needs gcc.
 """
 
-# Expected to fail: bug 3320.
-
 import sys
 import tempfile
 
