@@ -16,6 +16,12 @@ namespace {
 // A guest is not sent views, and each that it fetches is large.
 constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
+// Close waits for a task as a whole, and refuses none of its steps.
+std::shared_ptr<Session::Work> work_of(Session& session, SessionClient::Caller caller) {
+  return caller == SessionClient::Caller::kTask ? nullptr
+                                                : std::make_shared<Session::Work>(session);
+}
+
 class SessionFlight final : public Client::Flight {
  public:
   using Caller = SessionClient::Caller;
@@ -33,7 +39,7 @@ class SessionFlight final : public Client::Flight {
       throw std::invalid_argument(Scope::kReadOnly);
     }
     // Close lets calls finish, but a wait could hold it up for ever.
-    auto work = caller_ == Caller::kTask ? nullptr : std::make_shared<Session::Work>(session_);
+    auto work = work_of(session_, caller_);
     if (calls.front().op == Op::kWait) {
       has_waits_ = true;
       work.reset();
@@ -111,7 +117,7 @@ std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
   std::vector<std::string> keys;
   std::vector<Item> items;
   const auto step = [&] {
-    const Session::Work work(session_);
+    const auto work = work_of(session_, caller_);
     return scanner.step(items);
   };
   for (Status status{}; (status = step()) != Status::kNotFound;) {
@@ -129,10 +135,10 @@ Duration SessionClient::retry_for() const {
 }
 
 CrewPtr SessionClient::held_crew(Epoch wanted) {
-  if (session_.closing()) throw CallFailed({Status::kClosed});
+  if (caller_ != Caller::kTask && session_.closing()) throw CallFailed({Status::kClosed});
   const std::scoped_lock lock(mutex_);
   if (LocalRank* rank = session_.local()) {
-    const Session::Work work(session_);
+    const auto work = work_of(session_, caller_);
     rank->inspect([&](const Peer& peer) {
       if (crew_ && crew_->epoch() == peer.view().epoch()) return;
       crew_ = std::make_shared<const Crew>(peer.view());

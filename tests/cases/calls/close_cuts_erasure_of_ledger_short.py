@@ -10,8 +10,6 @@ docs/api.md (after `Closed` a write did not happen).
 With --control the prefix has no ledger.
 """
 
-# Expected to fail: bug 3321.
-
 from job import CONTROL, run
 
 ERASE_AND_CLOSE = """
