@@ -55,7 +55,7 @@ void check_file_size_limit(const std::string& path, size_t bytes) {
 }  // namespace
 
 void pack_restart_file(FieldPacker& fields, std::string name, const std::string& path) {
-  const Descriptor file([&] { return open_to_read(AT_FDCWD, path.c_str()); });
+  const Descriptor file = Descriptor::of_file(open_to_read(AT_FDCWD, path.c_str()));
   const auto size_and_time = [&] {
     struct stat status {};
     if (!file || fstat(file.get(), &status) != 0) fail_on_restart_file("read", path);
@@ -98,8 +98,8 @@ void replace_restart_file(const std::string& path, std::string_view bytes) {
       target.parent_path() /
       fmt::format(".holdfast-{:08x}{:08x}", randombytes_random(), randombytes_random());
   const mode_t mode = exists ? old.st_mode & 0777 : 0666;
-  const Descriptor file(
-      [&] { return open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode); });
+  const Descriptor file =
+      Descriptor::of_file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) fail_on_restart_file("write", path);
   absl::Cleanup remove_draft = [&] { unlink(draft.c_str()); };
   if (exists) fchmod(file.get(), mode);  // Undoes the umask, where the file system has modes.

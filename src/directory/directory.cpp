@@ -78,17 +78,8 @@ std::optional<JobRecord> from_earlier_release(const Value& sealed) {
   return job;
 }
 
-// Files are opened outside the lock on descriptors, so that a stalled file system never holds up a
-// fork or a socket.
-Descriptor adopt_opened(int opened) {
-  return Descriptor([opened, error = errno] {
-    errno = error;  // Waiting for the lock may have changed it.
-    return opened;
-  });
-}
-
 Descriptor open_path(const char* path, int flags) {
-  return adopt_opened(TEMP_FAILURE_RETRY(open(path, flags | O_CLOEXEC, 0600)));
+  return Descriptor::of_file(TEMP_FAILURE_RETRY(open(path, flags | O_CLOEXEC, 0600)));
 }
 
 // An NFS client remembers for up to a minute that a name is missing, unless its directory is
@@ -278,7 +269,7 @@ std::string Directory::read_file(const char* name, Names names) const {
   const std::string path = path_ + "/" + name;
   const Descriptor directory = names == Names::kRefresh ? open_afresh(path_) : Descriptor();
   const Descriptor file = directory || names == Names::kAreFresh
-                              ? adopt_opened(open_to_read(AT_FDCWD, path.c_str()))
+                              ? Descriptor::of_file(open_to_read(AT_FDCWD, path.c_str()))
                               : Descriptor();
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
   struct stat status {};

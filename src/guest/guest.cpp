@@ -60,7 +60,7 @@ Guest::Guest(const GuestConfig& config)
   }
   if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
   held_directory_ = std::make_shared<const Descriptor>(
-      [&] { return open_at(AT_FDCWD, directory_.path().c_str(), O_PATH); });
+      Descriptor::of_file(open_at(AT_FDCWD, directory_.path().c_str(), O_PATH)));
   attached_ = true;
 }
 

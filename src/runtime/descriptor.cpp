@@ -67,13 +67,23 @@ Descriptor::Descriptor(absl::FunctionRef<int()> create) : depth_(fork_depth()) {
   owned[number_] = true;
 }
 
+Descriptor Descriptor::of_file(int opened) {
+  Descriptor file([opened, error = errno] {
+    errno = error;  // Waiting for the lock may have changed it.
+    return opened;
+  });
+  file.is_file_ = true;
+  return file;
+}
+
 Descriptor::Descriptor(Descriptor&& other) noexcept
-    : number_(std::exchange(other.number_, -1)), depth_(other.depth_) {}
+    : number_(std::exchange(other.number_, -1)), depth_(other.depth_), is_file_(other.is_file_) {}
 
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
   reset();
   number_ = std::exchange(other.number_, -1);
   depth_ = other.depth_;
+  is_file_ = other.is_file_;
   return *this;
 }
 
@@ -81,8 +91,9 @@ void Descriptor::reset() {
   const int number = std::exchange(number_, -1);
   if (number < 0 || depth_ != fork_depth()) return;
   const int earlier_error = errno;
-  const std::lock_guard lock(registry().mutex);
+  std::unique_lock lock(registry().mutex);
   registry().owned[number] = false;
+  if (is_file_) lock.unlock();
   ::close(number);
   errno = earlier_error;
 }

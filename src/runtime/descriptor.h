@@ -22,7 +22,11 @@ class Descriptor {
  public:
   Descriptor() = default;
   // Takes what `create` returns. If that is negative, this is empty and errno is as it was left.
+  // `create` runs under a lock, and must not wait.
   explicit Descriptor(absl::FunctionRef<int()> create);
+  // The same for a file that has just been opened. It is also closed outside the lock on
+  // descriptors, so that a stalled file system never holds up a fork or a socket.
+  static Descriptor of_file(int opened);
   Descriptor(Descriptor&& other) noexcept;
   Descriptor& operator=(Descriptor&& other) noexcept;
   ~Descriptor() { reset(); }
@@ -39,6 +43,7 @@ class Descriptor {
  private:
   int number_ = -1;
   uint32_t depth_ = 0;
+  bool is_file_ = false;
 };
 
 // Like openat, but repeated after a signal, and closed on exec.

@@ -9,8 +9,6 @@ Promise: holdfast.h (every plain call returns within 2 s), and the brief (no sta
 With --control each rank waits in an `open` of its own, and then calls `put_file`.
 """
 
-# Expected to fail in some runs: bug 3322.
-
 import fcntl
 import os
 import signal
