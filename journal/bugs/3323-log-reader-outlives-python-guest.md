@@ -1,6 +1,6 @@
 # A Python guest or snapshot closes under the loop that reads its log
 
-Rank: 3. Status: open. Tests: `cases.processes.log_reader_outlives_python_guest`.
+Rank: 3. Status: fixed. Tests: `cases.processes.log_reader_outlives_python_guest`.
 
 **Found by** a model testing the clients.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.processes.log_reader_outlives_python_guest`
 **Promise.** store.py: a guest closes once nothing refers to it or to its handles. docs/api.md: `Closed` means that the job has closed, or that a restart has replaced this process.
 
 **Cause.** In bindings/python/holdfast/log.py, the lambdas that `read` and `follow` give to `Records` hold only the native log. Nothing then refers to the `Store`, and its finalizer closes it. 1a94ae0c has the same code (read, not run).
+
+**Fix.** `Records` refers to its store, as every other handle does.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** None.

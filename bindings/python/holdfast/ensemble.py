@@ -75,7 +75,7 @@ class Ledger:
     def results(self, start: int = 0, stop: int | None = None) -> Records:
         """(index, result) for each finished task from `start` to `stop`, read many at a time."""
         end = NO_END if stop is None else whole_number(stop, "stop")
-        return Records(lambda first: self._ledger.results(first, end), start)
+        return Records(self._store, lambda first: self._ledger.results(first, end), start)
 
     def progress(self) -> int:
         """How many tasks are finished."""

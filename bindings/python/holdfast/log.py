@@ -18,10 +18,12 @@ class Records:
 
     def __init__(
         self,
+        store: object,
         read: Callable[[int], tuple[list[tuple[int, bytes]], int] | None],
         start: int,
         stop: int = NO_END,
     ) -> None:
+        self._store = store
         self._read = read
         self._next = whole_number(start, "start")
         self._stop = stop
@@ -72,12 +74,14 @@ class Log:
         if start >= end:
             with suppress(Timeout, Trimmed):  # Raises Lost if the log has begun again.
                 log.read(start, 1, 0)
-        return Records(lambda first: log.read(first, end - max(first, 0), 0), start, end)
+        return Records(
+            self._store, lambda first: log.read(first, end - max(first, 0), 0), start, end
+        )
 
     def follow(self, start: int = 0, timeout: float | None = None) -> Records:
         """Like `read`, but waits for more. Raises Timeout after `timeout` seconds with none."""
         log = self._reader(start)
-        return Records(lambda first: log.read(first, NO_END, timeout), start)
+        return Records(self._store, lambda first: log.read(first, NO_END, timeout), start)
 
     def first(self) -> int:
         """The position of the first record that is not trimmed, or else the end."""

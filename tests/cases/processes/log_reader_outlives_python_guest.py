@@ -10,8 +10,6 @@ Promise: store.py (a guest closes once nothing refers to it or to its handles) a
 With --control the program keeps the store in a variable.
 """
 
-# Expected to fail: bug 3323.
-
 from job import CONTROL, run
 
 READS = {
