@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include <csignal>
 #include <cstring>
 #include <exception>
 #include <map>
@@ -70,6 +71,7 @@ void read_as_typed(CLI::App& app) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+  std::signal(SIGCHLD, SIG_DFL);  // If a parent has left it ignored, no child's end can be seen.
   CLI::App app("Holdfast: a key/value store that outlives its job's failing nodes", "holdfast");
   app.set_version_flag("--version", holdfast_version());
   app.require_subcommand(1);

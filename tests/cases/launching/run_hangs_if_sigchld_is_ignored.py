@@ -6,8 +6,6 @@ Promise: docs/command.md (`run` exits with the code of the first rank that faile
 Control: the signal has its default action.
 """
 
-# Expected to fail: bug 3341.
-
 import glob
 import subprocess
 
