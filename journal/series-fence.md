@@ -14,6 +14,8 @@ A saver also removes others' partial directories before it publishes, which sett
 **What failed.** The first version lost 3 of 86 trials of `rival_starts_at_each_file_operation`. The store was paused between choosing its source and noting the series' highest number, so a whole rival's run counted as older than its start.
 It now fails its `open` if anything was published in between.
 
+A series can be moved with all that shows a takeover, so the newcomer also leaves a notice in the other's `HOLDFAST_DIR` ([bug 3180](bugs/3180-ousted-job-takes-archived-series.md)).
+
 The look at the last store and `refuse_if_being_closed` stay. They make the newcomer the one that fails, which has no work to lose.
 
 ## Snapshots under other names

@@ -1,13 +1,25 @@
 # A job that has lost its series takes it from a healthy later job, once the directory is moved
 
-Rank: 1. Status: open. Tests: `cases.series.ousted_job_takes_archived_series`.
+Rank: 1. Status: partly fixed. Tests: `cases.series.unseen_ousted_job_takes_emptied_series`, `cases.series.ousted_job_takes_archived_series`, `cases.series.ousted_job_saves_in_emptied_series`, `cases.series.unseen_ousted_job_takes_archived_series`, `cases.series.job_forgets_that_it_was_ousted`.
 
 **Found by** a model testing the fixes of series, starts and restarts.
 
 **How it showed.** A paused job lost its series to a second, which closed. A third carried on, and the first woke. When the snapshot directory was moved to an archive, the third job's `close` failed, and the first saved its old state there. It showed in 4 of 4 runs, once more without the script's short pause of the third job, and in 0 of 4 controls. It did not show at 1a94ae0c (one run). The promise: a job that was taken over can never save there.
 
-**Cause** (read, not proved by a fix). `ClaimKeeper::Claim` does not remember `SeriesTakenOver`. Its `seen_` stays old, so the ousted job makes its claim at its next look, while the rightful one waits 1.5 s. The third job does not have it among its `earlier_tenants`, and so yields.
+**Cause.** All that showed the takeover was in the series, and moved with it. In the empty directory the ousted job and the rightful one saw the same, and the quicker won.
 
-**Fixed in part.** A keeper that has seen the takeover makes no claim again (`cases.series.job_forgets_that_it_was_ousted`).
+**First fix.** A keeper that has seen the takeover makes no claim again. That missed a job which woke only as the directory was moved, and any save.
 
-**Open** if it wakes only as the directory is moved, or another rank takes over the keeping. The fix of bug 2764 stays, as without it any move let a second job in.
+**Second fix.** A store that opens leaves a notice in the `HOLDFAST_DIR` of the one that it ousts, and every claim and save of that one looks there. The notice is void only while the series shows that its writer died unsaved.
+For a directory that the successor cannot see, the keeper holds the series open, and so can check the fence in it after a rename. The second to fourth cases fail before and pass after.
+
+| Way, not built | Why not |
+|---|---|
+| Only hold the series open | A move to another file system removes it, and `holdfast snapshot` holds nothing |
+| Order stores by the time of their launch | A store that is starting would beat a healthy one that makes its claim again |
+| Undo the fix of bug 2764 | Any move would let a second job in |
+
+**Cost.** One more listing in each check of the fence, one descriptor on the saving rank, and a folder `holdfast.ousted.*` in the ousted job's directory. A paused job whose two successors were both killed unsaved no longer gets its series back.
+
+**Open** if the successor cannot write in that `HOLDFAST_DIR`, or there is none, and the ousted job does not look at the series between the takeover and its removal. The first case shows that.
+After a rename such a job can still save there, or claim it through a rank that has only just become its keeper.

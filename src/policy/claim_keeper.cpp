@@ -1,6 +1,7 @@
 #include "policy/claim_keeper.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -8,6 +9,7 @@
 #include "base/checksum.h"
 #include "directory/directory.h"
 #include "runtime/clock.h"
+#include "runtime/descriptor.h"
 #include "runtime/presence.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
@@ -45,16 +47,23 @@ class ClaimKeeper::Claim {
     if (!Directory(claim).read_job() || !read_tenant(claim)) {
       if (now - seen_ < kClaimUnseenFor || has_last_snapshot()) return;
       try {
+        if (last_seen_in_) {
+          refuse_if_taken_over(fmt::format("/proc/self/fd/{}", last_seen_in_.get()), plan_);
+        }
         remake(claim, record);
       } catch (const SeriesTakenOver&) {
         is_ousted_ = true;
-        leave_host();
+        return leave_host();
       }
     }
+    last_seen_in_ = Descriptor([&] { return open_at(AT_FDCWD, series_.c_str(), O_PATH); });
     seen_ = now;
   }
 
-  void leave_host() { presence_.reset(); }
+  void leave_host() {
+    presence_.reset();
+    last_seen_in_.reset();
+  }
 
  private:
   // The claim is dropped with it. A rank that was paused or cut off may not know of the end.
@@ -68,6 +77,7 @@ class ClaimKeeper::Claim {
   // The tenant file comes last and whole, as only with that does a claim count. A store that starts
   // also looks again once its claim counts, so at least one of the two sees the other.
   void remake(const fs::path& claim, const JobRecord& record) const {
+    const std::vector<fs::path> notices = notices_to(*plan_.tenant);
     refuse_if_taken_over(series_, plan_);
     const fs::path draft = claim / unique_suffix();
     fs::path unwanted = exists(claim) ? draft : claim;
@@ -81,12 +91,15 @@ class ClaimKeeper::Claim {
     rename(draft / kTenantName, claim / kTenantName);
     refuse_if_taken_over(series_, plan_);
     unwanted = draft;
+    // They are void, which only the series shows.
+    for (const fs::path& notice : notices) remove_all(notice);
   }
 
   const SavePlan plan_;
   const fs::path series_ = plan_.series.directory;
   Time seen_ = read_clock();
-  bool is_ousted_ = false;  // For good, though what shows that may be moved away.
+  Descriptor last_seen_in_;  // It follows a rename, for a store that no notice can reach.
+  bool is_ousted_ = false;   // For good, though what shows that may be moved away.
   std::optional<Presence> presence_;
 };
 

@@ -90,6 +90,21 @@ void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& o
                   store, quoted_path(series)));
 }
 
+// Not one that has ended, nor one whose series this is only a copy of.
+void notify_if_ousted(const Tenant& earlier, const SavePlan& plan) {
+  if (!plan.tenant || is_same_place(earlier.directory, plan.tenant->directory)) return;
+  try {
+    const std::optional<JobRecord> job = Directory(earlier.directory).read_job();
+    if (job && !job->finished && job->saving &&
+        job->saving->last.stage != LastSave::Stage::kSettled &&
+        is_same_place(job->saving->series, plan.series.directory) &&
+        !has_job_died_here(earlier.directory)) {
+      leave_notice(earlier, *plan.tenant);
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the series still shows it.
+  }
+}
+
 }  // namespace
 
 // The claims are read first, as a store drops its own only once a snapshot names it.
@@ -173,6 +188,13 @@ void Tenancy::take(SavePlan& plan, const RankConfig& config) {
                   quoted_path(series)));
 }
 
+bool Tenancy::sees_claim() const { return !claim_.empty() && read_tenant(claim_); }
+
+void Tenancy::give_up() {
+  withdraw();
+  has_taken_ = false;
+}
+
 // With no room for a claim the store must still start, and its first snapshot names it instead.
 void Tenancy::stake(const Tenant& tenant) {
   try {
@@ -208,6 +230,7 @@ void Tenancy::record(LocalRank& rank, const SavePlan& plan) {
 void Tenancy::keep(const SavePlan& plan) {
   claim_.clear();
   if (!has_taken_) return;
+  for (const Tenant& earlier : plan.earlier_tenants) notify_if_ousted(earlier, plan);
   for (const fs::path& claim : claims_in(plan.series.directory)) {
     std::error_code ignored;
     if (std::ranges::count(plan.earlier_tenants, read_tenant(claim)) > 0)

@@ -31,10 +31,11 @@ class Tenancy {
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() { withdraw(); }
 
-  // For rank 0, as it launches a store. Throws SnapshotError if another store answers, which takes
-  // seconds to tell unless that has finished or exited.
-  // It fills in the plan's tenants.
+  // For the rank that chooses the outset. Throws SnapshotError if another store answers, which
+  // takes seconds to tell unless that has finished or exited. It fills in the plan's tenants.
   void take(SavePlan& plan, const RankConfig& config);
+  [[nodiscard]] bool sees_claim() const;  // It has written one, and can read it.
+  void give_up();                         // Another rank is to take it instead.
   // For every rank once it has joined, so that others can find the store. Throws SnapshotError if
   // the store that it has just launched could never save.
   void record(LocalRank& rank, const SavePlan& plan);

@@ -24,6 +24,11 @@ bool is_void(const std::filesystem::path& claim) {
   }
 }
 
+// A directory serves one store after another.
+std::filesystem::path notice_folder_of(const Tenant& tenant) {
+  return std::filesystem::path(tenant.directory) / ("holdfast.ousted" + tenant.claim);
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series) {
@@ -34,6 +39,17 @@ std::vector<std::filesystem::path> claims_in(const std::filesystem::path& series
     if (file->path().filename().native().starts_with(kClaimPrefix)) claims.push_back(file->path());
   }
   return claims;
+}
+
+void leave_notice(const Tenant& earlier, const Tenant& own) {
+  const std::filesystem::path notice = notice_folder_of(earlier) / own.claim;
+  create_directory(notice.parent_path());
+  create_directory(notice);
+  write_tenant(notice, own);
+}
+
+std::vector<std::filesystem::path> notices_to(const Tenant& tenant) {
+  return claims_in(notice_folder_of(tenant));
 }
 
 std::vector<uint64_t> launches_in(const std::filesystem::path& series) {
@@ -73,6 +89,9 @@ void refuse_if_taken_over(const std::filesystem::path& series, const SavePlan& p
     const Tenant other = read_tenant(claim).value_or(*plan.tenant);
     if (other == plan.tenant || std::ranges::count(plan.earlier_tenants, other) > 0) continue;
     if (!is_void(claim)) refuse_if_anothers(claim);
+  }
+  for (const std::filesystem::path& notice : notices_to(*plan.tenant)) {
+    if (!is_void(series / notice.filename())) refuse_if_anothers(notice);
   }
   bool is_newest = true;
   for (const SeriesEntry& entry : list_series(series)) {

@@ -14,6 +14,10 @@
 //
 // A claim holds its store's record, and lasts until the last snapshot. It stops others only from
 // that store's launch until its death is proved.
+//
+// A series can be moved or removed with all that shows a takeover. So the new store also leaves a
+// notice in the old one's HOLDFAST_DIR. That counts unless the series shows that the claim behind
+// it is void.
 namespace holdfast::core {
 
 // Scripts that list a series know to pass over what is partial.
@@ -25,6 +29,9 @@ class SeriesTakenOver : public SnapshotError {
  public:
   using SnapshotError::SnapshotError;
 };
+
+void leave_notice(const Tenant& earlier, const Tenant& own);  // Throws std::runtime_error.
+std::vector<std::filesystem::path> notices_to(const Tenant& tenant);
 
 // These throw SnapshotError.
 std::vector<uint64_t> launches_in(const std::filesystem::path& series);

@@ -4,8 +4,6 @@ Promise: docs/snapshots.md: "The first can then never save there". In the contro
 been killed.
 """
 
-# Expected to fail: bug 3180.
-
 from job import run
 from ousted import scenario
 

@@ -2,27 +2,44 @@
 
 import glob
 import os
+import shutil
 import time
 
-from job import CONTROL
+from job import CONTROL, opened
+from place import until
 
 
-def scenario(job, seconds_awake=0):
+def copy_and_remove(source, target):  # As `mv` does between file systems.
+    shutil.copytree(source, target)
+    shutil.rmtree(source)
+
+
+def scenario(job, seconds_awake=0, is_hidden=False, move=os.rename, saves_at_once=False):
+    """If the first job `is_hidden`, the others cannot see its HOLDFAST_DIR."""
     saved = job.root + "/saved"
 
-    def start(name):
-        (rank,) = job.ranks(1, dir=f"{job.root}/{name}", snapshot_dir=saved, restore=saved)
+    def start(name, is_hidden=False):
+        os.mkdir(own := f"{job.root}/{name}")
+        hidden = ["unshare", "-m", "sh", "-ec", f'mount -t tmpfs none {own}; exec "$@"', "-"]
+        settings = {"dir": own, "snapshot_dir": saved, "restore": saved, "retry_for": 60}
+        (rank,) = opened([job.spawn(0, 1, prefix=hidden if is_hidden else (), **settings)])
         rank.must(f"_ = store.put('state', b'{name}')")
         return rank
 
-    first = start("first")
+    first = start("first", is_hidden)
+    if is_hidden:  # A claim that is made again shows that the job has looked at its series.
+        shutil.rmtree(glob.glob(saved + "/.tenant.*")[0])
+        until(lambda: glob.glob(saved + "/.tenant.*/tenant"), "a new claim")
+        time.sleep(1)
     first.pause()
     start("second").must("store.close()")
     third = start("third")
     first.kill() if CONTROL else first.resume()
     time.sleep(seconds_awake)
     third.pause()  # So that no delay of the host decides. It loses without this, too.
-    os.rename(saved, job.root + "/archive")
+    move(saved, job.root + "/archive")
+    if saves_at_once and not CONTROL and first("store.close()") is None:
+        return "the job that had lost the series has saved there"
     end = time.time() + (3 if CONTROL else 20)
     while not glob.glob(saved + "/.tenant.*/tenant") and time.time() < end:
         time.sleep(0.05)

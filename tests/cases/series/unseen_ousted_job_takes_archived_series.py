@@ -1,0 +1,11 @@
+"""A job whose HOLDFAST_DIR is local to its node takes back a series that it lost, once that is renamed.
+
+In the control it has been killed.
+"""
+
+# Needs: root.
+
+from job import run
+from ousted import scenario
+
+run(lambda job: scenario(job, is_hidden=True))

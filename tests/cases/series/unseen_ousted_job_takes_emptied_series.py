@@ -1,0 +1,12 @@
+"""A job whose HOLDFAST_DIR is local to its node takes back a series that it lost, once that is removed.
+
+It wakes just then. In the control it has been killed.
+"""
+
+# Needs: root.
+# Expected to fail in some runs: bug 3180.
+
+from job import run
+from ousted import copy_and_remove, scenario
+
+run(lambda job: scenario(job, is_hidden=True, move=copy_and_remove))
