@@ -170,8 +170,8 @@ void note_timeout(const tools::JobNotes& notes, const core::Drain& drain, const 
 int drain(const Arguments& arguments) {
   const auto began = Clock::now();
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
-  refuse_replaced_member(arguments.guest.dir);
   const auto job = core::attach(arguments.guest.dir);
+  refuse_replaced_member(arguments.guest.dir, core::Directory(arguments.guest.dir).read_job());
   core::ViewPtr view = fetch_view(*job);
   const std::set<std::string> nodes = nodes_named(arguments.nodes, view->layout());
   core::Drain drain{.keeps_margin = !arguments.force};

@@ -316,12 +316,12 @@ int recover(const Arguments& arguments) {
   if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
     throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
   }
-  refuse_replaced_member(arguments.guest.dir);
   const auto job = core::attach(arguments.guest.dir);
   const core::ViewPtr before = fetch_view(*job);
   const auto record = core::Directory(arguments.guest.dir).read_job();
   if (!record)
     throw std::runtime_error("the job's record has just been removed from its directory");
+  refuse_replaced_member(arguments.guest.dir, record);
   const std::vector<Rank> dead = ranks_named(arguments, before->layout());
   check_none_answers(dead, record->secret, *before);
   core::Recovery recovery = core::recovery_on_record(arguments.guest.dir, record->secret, dead);

@@ -49,11 +49,7 @@ bool is_gathering(const core::Directory& files) {
 std::optional<core::JobRecord> note_stop(const std::string& dir, bool is_job_gathering) {
   std::optional<core::JobRecord> record = core::Directory(dir).read_job();
   if (is_job_gathering && (!record || record->finished)) return std::nullopt;
-  const auto member = core::start_of_member(dir, core::process_environment);
-  if (member && record && member->launch != record->launch().value) {
-    throw core::StoreReplaced(dir);
-  }
-  if (record && !record->finished) refuse_replaced_member(dir);
+  refuse_replaced_member(dir, record);
   if (!record || !tools::JobNotes(dir).ask_servers_to_stop()) {
     throw std::invalid_argument(fmt::format("no job has started in {:?}", dir));
   }

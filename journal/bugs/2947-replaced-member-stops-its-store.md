@@ -1,6 +1,6 @@
 # A replaced member's `serve --stop` closes the store under its successor
 
-Rank: 2. Status: open. Tests: `cases.launching.replaced_member_stops_its_store`.
+Rank: 2. Status: fixed. Tests: `cases.launching.replaced_member_stops_its_store`.
 
 **Found by** a model testing the operator's tools.
 
@@ -8,10 +8,8 @@ Rank: 2. Status: open. Tests: `cases.launching.replaced_member_stops_its_store`.
 
 **Cause** (read, not proved by a fix). `note_stop` compares only the launch, not the life of the member. It leaves its note before any call, and `stop_servers` attaches without that life.
 
-**Fix.** Under a member's variables, `serve --stop`, `drain` and `recover` first ask the job whether that member has been replaced.
+**Fix.** Under a member's variables, `serve --stop`, `drain` and `recover` first check whether that member has been replaced.
 
 **Test.** The case passes now, also with `--control`.
 
-**Cost.** A member's `serve --stop` fails if no rank answers it, where it used to leave its note.
-
-**Open** for its remainder, [bug 3182](3182-old-member-stops-store-before-first-call.md), which has the test.
+At first they asked the job, which knew only from the successor's first call. That was [bug 3182](3182-old-member-stops-store-before-first-call.md).

@@ -32,6 +32,9 @@ std::string found_dead_mark(Rank rank) { return fmt::format("found-dead.{}", ran
 std::string lived_mark(uint64_t launch, uint32_t restarts) {
   return fmt::format("lived.{:016x}.{}", launch, restarts);
 }
+std::string member_marks(uint64_t launch, uint32_t member) {
+  return fmt::format("member.{:016x}.{}.", launch, member);
+}
 std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", launch); }
 
 }  // namespace
@@ -159,6 +162,25 @@ LauncherMarks::Move LauncherMarks::move_of(Rank rank, const std::string& life) c
     if (text_of(moved_mark(rank, move)) == life) return move;
   }
   return Move::kNone;
+}
+
+void LauncherMarks::mark_restarted(uint64_t launch, const GuestLife& life) const {
+  mark(member_marks(launch, life.member) + std::to_string(life.start));
+}
+
+bool LauncherMarks::has_replaced(uint64_t launch, const GuestLife& life) const {
+  const std::string prefix = member_marks(launch, life.member);
+  std::error_code ignored;
+  for (std::filesystem::directory_iterator file(directory_ / kMarksFolder, ignored);
+       file != end(file); file.increment(ignored)) {
+    const std::string name = file->path().filename();
+    uint64_t start = 0;
+    if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &start) &&
+        start > life.start) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void LauncherMarks::mark_found_dead(Rank rank) const { mark(found_dead_mark(rank)); }

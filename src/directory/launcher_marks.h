@@ -66,6 +66,10 @@ class LauncherMarks {
   void mark_moved(Rank rank, const std::string& life, Move move) const;
   [[nodiscard]] Move move_of(Rank rank, const std::string& life) const;
 
+  // The launcher is about to start this life of a member, in place of all earlier ones.
+  void mark_restarted(uint64_t launch, const GuestLife& life) const;
+  [[nodiscard]] bool has_replaced(uint64_t launch, const GuestLife& life) const;
+
   // A restart has proved the store dead, and then failed to start a new one with the others.
   void mark_found_dead(Rank rank) const;
   void forget_found_dead(Rank rank) const;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "config/launch_variables.h"
+#include "directory/launcher_marks.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
 #include "tools/batch/task.h"
@@ -103,13 +104,15 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   uint64_t life = (uint64_t{attempt} << 44) + member;
   // No step starts while Slurm's controller is down, which is no failure of the member's.
   for (uint32_t restarts = attempt;; restarts = std::max(attempt, 1U)) {
+    const core::GuestLife start{member, life >> 24};
     if (restarts > 0) {
+      core::LauncherMarks(board.job_directory()).mark_restarted(roster->launch, start);
       await_controller(*orders);
       cancel_steps_named(name, *orders);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
     launch.environment[core::kLaunchLifeVariable] = fmt::format(
-        "{}:{}:{}:{}", member, life >> 24, roster->launch, board.job_directory().native());
+        "{}:{}:{}:{}", member, start.start, roster->launch, board.job_directory().native());
     launch.environment["HOLDFAST_LIFE"] = std::to_string(life += uint64_t{1} << 24);
     const int code = shell_code_of(Process(launch).wait());
     if (code == 0 || !await_controller(*orders)) return code;

@@ -8,7 +8,6 @@ Control: the successor has made one get.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 3182.
 
 from slurm import CONTROL, give_up, play, verdict
 
