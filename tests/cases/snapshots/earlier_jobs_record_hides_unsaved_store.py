@@ -5,21 +5,11 @@ killed job has left its record. In the control that job closed.
 """
 
 from saving import CONTROL, main
+from unsaved_step import MODEL, STEPS, SUMMARY
 
 EARLIER = "import holdfast, os; store = holdfast.open(); " + (
     "store.close()" if CONTROL else "os.kill(os.getpid(), 9)"
 )
-MODEL = """
-import holdfast, os
-store = holdfast.open({})
-store.put("result", b"acknowledged")
-os._exit(0)
-"""
-SUMMARY = "import holdfast; holdfast.open({}).close(); print('SUMMED UP')"
-STEPS = """
-import subprocess, sys
-for step in {!r}: subprocess.check_call([sys.executable, "-Bc", step])
-"""
 
 
 def scenario(place):

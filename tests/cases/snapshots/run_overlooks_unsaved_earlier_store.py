@@ -7,22 +7,12 @@ Control: the model runs alone.
 """
 
 from saving import CONTROL, main
-
-MODEL = """
-import holdfast, os
-store = holdfast.open()
-store.put("result", b"acknowledged")
-os._exit(0)
-"""
-SUMMARY = "import holdfast; holdfast.open().close()"
-STEPS = f"""
-import subprocess, sys
-for step in {[MODEL] if CONTROL else [MODEL, SUMMARY]!r}: subprocess.check_call([sys.executable, "-Bc", step])
-"""
+from unsaved_step import MODEL, STEPS, SUMMARY
 
 
 def scenario(place):
-    job = place.run(1, STEPS, **place.saving())
+    steps = [MODEL] if CONTROL else [MODEL, SUMMARY]
+    job = place.run(1, STEPS.format([step.format("") for step in steps]), **place.saving())
     code = job.wait(60)
     print(job.output())
     is_saved = place.tool("get", "--snapshot", place.saved, "result")[0] == 0

@@ -5,18 +5,7 @@ uses that directory in one job, and HOLDFAST_DIR in another. In the control both
 """
 
 from saving import CONTROL, main
-
-MODEL = """
-import holdfast, os
-store = holdfast.open({})
-store.put("result", b"acknowledged")
-os._exit(0)
-"""
-SUMMARY = "import holdfast; holdfast.open({}).close(); print('SUMMED UP')"
-STEPS = """
-import subprocess, sys
-for step in {!r}: subprocess.check_call([sys.executable, "-Bc", step])
-"""
+from unsaved_step import MODEL, STEPS, SUMMARY
 
 
 def hides_loss(place, name, shares_directory):
