@@ -1,6 +1,6 @@
 # One node whose reads fail makes the restore fail on every rank
 
-Rank: 2. Status: open. Tests: `cases.snapshots.unreadable_series_on_rank_0_fails_restore`, `cases.snapshots.one_failing_disk_fails_restore`.
+Rank: 2. Status: fixed. Tests: `cases.snapshots.unreadable_series_on_rank_0_fails_restore`, `cases.snapshots.one_failing_disk_fails_restore`.
 
 **Found by** a model testing the operator's tools.
 
@@ -13,4 +13,4 @@ Damage and lack of room still fail it at once. The case fails before and passes 
 
 **Cost.** A file that no node can read is tried three times.
 
-**Open** if rank 0 cannot search a series: see [bug 2762](2762-unreadable-manifest-fails-restore.md).
+A rank 0 that cannot search a series was [bug 2762](2762-unreadable-manifest-fails-restore.md).

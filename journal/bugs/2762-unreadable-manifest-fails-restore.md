@@ -1,6 +1,6 @@
 # One node that cannot read the manifest makes the restore fail on every rank
 
-Rank: 2. Status: open. Tests: `cases.snapshots.unreadable_series_on_rank_0_fails_restore`, `cases.snapshots.unreadable_series_on_one_node_fails_restore`, `cases.snapshots.unreadable_manifest_on_rank_0_fails_restore`, `cases.snapshots.unreadable_manifest_on_one_node_fails_restore`.
+Rank: 2. Status: fixed. Tests: `cases.series.rank_0_that_cannot_read_fails_resume`, `cases.snapshots.unreadable_series_on_rank_0_fails_restore`, `cases.snapshots.unreadable_series_on_one_node_fails_restore`, `cases.snapshots.unreadable_manifest_on_rank_0_fails_restore`, `cases.snapshots.unreadable_manifest_on_one_node_fails_restore`.
 
 **Found by** a model testing the fixes of how a job ends and resumes.
 
@@ -8,10 +8,9 @@ Rank: 2. Status: open. Tests: `cases.snapshots.unreadable_series_on_rank_0_fails
 
 **Cause.** The fix of bug 2362 covered only the files of ranges. A rank that could not read a named manifest registered another `snapshot_id`, which failed the start. `Restore::run` also took that problem as final.
 
-**Fix.** Such a rank registers that it could not read the snapshot, which agrees with any snapshot, but not with none. Others load its share. If it is rank 0, it takes the snapshot's ID, generation and last reset from the first rank that could read them.
+**Fix.** Such a rank registers that it could not read the snapshot, which agrees with any snapshot, but not with none. Others load its share.
 A manifest that is missing or damaged still fails the start, as it may be a mistyped path. The last three cases fail before and pass after.
 
-**Cost.** A registration has 8 more bytes.
+**Second fix.** The restore still failed if rank 0 could not read a series, as only it searched. It now [asks another rank to choose](../who-chooses-the-outset.md), also for a named snapshot. The first two cases fail before and pass after.
 
-**Open** if `HOLDFAST_RESTORE` names a series, and it is rank 0 that cannot read. Only rank 0 searches a series, and it must do so after it has claimed it. Handing both steps to another rank needs a new round in the start, which was not tried.
-Every rank fails with the file and the error, and nothing is lost.
+**Cost.** Where no node can read, three more ranks try before the start fails. A job that saves itself is still refused if rank 0 cannot use its series at all, as it could not save.

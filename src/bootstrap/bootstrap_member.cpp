@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "bootstrap/network.h"
+#include "bootstrap/outset_choice.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
 
@@ -33,7 +34,6 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
       .copies = config.copies,
       .first_generation = config.first_generation,
       .snapshot_id = config.snapshot_id,
-      .last_reset = config.last_reset,
       // Ranks that share a communicator are one job, whatever started them.
       .batch_job = config.all_gather ? BatchJob{} : config.batch_job,
       .site = config.site,
@@ -134,6 +134,10 @@ std::optional<Progress> BootstrapMember::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
+      if (answer->question && !registration_.answer) {
+        registration_.answer = answer_outset_question(start_, *answer->question);
+        continue;
+      }
       // Wake this host's waiting ranks. A collector does not: it registers early, when their own
       // collectors may not be ready.
       if (!own_collector_) start_.looks.tell_host();
@@ -231,6 +235,10 @@ std::optional<Progress> BootstrapMember::register_on(Channel& channel) {
   Identity& identity = start_.net.identity;
   identity.meeting = secret();
   identity.self = start_.launch_self;
+  // Only now, as rank 0's program may have cleared the series just before its `open`.
+  if (!registration_.extents && start_.config.look_at_series) {
+    registration_.extents = start_.config.look_at_series();
+  }
   registration_.attachments = attachments();
   registration_.address = start_.address_behind(channel);
   channel.send(registration_);

@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <future>
-
 #include "bootstrap/absent_ranks.h"
 #include "bootstrap/collector.h"
 #include "bootstrap/memory_shares.h"
 #include "bootstrap/node_names.h"
+#include "bootstrap/outset_choice.h"
 #include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
 #include "kademlia/budget.h"
@@ -15,14 +14,13 @@
 #include "runtime/address.h"
 #include "runtime/presence.h"
 #include "runtime/socket.h"
-#include "runtime/thread.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxAddresses = 8;
 constexpr Duration kReviewInterval = 100ms;
-constexpr Duration kChoiceLookInterval = 2ms;
+constexpr size_t kMostDeputies = 3;
 constexpr int kMaxNamedRuns = 12;
 
 std::string copies_text(uint32_t copies) { return copies == 0 ? "unset" : std::to_string(copies); }
@@ -59,6 +57,7 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
                .fixed = has_ip(source),
                .process = start.process,
                .budget = config_.fixed_budget(),
+               .has_series = config_.has_series,
                .shares_directory = !start.rendezvous && !config_.dir.empty()};
   machines_[0] = start.machine_facts();
 }
@@ -127,9 +126,7 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
   held = std::move(registration);
   machines_[held.rank.value] = std::move(held.machine);
   if (agreed_.id == kUnreadSnapshot && held.snapshot_id != kUnreadSnapshot) {
-    agreed_ = {.id = held.snapshot_id,
-               .last_reset = held.last_reset,
-               .first_generation = held.first_generation};
+    agreed_ = {.id = held.snapshot_id, .first_generation = held.first_generation};
     first_reader_ = held.rank;
   }
   if (job.id.empty()) job = held.batch_job;
@@ -142,7 +139,8 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
   const bool collects = has_ip(collector) && !start_.is_on_this_host(collector);
   return {.reason = start_.obstacle,
           .address = collects ? collector : Address{},
-          .trial = tree_ ? tree_->trial() : Trial{}};
+          .trial = tree_ ? tree_->trial() : Trial{},
+          .question = held.rank == deputy_ ? question_ : std::nullopt};
 }
 
 std::string BootstrapRoot::disagreement(const Registration& theirs) const {
@@ -276,30 +274,48 @@ std::optional<DeadJob> BootstrapRoot::dead_job() const {
   return DeadJob{job->launch().value, identity.snapshot_id, job->finished};
 }
 
-// This rank goes on answering while a series' last store is asked whether it still runs. It may
-// have been given that store's port, and would else pass for a silent rank of it.
-Outset BootstrapRoot::ask_for_outset(const std::optional<DeadJob>& dead) {
-  if (!config_.has_series) return config_.choose_outset(dead, agreed_);
-  std::packaged_task<Outset()> choice([&] { return config_.choose_outset(dead, agreed_); });
-  std::future<Outset> chosen = choice.get_future();
-  Thread thread;
-  try {
-    thread = Thread("holdfast-outset", [&] { choice(); });
-  } catch (const std::system_error&) {
-    choice();
+// Nothing if the deputy has not come for the question, as it may have died since it arrived.
+std::optional<OutsetAnswer> BootstrapRoot::ask_deputy(Rank deputy, const OutsetQuestion& question) {
+  const std::optional<OutsetAnswer>& answer = ranks_[deputy.value].answer;
+  deputy_ = deputy;
+  question_ = question;
+  unheard_.insert(deputy);
+  if (start_.wait([&] { return !unheard_.contains(deputy); },
+                  kAnswerTimeout + start_.poll_interval())) {
+    start_.wait([&] { return answer || !meeting_.failure.empty(); }, start_.time_left());
   }
-  const auto is_chosen = [&] { return chosen.wait_for(0s) == std::future_status::ready; };
-  while (!start_.wait(is_chosen, kChoiceLookInterval)) continue;
-  return chosen.get();
+  question_.reset();
+  return answer;
 }
 
 Outset BootstrapRoot::choose_outset() {
   if (!config_.choose_outset) return {config_.first_generation, {.source = {config_.snapshot_id}}};
+  OutsetQuestion question;
   try {
-    return ask_for_outset(dead_job());
+    question.dead = dead_job();
   } catch (const StartError& error) {
     fail(error.what());
   }
+  ranks_[0].extents = config_.look_at_series();
+  question.furthest = furthest_extents(ranks_);
+  const OutsetAnswer own = answer_outset_question(start_, question);
+  if (own.failure.empty()) return own.outset;
+  for (std::vector asked{Rank{0}};
+       own.could_not_read && asked.size() <= kMostDeputies && !start_.expired();) {
+    const std::optional<Rank> deputy = next_deputy(ranks_, asked);
+    if (!deputy) break;
+    asked.push_back(*deputy);
+    const std::optional<OutsetAnswer> answer = ask_deputy(*deputy, question);
+    if (!meeting_.failure.empty()) fail(meeting_.failure);
+    if (!answer || answer->could_not_read) continue;
+    if (!answer->failure.empty()) fail(answer->failure);
+    if (config_.log) {
+      config_.log(fmt::format("rank {} has chosen what to restore, as rank 0 could not: {}",
+                              deputy->value, own.failure));
+    }
+    return answer->outset;
+  }
+  fail(own.failure);
 }
 
 // Leaves the ranks ready to run on the best network that connects them all, or says why none does.

@@ -36,7 +36,7 @@ class BootstrapRoot {
   [[nodiscard]] std::vector<Network> networks() const;
   [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
   [[nodiscard]] std::optional<DeadJob> dead_job() const;
-  Outset ask_for_outset(const std::optional<DeadJob>& dead);
+  std::optional<OutsetAnswer> ask_deputy(Rank deputy, const OutsetQuestion& question);
   Outset choose_outset();
   std::optional<std::string> prepare_on_a_network(const Outset& outset, uint64_t launch_id,
                                                   const std::vector<Rank>& absent);
@@ -51,11 +51,13 @@ class BootstrapRoot {
   // The snapshot that the ranks name, as the first that could read it has given it.
   RestoreSource agreed_{.id = config_.snapshot_id, .first_generation = config_.first_generation};
   Rank first_reader_;
+  Rank deputy_;
+  std::optional<OutsetQuestion> question_;  // While the deputy is to answer it.
   Meeting meeting_;
   std::vector<Registration> ranks_;     // Each has a process once it has arrived.
   std::vector<MachineFacts> machines_;  // Moved out of ranks_.
   uint32_t arrived_ = 1;
-  std::set<Rank> unheard_;     // Since find_absent began.
+  std::set<Rank> unheard_;     // Since find_absent or ask_deputy began.
   bool has_newcomer_ = false;  // A process has arrived since the last roster was made.
   Address reached_at_;         // Where the first rank from another host found this one.
   std::optional<LaunchTree> tree_;

@@ -17,11 +17,10 @@ class Peer;
 // It may throw.
 using AllGather = std::function<void(const void* mine, void* all, size_t bytes)>;
 
-// The store that a launcher's restarts were meant to rejoin, none of whose ranks is left.
-struct DeadJob {
-  uint64_t launch = 0;       // 0 if there is no record, and so perhaps was no such store.
-  uint64_t snapshot_id = 0;  // That it was launched from.
-  bool has_finished = false;
+// This rank cannot read the files by which to choose the outset, though another may.
+class CannotChoose : public StartError {
+ public:
+  using StartError::StartError;
 };
 
 // What a rank may give in place of a snapshot's ID, which is odd.
@@ -53,13 +52,12 @@ struct RankConfig {
   // All ranks must agree on these two, as on size and copies.
   Generation first_generation{1};
   uint64_t snapshot_id = 0;          // Of the snapshot to restore; 0 for none.
-  uint64_t last_reset = 0;           // Of that snapshot.
   bool has_series = false;           // Then rank 0 must have one too.
   std::optional<uint32_t> restarts;  // Of this rank, if its launcher counts them.
-  // If set, rank 0 asks this in place of those two once all ranks have arrived. A StartError fails
-  // the start on all of them. `agreed` is what they have said of their snapshot, but for its path.
-  std::function<Outset(const std::optional<DeadJob>& dead, const RestoreSource& agreed)>
-      choose_outset;
+  // If set, one rank asks this in place of those two once all ranks have arrived. A StartError
+  // fails the start on all of them. See bootstrap/outset_choice.h.
+  std::function<Outset(const OutsetQuestion&)> choose_outset;
+  std::function<SeriesExtents()> look_at_series;  // Set with it. It never throws.
   // Whether a restart could help to load the job's snapshot. If unset, snapshot_id says so.
   std::function<bool(const RestoreSource&)> has_snapshot;
   bool is_stand_in = false;  // For a process that had left; see tools/launcher/stand_ins.h.

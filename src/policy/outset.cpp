@@ -66,22 +66,30 @@ void mark_if_unsaved(const RankOptions& options) {
   LauncherMarks(is_elsewhere ? launchers : directory).mark_unsaved(last->launch().value);
 }
 
-uint64_t newest_published(const fs::path& series) {
-  const std::vector<SeriesEntry> entries = list_series(series);
-  const auto newest = std::ranges::find(entries, false, &SeriesEntry::is_partial);
-  return newest != entries.end() ? newest->number : 0;
+// The chooser looks after the others, and a series loses its newest snapshot only to a newer one.
+void refuse_if_behind(const SeriesExtent& other, const RankConfig& config) {
+  if (other.newest == 0 || newest_published(other.directory) >= other.newest) return;
+  list_series(other.directory);  // Throws if this node cannot read it.
+  throw SnapshotError(fmt::format(
+      "rank {} sees {}, but rank {} on {:?} does not; check that all nodes have mounted that file "
+      "system",
+      other.rank.value, quoted_path(fs::path(other.directory) / series_name(other.newest)),
+      config.rank, config.site.node));
 }
 
 }  // namespace
 
 OutsetChooser::OutsetChooser(const RankOptions& options, Tenancy& tenancy)
     : options_(options), tenancy_(tenancy) {
-  std::error_code ignored;  // Rank 0 tries again if it launches a job, and then reports it.
+  std::error_code ignored;  // The rank that chooses tries again, and then reports it.
   if (options.series.saves_itself()) fs::create_directories(options.series.directory, ignored);
   if (options.restore.empty()) return;
   const fs::path named = options.restore;
-  names_series_ = !exists(named / kManifestName, ignored) &&
-                  (fs::absolute(named) == options.series.directory || is_directory(named, ignored));
+  // If this node cannot tell, it has an unreadable snapshot, which agrees with a series too.
+  std::error_code error;
+  names_series_ =
+      !exists(named / kManifestName, error) &&
+      (fs::absolute(named) == options.series.directory || (!error && is_directory(named, ignored)));
   if (!names_series_) named_.emplace(options.restore);
 }
 
@@ -90,24 +98,45 @@ void OutsetChooser::configure(RankConfig& config) const {
   if (names_series_) config.snapshot_id = kNewestInSeries;
   if (named_) {
     config.snapshot_id = named_->is_unreadable() ? kUnreadSnapshot : named_->snapshot_id();
-    config.last_reset = named_->last_reset();
     config.first_generation = named_->first_generation();
   }
   config.has_snapshot = [this](const RestoreSource& source) {
     return find(source).problem().empty();
   };
-  config.choose_outset = [this](const std::optional<DeadJob>& dead, const RestoreSource& agreed) {
+  config.look_at_series = [this] { return look_at_series(); };
+  config.choose_outset = [this](const OutsetQuestion& question) {
     try {
-      return choose(dead, agreed);
+      return choose(question);
+    } catch (const UnreadableSnapshot& error) {
+      // Rank 0 is the first to save, so the job would run only to lose its work.
+      if (options_.config.rank == 0 && options_.series.saves_itself() && !tenancy_.sees_claim()) {
+        throw StartError(error.what());
+      }
+      tenancy_.give_up();
+      throw CannotChoose(error.what());
     } catch (const SnapshotError& error) {
       throw StartError(error.what());
     }
   };
 }
 
-Outset OutsetChooser::choose(const std::optional<DeadJob>& dead,
-                             const RestoreSource& agreed) const {
+SeriesExtents OutsetChooser::look_at_series() const {
   const SeriesOptions& series = options_.series;
+  const Rank self{options_.config.rank};
+  std::error_code ignored;
+  const fs::path restore = fs::absolute(options_.restore, ignored);
+  const uint64_t newest = newest_published(restore);
+  SeriesExtents seen{{series.directory, 0, self}, {restore, newest, self}};
+  if (series.saves_itself()) {
+    seen.series.newest = restore == series.directory ? newest : newest_published(series.directory);
+  }
+  return seen;
+}
+
+Outset OutsetChooser::choose(const OutsetQuestion& question) const {
+  const auto& [dead, furthest] = question;
+  const SeriesOptions& series = options_.series;
+  refuse_if_behind(furthest.series, options_.config);
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
   if (options_.owner && !dead) mark_if_unsaved(options_);
@@ -119,10 +148,11 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead,
     tenancy_.take(outset.plan, options_.config);
     claim_series(series.directory, options_.system_job);
   }
+  refuse_if_behind(furthest.restore, options_.config);
   const uint64_t published = series.saves_itself() ? newest_published(series.directory) : 0;
   if (series.saves_itself()) outset.plan.earlier_launches = launches_in(series.directory);
   if (const RestoreSource source = choose_source(dead); !source.path.empty()) {
-    outset.plan.source = identify(source, agreed);
+    outset.plan.source = identify(source);
     outset.first_generation = outset.plan.source.first_generation;
     if (named_) refuse_side_store(source.path, options_);
   }
@@ -142,19 +172,15 @@ Outset OutsetChooser::choose(const std::optional<DeadJob>& dead,
   return outset;
 }
 
-RestoreSource OutsetChooser::identify(const RestoreSource& chosen,
-                                      const RestoreSource& agreed) const {
-  const bool is_named = named_ && chosen.path == options_.restore;
+RestoreSource OutsetChooser::identify(const RestoreSource& chosen) const {
   const Restore restore =
-      is_named && chosen.reason == Reason::kNamed ? *named_ : Restore(chosen.path);
-  const std::string path = fs::absolute(chosen.path);
-  if (restore.problem().empty()) {
-    return {restore.snapshot_id(), path, chosen.reason, restore.last_reset(),
-            restore.first_generation()};
-  }
-  const bool has_reader = agreed.id != kUnreadSnapshot && agreed.id != kNewestInSeries;
-  if (!is_named || !named_->is_unreadable() || !has_reader) throw SnapshotError(restore.problem());
-  return {agreed.id, path, chosen.reason, agreed.last_reset, agreed.first_generation};
+      named_ && chosen.path == options_.restore && chosen.reason == Reason::kNamed
+          ? *named_
+          : Restore(chosen.path);
+  if (restore.is_unreadable()) throw UnreadableSnapshot(restore.problem());
+  if (!restore.problem().empty()) throw SnapshotError(restore.problem());
+  return {restore.snapshot_id(), fs::absolute(chosen.path), chosen.reason, restore.last_reset(),
+          restore.first_generation()};
 }
 
 RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) const {

@@ -42,7 +42,7 @@ void throw_read_error(std::string_view action, const std::filesystem::path& path
   if (cause == std::errc::no_such_file_or_directory || cause == std::errc::not_a_directory) {
     throw BrokenSnapshot(action, path, cause);
   }
-  throw SnapshotError(action, path, cause);
+  throw UnreadableSnapshot(action, path, cause);
 }
 
 std::string quoted_path(const std::filesystem::path& path) {
@@ -68,7 +68,7 @@ size_t File::read(std::span<char> buffer) {
   while (filled < buffer.size()) {
     const ssize_t count =
         TEMP_FAILURE_RETRY(::read(descriptor_, buffer.data() + filled, buffer.size() - filled));
-    if (count < 0) fail("read");
+    if (count < 0) throw UnreadableSnapshot("read", path_, {errno, std::generic_category()});
     if (count == 0) break;
     filled += static_cast<size_t>(count);
   }

@@ -31,7 +31,13 @@ class CorruptSnapshot : public BrokenSnapshot {
   using BrokenSnapshot::BrokenSnapshot;
 };
 
-// Throws BrokenSnapshot if `cause` says that the file does not exist, and else SnapshotError.
+// This node cannot read a file that may well be sound.
+class UnreadableSnapshot : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
+
+// Throws BrokenSnapshot if `cause` says that the file does not exist, and else UnreadableSnapshot.
 [[noreturn]] void throw_read_error(std::string_view action, const std::filesystem::path& path,
                                    std::error_code cause);
 

@@ -97,10 +97,21 @@ std::vector<SeriesEntry> list_series(const fs::path& directory) {
     entries.push_back(std::move(entry));
   }
   if (error && error != std::errc::no_such_file_or_directory) {
-    throw SnapshotError("list", directory, error);
+    if (error == std::errc::not_a_directory) throw SnapshotError("list", directory, error);
+    throw UnreadableSnapshot("list", directory, error);
   }
   std::ranges::sort(entries, std::greater{}, &SeriesEntry::number);
   return entries;
+}
+
+uint64_t newest_published(const fs::path& directory) {
+  uint64_t newest = 0;
+  std::error_code ignored;
+  for (fs::directory_iterator file(directory, ignored); file != end(file);
+       file.increment(ignored)) {
+    newest = std::max(newest, series_number(file->path().filename().native()).value_or(0));
+  }
+  return newest;
 }
 
 uint64_t next_number(const fs::path& directory, const Lineage& lineage) {

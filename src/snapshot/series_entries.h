@@ -27,6 +27,8 @@ std::string series_name(uint64_t number);
 std::optional<uint64_t> series_number(std::string_view name);
 // Newest first. A directory that does not exist is empty. Throws SnapshotError.
 std::vector<SeriesEntry> list_series(const std::filesystem::path& directory);
+// The highest number, by names alone. It is 0 if the directory cannot be listed.
+uint64_t newest_published(const std::filesystem::path& directory);
 uint64_t next_number(const std::filesystem::path& directory, const Lineage& lineage);
 
 // Changes whenever a saver touches the series. It reports no failure.

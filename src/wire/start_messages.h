@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,45 @@ struct MachineFacts {
   HOLDFAST_FIELDS(named_by_user, kernel, addresses, memory_limits, listener)
 };
 
+// The store that a launcher's restarts were meant to rejoin, none of whose ranks is left.
+struct DeadJob {
+  uint64_t launch = 0;       // 0 if there is no record, and so perhaps was no such store.
+  uint64_t snapshot_id = 0;  // That it was launched from.
+  bool has_finished = false;
+  HOLDFAST_FIELDS(launch, snapshot_id, has_finished)
+};
+
+// How far a series goes, as one rank's node sees it.
+struct SeriesExtent {
+  std::string directory;  // Absolute. Empty if the rank names none.
+  uint64_t newest = 0;    // The highest number of a snapshot there.
+  Rank rank;
+  HOLDFAST_FIELDS(directory, newest, rank)
+};
+struct SeriesExtents {
+  SeriesExtent series;   // HOLDFAST_SNAPSHOT_DIR.
+  SeriesExtent restore;  // HOLDFAST_RESTORE.
+  HOLDFAST_FIELDS(series, restore)
+};
+
+// What a new job starts from, as one rank decides it for all.
+struct Outset {
+  Generation first_generation{1};
+  SavePlan plan;
+  HOLDFAST_FIELDS(first_generation, plan)
+};
+struct OutsetQuestion {
+  std::optional<DeadJob> dead;
+  SeriesExtents furthest;  // Of rank 0's directories, by any rank.
+  HOLDFAST_FIELDS(dead, furthest)
+};
+struct OutsetAnswer {
+  Outset outset;
+  std::string failure;
+  bool could_not_read = false;  // So another rank may fare better.
+  HOLDFAST_FIELDS(outset, failure, could_not_read)
+};
+
 // Tells rank 0 that a rank is ready to start. The rank repeats it while it waits.
 struct Registration {
   Rank rank;
@@ -41,7 +81,6 @@ struct Registration {
   uint32_t copies = 0;
   Generation first_generation;
   uint64_t snapshot_id = 0;
-  uint64_t last_reset = 0;  // Of that snapshot.
   BatchJob batch_job;
   Site site;
   MachineFacts machine;
@@ -54,9 +93,11 @@ struct Registration {
   bool has_series = false;        // HOLDFAST_SNAPSHOT_DIR is set.
   bool is_first_life = false;     // Its launcher says that it is no restart.
   bool shares_directory = false;  // It has seen rank 0's meeting in its own HOLDFAST_DIR.
-  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, last_reset, batch_job, site,
-                  machine, address, fixed, attachments, process, replaces, budget, has_series,
-                  is_first_life, shares_directory)
+  std::optional<SeriesExtents> extents;
+  std::optional<OutsetAnswer> answer;  // Once rank 0 has asked.
+  HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
+                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life,
+                  shares_directory, extents, answer)
 };
 
 // One try to launch the job, on one network.
@@ -95,8 +136,9 @@ struct Progress {
   Address address;       // For kTaken: the process that has the rank. For kWaiting: its collector.
   uint64_t process = 0;  // For kTaken.
   Trial trial;           // For kWaiting: the one under way. With `contacts`: their launch's.
-  std::vector<Contact> contacts;  // For kLaunched, from a job that already runs.
-  HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts)
+  std::vector<Contact> contacts;           // For kLaunched, from a job that already runs.
+  std::optional<OutsetQuestion> question;  // For kWaiting, if this rank is to choose for all.
+  HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts, question)
 };
 
 // From a collector to rank 0, and back: one answer for each registration, in the same order.
@@ -107,13 +149,6 @@ struct Registrations {
 struct RegistrationAnswers {
   std::vector<Progress> all;
   HOLDFAST_FIELDS(all)
-};
-
-// What a new job starts from, as rank 0 decides it.
-struct Outset {
-  Generation first_generation{1};
-  SavePlan plan;
-  HOLDFAST_FIELDS(first_generation, plan)
 };
 
 // What view 0 is made from.

@@ -97,7 +97,7 @@ class FakeScript {
     const core::OutsetChooser chooser(options, tenancies_.emplace_back());
     core::RankConfig config;
     chooser.configure(config);
-    Store store{config.choose_outset(dead, {}).plan};
+    Store store{config.choose_outset({dead}).plan};
     store.plan.lineage.launch = (uint64_t{requeues_} << 32) + ++stores_;
     core::LauncherMarks(path).forget_unused();
     if (!options.launch_notes.empty()) {

@@ -5,7 +5,6 @@ would do too. In the control it is another rank's node.
 """
 
 # Needs: root.
-# Expected to fail: bug 3183.
 
 from saving import CONTROL, main, until
 

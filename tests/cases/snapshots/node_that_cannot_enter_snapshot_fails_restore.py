@@ -5,7 +5,6 @@ read". In the control it may enter the directory, and read none of its files.
 """
 
 # Needs: root.
-# Expected to fail: bug 3184.
 
 import glob
 import os

@@ -3,8 +3,6 @@
 In the control it can read the manifest, and nothing else.
 """
 
-# Expected to fail: bug 2762.
-
 from saving import main
 from unreadable import restore
 
