@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.processes.forked_child_reads_zeros_for_res
 
 **Promise.** log.h: what a read returns lasts until `holdfast_free_records`.
 
-**Cause.** A forked child drops the pages of each stored value of 32 KiB or more that was never lent to the program (`drop_in_child`, src/base/value.cpp). `share_value` marks a get's value as lent, but `hand_over` in src/api/c_log.cpp does not mark its records. A result that the rank reads from its own copy shares those pages. 1a94ae0c has the same code (read, not run).
+**Cause.** A forked child drops the pages of each stored value of 32 KiB or more that was never lent to the program (`drop_in_child`, src/base/value.cpp). `share_value` marks a get's value as lent, but `hand_over` in src/api/c_log.cpp does not mark its records. A result that the rank reads from its own copy shares those pages. 1a94ae0c has it too (1 of 1).
 
 **Fix.** `hand_over` marks each record as lent. No other call of the C API hands out a stored value's bytes without `share_value`.
 

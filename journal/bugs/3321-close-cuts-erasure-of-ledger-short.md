@@ -8,7 +8,7 @@ Rank: 3. Status: fixed. Tests: `cases.calls.close_cuts_erasure_of_ledger_short`.
 
 **Promise.** holdfast.h: `close` waits for a task's work. docs/api.md: after `Closed` a write did not happen.
 
-**Cause.** The task's last step, `LedgerPages::erase_strays`, calls `SessionClient::keys_with`. That takes a `Session::Work` even for a task, which throws once `close` has begun. So the strays are not erased either. `held_crew` refuses a task in the same way, which `ArrayRemains::free` reaches if an upload is open (read). 1a94ae0c had no such last step (read, not run).
+**Cause.** The task's last step, `LedgerPages::erase_strays`, calls `SessionClient::keys_with`. That takes a `Session::Work` even for a task, which throws once `close` has begun. So the strays are not erased either. `held_crew` refuses a task in the same way, which `ArrayRemains::free` reaches if an upload is open (read). 1a94ae0c had no such last step (0 of 1).
 
 **Fix.** One function says who needs a `Session::Work`, and a task never does. Scans and looks at the crew use it, as flights did.
 

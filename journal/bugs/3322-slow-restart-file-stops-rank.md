@@ -8,7 +8,7 @@ Rank: 2. Status: fixed. Tests: `cases.checkpoints.slow_restart_file_stops_rank`.
 
 **Promise.** holdfast.h: every plain call returns within 2 s.
 
-**Cause.** `pack_restart_file` calls `open` inside the constructor of `Descriptor`, which holds the process's one lock on descriptors. The rank's loop then blocks as soon as it opens or closes any: a socket, or a file in /proc for its gauges. So would `fork`. `replace_restart_file` does the same for `get_file`, and `Guest::Guest` for the job's directory (both read). src/directory/directory.cpp avoids this with `adopt_opened`. 1a94ae0c has the same code (read, not run).
+**Cause.** `pack_restart_file` calls `open` inside the constructor of `Descriptor`, which holds the process's one lock on descriptors. The rank's loop then blocks as soon as it opens or closes any: a socket, or a file in /proc for its gauges. So would `fork`. `replace_restart_file` does the same for `get_file`, and `Guest::Guest` for the job's directory (both read). src/directory/directory.cpp avoids this with `adopt_opened`. 1a94ae0c has it too (1 of 1).
 
 **Fix.** `Descriptor::of_file` adopts a file that was opened outside the lock, for restart files, a guest's directory and the job's files. Such a file is also closed outside the lock, as NFS writes it back then. No case shows that half.
 

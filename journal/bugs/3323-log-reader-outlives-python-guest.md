@@ -8,7 +8,7 @@ Rank: 3. Status: fixed. Tests: `cases.processes.log_reader_outlives_python_guest
 
 **Promise.** store.py: a guest closes once nothing refers to it or to its handles. docs/api.md: `Closed` means that the job has closed, or that a restart has replaced this process.
 
-**Cause.** In bindings/python/holdfast/log.py, the lambdas that `read` and `follow` give to `Records` hold only the native log. Nothing then refers to the `Store`, and its finalizer closes it. 1a94ae0c has the same code (read, not run).
+**Cause.** In bindings/python/holdfast/log.py, the lambdas that `read` and `follow` give to `Records` hold only the native log. Nothing then refers to the `Store`, and its finalizer closes it. 1a94ae0c has it too (1 of 1).
 
 **Fix.** `Records` refers to its store, as every other handle does.
 

@@ -8,4 +8,4 @@ Rank: 3. Status: open. Tests: `cases.processes.forked_childs_barrier_hangs`.
 
 **Promise.** holdfast.h: calls in a child made by `fork` end `Closed`.
 
-**Cause.** `holdfast_barrier` reaches `SessionClient::held_crew` before anything has checked for a fork, and that locks a mutex which another thread held. `client_of` in src/api/boundary.h makes no check, unlike `usable`. A slice's `recent_heads` and a large put's `unfinished_uploads` are reached as early (read). 1a94ae0c has the same code (read, not run).
+**Cause.** `holdfast_barrier` reaches `SessionClient::held_crew` before anything has checked for a fork, and that locks a mutex which another thread held. `client_of` in src/api/boundary.h makes no check, unlike `usable`. A slice's `recent_heads` and a large put's `unfinished_uploads` are reached as early (read). 1a94ae0c has it too (1 of 1).

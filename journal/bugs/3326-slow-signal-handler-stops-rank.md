@@ -1,0 +1,11 @@
+# A rank serves nobody while a signal handler runs on a thread that was in a wait
+
+Rank: 3. Status: open. Tests: `cases.processes.slow_signal_handler_stops_rank`.
+
+**Found by** a model testing the clients in C and C++.
+
+**How it showed.** Five ranks were in `holdfast_wait`, and each got a signal whose handler took 10 s and made no call. None of 20 gets from their other threads was answered (3 of 3 runs; 1 of 1 at 1a94ae0c). If the main thread was outside the library, all 495 were. A warning signal goes to all ranks at once, so a handler that writes a restart file can stop the whole store. Python runs its handlers outside the loop.
+
+**Promise.** docs/startup.md: a rank has a thread of its own, which takes no signals. The manual does not say that a handler pauses the rank.
+
+**Cause.** A caller drives the loop from `Loop::turn`, with the program's signals unblocked, and the handler runs on top of that. The background thread stays parked for as long as `callers_` is above 0 (`Loop::park`), and other callers follow `leader_`. Nothing notices a leader that does not come back.
