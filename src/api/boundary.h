@@ -71,6 +71,7 @@ inline const Scope& scope_of(holdfast_store* store) {
 // For a read-only handle, a client that refuses every write. So no recipe needs a check of its own.
 inline Client& client_of(holdfast_store* store) {
   Session& session = *session_of(store);
+  session.check_not_forked();
   return store->scope.is_read_only() ? session.read_only_client() : session.client();
 }
 

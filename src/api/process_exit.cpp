@@ -29,6 +29,8 @@ std::atomic<bool> knows_exit_status = false;
 std::atomic<bool> has_untold_failure = false;
 std::atomic<bool> exit_awaits_puts = false;
 std::atomic<uint32_t> calls_since_open = UINT32_MAX;
+// Held across a fork, unlike glibc's lock on exit handlers, which a child would inherit as taken.
+std::mutex adding_handler;
 
 ThreadSlot<const InsideLibrary>& innermost_call() {
   static ThreadSlot<const InsideLibrary> slot;
@@ -171,7 +173,11 @@ void end_stores_at_exit() {
   exit_after_programs_last_thread();
   calls_since_open = 0;
   if (has_opened.exchange(true)) return;
-  pthread_atfork(nullptr, nullptr, [] { has_untold_failure = false; });
+  pthread_atfork([] { adding_handler.lock(); }, [] { adding_handler.unlock(); },
+                 [] {
+                   adding_handler.unlock();
+                   has_untold_failure = false;
+                 });
   watch_quick_exit();
   watch_exit_status();
   // Exit handlers run latest first, and a later one may call close. But exit begins with the
@@ -181,7 +187,9 @@ void end_stores_at_exit() {
 
 void finish_puts_at_exit() {
 #ifdef __GLIBC__
-  if (!exit_awaits_puts.exchange(true)) on_exit(finish_all_puts, nullptr);
+  if (exit_awaits_puts.exchange(true)) return;
+  const std::scoped_lock lock(adding_handler);
+  on_exit(finish_all_puts, nullptr);
 #endif
 }
 
@@ -212,7 +220,9 @@ std::unique_lock<std::mutex> lock_unless_stuck(std::mutex& mutex) {
 void renew_exit_watch() {
   constexpr uint32_t kLastCall = 1 << 12;
   if (calls_since_open.load(std::memory_order_relaxed) >= kLastCall) return;
-  if (std::has_single_bit(++calls_since_open)) watch_exit_status();
+  if (!std::has_single_bit(++calls_since_open)) return;
+  const std::scoped_lock lock(adding_handler);
+  watch_exit_status();
 }
 
 // A handler that is added during exit runs next.

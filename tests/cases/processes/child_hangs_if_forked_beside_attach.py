@@ -8,8 +8,6 @@ Promise: holdfast.h and docs/startup.md (a process with a store may fork).
 With --control the threads use the rank's store, and do not attach. Needs g++.
 """
 
-# Expected to fail in some runs: bug 3324.
-
 from forking import play
 from place import CONTROL
 

@@ -5,8 +5,6 @@ Promise: holdfast.h (calls in a child made by fork() end with HOLDFAST_CLOSED).
 With --control the child calls `get`. Needs g++.
 """
 
-# Expected to fail in some runs: bug 3325.
-
 from forking import play
 from place import CONTROL
 
