@@ -76,20 +76,14 @@ class Respawner {
   Respawner(tools::Job& job, uint64_t earlier_launch)
       : job_(job), notes_(job.directory(), earlier_launch) {}
 
-  // Like Job::reap, but gives each exit as it counts, and only once its stand-in has ended too.
-  std::vector<tools::Exit> reap(core::Duration timeout) {
-    const std::vector<tools::Exit> exits = job_.reap(timeout);
-    stand_ins_.tend();
-    unsettled_.insert(unsettled_.end(), exits.begin(), exits.end());
-    std::vector<tools::Exit> settled;
-    std::erase_if(unsettled_, [&](const tools::Exit& exit) {
-      const std::optional<int> code = stand_ins_.settle(exit.rank.value, exit.code);
-      if (code) settled.push_back({exit.rank, *code, exit.signal});
-      return code.has_value();
-    });
-    return settled;
+  void tend() { stand_ins_.tend(); }
+
+  // The exit as it counts, once its stand-in has ended too.
+  std::optional<tools::Exit> settle(const tools::Exit& exit) {
+    const std::optional<int> code = stand_ins_.settle(exit.rank.value, exit.code);
+    if (!code) return std::nullopt;
+    return tools::Exit{exit.rank, *code, exit.signal};
   }
-  [[nodiscard]] bool has_unsettled_exits() const { return !unsettled_.empty(); }
 
   bool restarts(const tools::Exit& exit) {
     const int code = shell_code(exit);
@@ -154,7 +148,6 @@ class Respawner {
   tools::DeadStoreWatch dead_store_;
   tools::StandIns stand_ins_{notes_,
                              [](std::string_view line) { tools::say("holdfast: {}\n", line); }};
-  std::vector<tools::Exit> unsettled_;
   const core::Presence presence_{core::LauncherMarks(job_.directory()).respawner_name()};
   std::map<core::Rank, tools::RespawnBudget> budgets_;
   std::map<core::Rank, tools::Exit> restarted_for_;  // Until the restart has opened the store.
@@ -199,21 +192,41 @@ int run(const Arguments& arguments) {
   ExitCode code;
   std::optional<Respawner> respawner;
   if (respawns) respawner.emplace(job, start.earlier_launch());
-  while (job.running() > 0 || (respawner && respawner->has_unsettled_exits())) {
-    if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    const std::vector<tools::Exit> exits = respawner ? respawner->reap(50ms) : job.reap(50ms);
-    for (tools::Exit exit : exits) {
-      if (respawner && respawner->restarts(exit)) continue;
-      if (respawner) exit = respawner->what_counts(exit);
-      if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
-      code.note(exit);
-      start.note(exit);
-    }
+  const auto dispose_of = [&](tools::Exit& exit) {
     if (respawner) {
-      respawner->end_latecomers();
-      respawner->end_stranded(options.shape.ranks());
+      const std::optional<tools::Exit> settled = respawner->settle(exit);
+      if (!settled) return false;
+      exit = *settled;
+      if (respawner->restarts(exit)) return true;
+      exit = respawner->what_counts(exit);
     }
-    start.review(job.directory());
+    if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
+    code.note(exit);
+    start.note(exit);
+    return true;
+  };
+  std::vector<tools::Exit> exits;
+  for (bool has_failed = false; job.running() > 0 || !exits.empty();) {
+    if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
+    std::ranges::copy(job.reap(50ms), std::back_inserter(exits));
+    // The directory may fail for a while, and the end of `run` would be that of the healthy ranks.
+    try {
+      if (respawner) respawner->tend();
+      for (auto exit = exits.begin(); exit != exits.end();) {
+        exit = dispose_of(*exit) ? exits.erase(exit) : exit + 1;
+      }
+      if (respawner) {
+        respawner->end_latecomers();
+        respawner->end_stranded(options.shape.ranks());
+      }
+      start.review(job.directory());
+      has_failed = false;
+    } catch (const std::exception& error) {
+      if (job.running() == 0) throw;
+      if (std::exchange(has_failed, true)) continue;
+      for (const tools::Exit& exit : exits) tools::say("holdfast: {}\n", to_text(exit));
+      tools::say("holdfast: the job runs on, and `run` will try again: {}\n", error.what());
+    }
   }
   return code.get(job.directory(), start.earlier_launch(), options.shape.ranks());
 }

@@ -4,8 +4,6 @@ Promise: an acknowledged put survives a crash, and docs/command.md (`run` carrie
 Control: the directory works. With --respawn, `run` has that option.
 """
 
-# Expected to fail: bug 3342.
-
 import contextlib
 import os
 import signal
