@@ -122,7 +122,8 @@ RecordKeeper::RecordKeeper(const RankConfig& config, const Identity& identity,
     : config_(config),
       identity_(identity),
       background_(tasks),
-      writer_(std::make_shared<Writer>(config)) {}
+      writer_(std::make_shared<Writer>(config)),
+      job_name_(config.dir.empty() ? "" : LauncherMarks(config.dir).job_name()) {}
 
 bool RecordKeeper::is_keeper(const View& view) const {
   return is_first(view, config_.rendezvous.empty());
@@ -144,7 +145,7 @@ void RecordKeeper::review(const View& view) {
     presence_.reset();
   } else if (!has_left_host_ && !(presence_ && presence_->is_held()) &&
              is_first(view, /*in_whole_job=*/false)) {
-    presence_.emplace(LauncherMarks(config_.dir).job_name());
+    presence_.emplace(job_name_);
   }
   if (!is_keeper(view)) return posted_.reset();
   JobRecord record = record_of(identity_.secret, view);

@@ -41,6 +41,7 @@ class RecordKeeper {
   BackgroundTasks& background_;
   std::optional<JobRecord> posted_;  // While this rank is the keeper.
   std::shared_ptr<Writer> writer_;
+  const std::string job_name_;  // Finding it may block on the file system.
   // Makes a launch on this host wait for the record, if the whole directory has been emptied.
   std::optional<Presence> presence_;
   bool has_left_host_ = false;

@@ -4,8 +4,6 @@ Promise: no call blocks for longer than 2 s, and keys serve again within 30 s of
 Control: the directory works.
 """
 
-# Expected to fail: bug 3343.
-
 import time
 
 from job import CONTROL, run
