@@ -48,6 +48,18 @@ inline RowSet rows_that_count(const View& view, const Head& head, RowSet rows) {
       [&](uint32_t row) { return rows.has(row) && counts_in(view, head.rows[row].keeper); });
 }
 
+// Those of `rows` that are up, and would still be if leavers went in the order in which they began
+// to leave, up to `keeper`. So the block never relies on one that has earlier been told it may go.
+inline RowSet rows_that_outstay(const View& view, const Head& head, RowSet rows, Member keeper) {
+  const auto turn = [&](Member who) { return std::pair(view.state(who.rank).leaving_since, who); };
+  const bool has_turn = view.is_up(keeper) && view.is_leaving(keeper.rank);
+  return head.rows_where([&](uint32_t row) {
+    const Member other = head.rows[row].keeper;
+    return rows.has(row) && view.is_up(other) &&
+           (!view.is_leaving(other.rank) || (has_turn && turn(other) > turn(keeper)));
+  });
+}
+
 inline bool is_safe(const View& view, const Head& head, RowSet confirmed) {
   return survives_faults(view.layout(), head, rows_that_count(view, head, confirmed));
 }

@@ -82,20 +82,21 @@ void BlockCensus::count(const Head& head, Fingerprint row, Count& count) const {
   note_spare_rows(head, count.blocks);
   if (is_safe) return;
   ++count.blocks.unsafe;
-  KeeperNeed need = KeeperNeed::kForSafety;
-  if (!stripes_.is_within_reach(head)) {
-    ++count.blocks.out_of_reach;
-    need = KeeperNeed::kForReads;
-  } else if (rows_that_count(*services_.context.view, head, stripes_.confirmed(head)).size() <
-             head.data_rows) {
-    need = KeeperNeed::kUnlessLeaversStay;
-  }
+  const View& view = *services_.context.view;
+  const RowSet present = stripes_.rows_within_reach(head);
+  const RowSet confirmed = stripes_.confirmed(head);
+  const bool is_within_reach = stripes_.is_within_reach(head);
+  const bool needs_leavers = rows_that_count(view, head, confirmed).size() < head.data_rows;
+  if (!is_within_reach) ++count.blocks.out_of_reach;
   for (const Head::Fragment& fragment : head.rows) {
+    KeeperNeed need = is_within_reach ? KeeperNeed::kForSafety : KeeperNeed::kForReads;
+    if (is_within_reach && needs_leavers &&
+        rows_that_outstay(view, head, confirmed, fragment.keeper).size() < head.data_rows) {
+      need = KeeperNeed::kUnlessLeaversStay;
+    }
     KeeperNeed& most = count.needs[fragment.keeper];
     most = std::max(most, need);
   }
-  const RowSet present = stripes_.rows_within_reach(head);
-  const RowSet confirmed = stripes_.confirmed(head);
   for (uint32_t each = 0; each < head.rows.size(); ++each) {
     if (confirmed.has(each) && present.size() < head.data_rows + (present.has(each) ? 1 : 0)) {
       count.vital.insert(head.rows[each].keeper);

@@ -134,7 +134,7 @@ struct FragmentExcerpt {
 enum class KeeperNeed : uint8_t {
   kNone,
   kForSafety,          // Some would not survive every promised fault without it.
-  kUnlessLeaversStay,  // Some could not be read from the keepers that are up and staying.
+  kUnlessLeaversStay,  // Some could not be read from those that stay, or began to leave after it.
   kForReads,           // Some could not be read from all that are up.
   kUnknown,
   kLast = kUnknown,

@@ -52,8 +52,10 @@ enum class Standing : uint8_t {
 // How far a rank has come in leaving a job that runs on.
 enum class Departure : uint8_t {
   kNone,
-  kAsked,      // Its copies and its seat go to others.
-  kConfirmed,  // It has seen a view that says so, and the floor no longer counts on it.
+  kAsked,  // Its copies and its seat go to others.
+  // It has seen a view that says so, but waits for the job's end or save. A suspension confirms it.
+  kWaiting,
+  kConfirmed,  // It has seen such a view, and the floor no longer counts on it.
   // It is out: it was drained, or its program has failed and each list has another holder.
   kReleased,
   kLast = kReleased,
@@ -98,6 +100,7 @@ struct RankState {
   // The nonce of the Join whose claim was granted. Cleared when this rank is up again.
   uint32_t claimant = 0;
   Departure departure = Departure::kNone;
+  Epoch leaving_since;  // The first view with a departure.
   Kernel kernel;
   std::optional<BadPath> bad_path;  // It must prove this path before it returns.
   // Dead beyond doubt: its machine's kernel or the user has said so, or it was released. A refusal
@@ -123,7 +126,7 @@ struct RankState {
   }
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
-                  kernel, bad_path, is_gone, drained, was_out, awaited_in, listener)
+                  leaving_since, kernel, bad_path, is_gone, drained, was_out, awaited_in, listener)
 };
 
 // A member that takes part in a range's rounds as a holder does, but lacks its older rows.

@@ -75,6 +75,36 @@ TEST(Leavers, TakeTheCopiesOfACrashedRankIfNoOtherCan) {
   EXPECT_GT(needed, 0);
 }
 
+TEST(Leavers, GoThoughOneFailsWhileTheyWaitForTheSave) {
+  for (const FaultKind fault : {FaultKind::kKill, FaultKind::kPause}) {
+    Script job(saving_job(6));
+    job.put("old");
+    job.start({2}, kPatientLeave);
+    const std::array left{job.start({3}, kPatientLeave), job.start({4}, kPatientLeave),
+                          job.start({5}, kPatientLeave)};
+    job.pass(2s);
+    job.faults.apply(fault, {{2}}, kForGood);
+    job.pass(40s);
+    for (const auto& each : left) EXPECT_TRUE(each->has_value());
+    EXPECT_EQ(job.get({0}), "old");
+  }
+}
+
+TEST(Leavers, ThatAreDrainedKeepSeatsWhileTheyServeOn) {
+  Script job(Script::job(7, 0));
+  job.put("old");
+  const Drain drain{.members = {{{4}}, {{5}}, {{6}}}};
+  job.start({0}, {.op = Op::kDrain, .value = encode_value(drain)});
+  for (int step = 0; step < 1000 && !job.view().is_leaving({4}); ++step) job.pass(1ms);
+  ASSERT_TRUE(job.view().is_leaving({4}));
+  job.faults.apply(FaultKind::kKill, {{2}, {3}}, kForGood);
+  job.pass(10s);
+  EXPECT_EQ(job.view().council().size(), 5);
+  job.faults.apply(FaultKind::kKill, {{1}}, kForGood);
+  job.pass(10s);
+  EXPECT_EQ(job.get({0}), "old");
+}
+
 TEST(Leavers, ThatServeOnKeepSeatsUnlessTheyHaveFailed) {
   for (const uint64_t how : {uint64_t{0}, kAfterError}) {
     Script job(Script::job(6, 0));

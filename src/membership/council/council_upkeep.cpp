@@ -20,8 +20,7 @@ bool is_first_seat_up(const View& view, Member who) {
 }
 
 bool can_serve_on(const View& view, Rank leaver) {
-  const RankState& state = view.state(leaver);
-  return may_be_listed(state) && !state.drained && !view.has_handed_over(view.member(leaver));
+  return may_be_listed(view.state(leaver)) && !view.has_handed_over(view.member(leaver));
 }
 
 }  // namespace

@@ -76,11 +76,15 @@ void Closer::on_view() {
   if (state.drained) asked_ = std::max(asked_, Departure::kAsked);
   if (!leaving_ && !state.drained) return;
   // A job whose ranks end one after another keeps its floor and its council until it is saved.
-  if (asked_ == Departure::kAsked && waits_since_ && guards_last_save(view, self.rank)) return;
-  if (state.departure == asked_ && asked_ < Departure::kConfirmed) {
-    asked_ = asked_ == Departure::kNone ? Departure::kAsked : Departure::kConfirmed;
+  const bool waits =
+      asked_ < Departure::kConfirmed && waits_since_ && guards_last_save(view, self.rank);
+  Departure next = waits ? Departure::kWaiting : Departure::kConfirmed;
+  if (asked_ == Departure::kNone) next = Departure::kAsked;
+  if (state.departure >= asked_ && asked_ < next) {
+    asked_ = next;
     council_client_.request({.leaves = {{self, asked_}}});
   }
+  if (waits) return;
   // Its seat may be all that stood in the way of its last request for a release.
   if (state.was_out && !view.is_seated(self) && release_at_ <= context_.now + kReleaseRetry) {
     release_at_ = context_.now;

@@ -14,19 +14,21 @@
 namespace holdfast::core {
 namespace {
 
-// Whether the `spared` ranks together can replace the domains that a range lacks without them.
-// It takes two thirds of a domain to replace one.
-bool can_stand_in(const Layout& layout, std::span<const Rank> spared, std::span<const Rank> whole) {
+// Whether the `spared` ranks together can replace the domains or nodes that a range lacks without
+// them. It takes two thirds of one to replace it.
+bool can_stand_in(std::span<const Rank> spared, int64_t lacking,
+                  absl::FunctionRef<uint32_t(Rank)> usual_ranks_beside) {
+  constexpr int64_t kWhole = int64_t{1} << 32;
+  int64_t worth = 0;
+  for (const Rank rank : spared) worth += kWhole / usual_ranks_beside(rank);
+  return lacking > 0 && 3 * worth >= 2 * kWhole * lacking;
+}
+
+int64_t domains_lacking(const Layout& layout, std::span<const Rank> whole) {
   std::vector<bool> is_whole(layout.domain_count());
   for (const Rank rank : whole) is_whole[layout.domain_of(rank).value] = true;
   const int64_t wanted = (layout.copies() + layout.domain_share() - 1) / layout.domain_share();
-  const int64_t lacking = wanted - std::ranges::count(is_whole, true);
-
-  constexpr int64_t kOneDomain = int64_t{1} << 32;
-  int64_t worth = 0;
-  for (const Rank rank : spared)
-    worth += kOneDomain / layout.usual_ranks_in(layout.domain_of(rank));
-  return lacking > 0 && 3 * worth >= 2 * kOneDomain * lacking;
+  return wanted - std::ranges::count(is_whole, true);
 }
 
 bool is_depleted(const Layout& layout, NodeId node, uint32_t ranks) {
@@ -78,6 +80,7 @@ void View::index_depleted() {
     ++in_node[layout_->node_of(rank).value];
   }
   depleted_.clear();
+  std::vector<Rank> in_depleted_nodes;
   std::vector<Rank> in_depleted_domains;
   std::vector<Rank> in_whole_domains;
   for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
@@ -87,6 +90,7 @@ void View::index_depleted() {
     if (is_depleted(*layout_, node, in_node[node.value])) {
       depleted_.resize(ranks_.size());
       depleted_[rank.value] = Depleted::kNode;
+      in_depleted_nodes.push_back(rank);
     } else if (3 * in_domain[domain.value] < 2 * layout_->usual_ranks_in(domain)) {
       depleted_.resize(ranks_.size());
       depleted_[rank.value] = Depleted::kDomain;
@@ -100,8 +104,15 @@ void View::index_depleted() {
   wants_full_floor_ = suspended_.size() <= depleted_.size() - others;
 
   // Losses that are scattered over many domains overload nobody, so copies stay spread.
-  if (can_stand_in(*layout_, in_depleted_domains, in_whole_domains)) {
+  if (can_stand_in(in_depleted_domains, domains_lacking(*layout_, in_whole_domains),
+                   [&](Rank rank) { return layout_->usual_ranks_in(layout_->domain_of(rank)); })) {
     for (const Rank rank : in_depleted_domains) depleted_[rank.value] = Depleted::kNothing;
+  }
+  // Likewise over many nodes. Those are then spared only where that costs a range no copy.
+  if (!in_depleted_nodes.empty() &&
+      can_stand_in(in_depleted_nodes, int64_t{layout_->copies()} - left_without({}).nodes,
+                   [&](Rank rank) { return layout_->usual_ranks_in(layout_->node_of(rank)); })) {
+    for (const Rank rank : in_depleted_nodes) depleted_[rank.value] = Depleted::kDomain;
   }
 }
 

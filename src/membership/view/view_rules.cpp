@@ -37,6 +37,11 @@ void set_standing(RankState& rank, Standing standing, Epoch epoch) {
   if (standing == Standing::kUp) rank.claimant = 0;
 }
 
+void depart(RankState& leaver, Departure step, Epoch epoch) {
+  if (leaver.departure == Departure::kNone) leaver.leaving_since = epoch;
+  leaver.departure = std::max(leaver.departure, step);
+}
+
 }  // namespace
 
 void View::apply(const Change& change) {
@@ -158,7 +163,13 @@ void View::apply_departures(const Change& change) {
     if (!is_current(leave.member) || leave.step == Departure::kReleased) continue;
     RankState& leaver = ranks_[leave.member.rank.value];
     leaver.finished = leaver.finished || !leaver.drained;
-    leaver.departure = std::max(leaver.departure, leave.step);
+    depart(leaver, leave.step, epoch_);
+  }
+  // It may never speak again, and the floor would count on it for good.
+  for (RankState& each : ranks_) {
+    if (each.departure == Departure::kWaiting && each.standing != Standing::kUp) {
+      each.departure = Departure::kConfirmed;
+    }
   }
 }
 
@@ -167,7 +178,7 @@ void View::apply_drain(const Drain& drain) {
   for (const Member who : drain.members) {
     if (is_gone(who) || is_leaving(who.rank)) continue;
     RankState& leaver = ranks_[who.rank.value];
-    leaver.departure = Departure::kAsked;
+    depart(leaver, Departure::kAsked, epoch_);
     leaver.drained = true;
     leaver.awaited_in = epoch_;
   }

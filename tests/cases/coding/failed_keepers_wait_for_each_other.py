@@ -8,8 +8,6 @@ Promise: the manual (after 5 s such a rank waits only while it has a last copy o
 In the control four ranks fail.
 """
 
-# Expected to fail: bug 2902.
-
 import os
 import time
 
@@ -17,12 +15,16 @@ from lab import CONTROL, run, say
 
 NODES = 9
 BLOCKS = 100
-PATIENCE = 25
+PATIENCE = 60
 
 
 def fill(store):
     for n in range(BLOCKS):
         store.put(f"block/{n}", os.urandom(480 << 10))
+
+
+def count_blocks(store):
+    return sum(len(store.get(f"block/{n}").value) == 480 << 10 for n in range(BLOCKS))
 
 
 def scenario(job):
@@ -32,13 +34,14 @@ def scenario(job):
     failing = ranks[5:] if CONTROL else ranks[4:]
     for rank in failing:
         rank.start("os._exit(store.__exit__(RuntimeError, RuntimeError(), None) or 1)")
-    end = time.monotonic() + (4 * PATIENCE if CONTROL else PATIENCE)
-    while time.monotonic() < end:
-        if any(rank.process.poll() is not None for rank in failing):
-            return None
+    end = time.monotonic() + PATIENCE
+    while (ended := sum(rank.process.poll() is not None for rank in failing)) < 4:
+        if time.monotonic() > end:
+            say(job.tool("status"))
+            return f"only {ended} of the {len(failing)} failed ranks have ended"
         time.sleep(0.1)
-    say(job.tool("status"))
-    return f"none of the {len(failing)} failed ranks has ended"
+    time.sleep(3)  # For the one that must stay to go, if it would.
+    return ranks[0](count_blocks) != BLOCKS and "the ranks that went took blocks along"
 
 
 if __name__ == "__main__":

@@ -5,8 +5,6 @@ Four of six ranks leave a job that saves itself. One of the four is killed two s
 Promise: docs/snapshots.md: ranks that leave "wait up to 30 s". In the control none is killed.
 """
 
-# Expected to fail in some runs: bug 2946.
-
 import time
 
 from job import CONTROL, run

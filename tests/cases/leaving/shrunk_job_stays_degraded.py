@@ -7,8 +7,6 @@ Promise: the manual (a rank that leaves hands its copies over, and repair makes 
 In the control only one rank leaves on each of the six.
 """
 
-# Expected to fail in some runs: bug 2904.
-
 import time
 
 from job import together
@@ -16,7 +14,7 @@ from lab import CONTROL, run, say
 
 NODES = 9
 PER_NODE = 3
-PATIENCE = 15
+PATIENCE = 60
 
 
 def scenario(job):
@@ -25,7 +23,7 @@ def scenario(job):
     two_of_each = [rank for rank in ranks[3 * PER_NODE :] if rank not in one_of_each]
     leavers = one_of_each if CONTROL else two_of_each
     assert together(leavers, "leave") == [None] * len(leavers)
-    end = time.monotonic() + (6 * PATIENCE if CONTROL else PATIENCE)
+    end = time.monotonic() + PATIENCE
     while (status := job.status())["verdict"] != "safe":
         if time.monotonic() > end:
             say(job.tool("status"))
