@@ -107,9 +107,19 @@ bool may_need_fragments(core::Endpoint& job, const core::Drain& drain, const cor
   return !safety.are_blocks_counted() || safety.blocks().unsafe + safety.blocks().uncounted > 0;
 }
 
-bool is_done(const core::Drain& drain, const core::View& view) {
-  const auto is_in = [&](core::Member who) { return view.is_up(who) || view.is_seated(who); };
-  return std::ranges::none_of(drain.members, is_in) && ranges_left(drain, view) == 0;
+// No wait brings the copies that no rank has room for, and the floor does not need.
+bool is_done(core::Endpoint& job, const core::Drain& drain, const core::ViewPtr& view) {
+  const auto is_in = [&](core::Member who) { return view->is_up(who) || view->is_seated(who); };
+  if (std::ranges::any_of(drain.members, is_in)) return false;
+  const size_t left = ranges_left(drain, *view);
+  if (left == 0) return true;
+  const auto is_gone = [&](core::Member who) { return view->is_gone(who); };
+  if (!std::ranges::all_of(drain.members, is_gone)) return false;
+  size_t without_room = 0;
+  for (const core::NodeFigures& node : core::read_job(job, view).nodes) {
+    without_room += node.sum.ranges_without_room;
+  }
+  return without_room >= left;
 }
 
 // A rank serves until it hears of its release. Until then a launcher takes it for part of the
@@ -190,7 +200,7 @@ int drain(const Arguments& arguments) {
     for (const core::Rank rank : add_processes(drain, nodes, *view))
       notes.note_draining(view->member(rank));
     if (core::is_granted(drain, *view)
-            ? is_done(drain, *view) && !may_need_fragments(*job, drain, view) &&
+            ? is_done(*job, drain, view) && !may_need_fragments(*job, drain, view) &&
                   have_all_heard(arguments.guest.dir, drain, *view)
             : !view->can_grant(drain)) {
       break;
@@ -203,6 +213,13 @@ int drain(const Arguments& arguments) {
   }
   note_outcome(notes, drain, *view);
   if (!core::is_granted(drain, *view)) refuse(drain, *view);
+  if (const size_t left = ranges_left(drain, *view); left > 0) {
+    throw std::runtime_error(
+        fmt::format("the ranks have gone and their nodes can be switched off, but {} ranges lack a "
+                    "copy that no "
+                    "other rank has room for; erase keys, or restart the ranks on other nodes",
+                    left));
+  }
   if (arguments.guest.json) {
     Json numbers = Json::array();
     for (const core::Rank rank : ranks) numbers.push_back(rank.value);

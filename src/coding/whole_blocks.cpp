@@ -113,12 +113,14 @@ void WholeBlocks::ask_if_replaced(const Block& block) {
 }
 
 Time WholeBlocks::tick() {
+  if (kept_.empty()) charge_.set(0);
   if (kept_.empty() && wanted_.empty()) return kNever;
   const Time now = parts_.context.now;
   if (now < review_at_) return review_at_;
   review_at_ = now + kResendBackstop;
   std::erase_if(wanted_,
                 [&](const auto& each) { return now >= each.second.ask_at + kPromisedBound; });
+  uint64_t bytes = 0;
   for (auto next = kept_.begin(); next != kept_.end();) {
     Block& block = next++->second;
     if (!is_needed(block)) {
@@ -126,8 +128,11 @@ Time WholeBlocks::tick() {
       continue;
     }
     tell_list(block.range);
-    if (block.rewrite.expired()) ask_if_replaced(block);
+    if (!block.rewrite.expired()) continue;
+    bytes += block.head.size;
+    ask_if_replaced(block);
   }
+  charge_.set(bytes);
   return review_at_;
 }
 

@@ -34,7 +34,10 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
   const Context& context = services_.context;
   ReturnPath& path = read.path;
   const std::optional<Head> head = head_in(outcome.value);
-  if (!head || stripes_.lacks_fragments(*head)) return say_unreadable(std::move(path), head);
+  const bool is_only_here = head && stripes_.last_copy_of(*head) != nullptr;
+  if (!head || (!is_only_here && stripes_.lacks_fragments(*head))) {
+    return say_unreadable(std::move(path), head);
+  }
   if (path.sharing == Sharing::kMerged) {
     return services_.replier.pass_back(
         {std::move(path), Verdict::kOversize, {.number = head->size}});
@@ -42,8 +45,8 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
   const bool is_repeat = path.coder == Coder::kOriginAgain;
   const bool is_hot = is_hot_after_read(head->name, is_repeat);
   Gathers& gathers = services_.coding.gathers;
-  const bool is_better_here =
-      gathers.has(head->name) || (is_hot && !is_repeat && gathers.has_room_for(head->size));
+  const bool is_better_here = is_only_here || gathers.has(head->name) ||
+                              (is_hot && !is_repeat && gathers.has_room_for(head->size));
   if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||
       !services_.coding.suits(path.origin, head->fragment_bytes())) {
     return gather(std::move(read), {outcome.value}, is_hot);
@@ -67,6 +70,9 @@ void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_ho
   pending.complain_at = now + kHoldUp;
   for (const Value& each : heads) {
     const std::optional<Head> head = head_in(each);
+    const Value* last_copy = head ? stripes_.last_copy_of(*head) : nullptr;
+    pending.blocks.push_back(last_copy != nullptr ? *last_copy : Value{});
+    if (last_copy != nullptr) continue;
     if (!head || stripes_.lacks_fragments(*head)) {
       return say_unreadable(std::move(pending.path), head);
     }
@@ -103,9 +109,11 @@ bool CodedReads::try_to_finish(Pending& pending) {
     return true;
   }
   if (any_is(kUnderWay)) return false;
-  std::vector<Value> blocks;
-  blocks.reserve(pending.gathers.size());
-  for (const auto& [gather, hold] : pending.gathers) blocks.push_back(gather->block());
+  std::vector<Value> blocks = std::move(pending.blocks);
+  auto gathered = pending.gathers.begin();
+  for (Value& block : blocks) {
+    if (block.size() == 0) block = gathered++->first->block();
+  }
   if (std::ranges::any_of(blocks, &Value::is_refused)) {
     services_.replier.answer(std::move(pending.path), {Status::kUnavailable});
   } else {

@@ -32,6 +32,7 @@ class CodedReads {
 
  private:
   struct Pending : Read {
+    std::vector<Value> blocks;  // One for each head. Those that are empty come from `gathers`.
     std::vector<std::pair<std::shared_ptr<const Gather>, Stripes::Hold>> gathers;
     bool ends_call = false;  // When it expires.
     Time complain_at;

@@ -73,7 +73,10 @@ bool ExcerptCutter::answer_from_keepers(ReturnPath& path, const Asked& asked, co
                                         Time expires) {
   const std::optional<Excerpt> excerpt = Excerpt::asked_by(asked.excerpt);
   const std::optional<Head> head = excerpt ? head_in(coded.value) : std::nullopt;
-  if (!excerpt || !head || stripes_.lacks_fragments(*head)) return false;
+  if (!excerpt || !head || stripes_.lacks_fragments(*head) ||
+      stripes_.last_copy_of(*head) != nullptr) {
+    return false;
+  }
   const uint64_t size = excerpt->bytes_before(head->size, head->size);
   Outcome outcome{.version = coded.version, .number = head->size};
   if (std::optional<Value> part = size == 0 ? Value{} : find_copy(asked, coded.version, path)) {

@@ -267,6 +267,7 @@ void Ranges::add_to(Stats& stats) const {
       stats.primary_bytes += table.whole_bytes();
       primary->census().add_to(stats.blocks);
       stats.learners += primary->repair().learners();
+      stats.ranges_without_room += primary->repair().lacks_room() ? 1 : 0;
     }
   }
 }

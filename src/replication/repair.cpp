@@ -84,6 +84,10 @@ Members with_unreplaced(const View& view, Members wanted, const Members& present
   return wanted;
 }
 
+bool has_any_in_force(const RanksUntil& ranks, Time now) {
+  return std::ranges::any_of(ranks, [&](const auto& rank) { return rank.second > now; });
+}
+
 bool can_lose_any_one(const View& view, const Members& list) {
   return std::ranges::all_of(list, [&](Member lost) {
     return view.meets_floor(those_that(list, [&](Member who) { return who != lost; }));
@@ -139,6 +143,12 @@ bool Repair::is_in_force(const RanksUntil& ranks, Rank rank) {
   if (found == ranks.end() || found->second <= services_.context.now) return false;
   plan_at_ = std::min(plan_at_, found->second);
   return true;
+}
+
+bool Repair::lacks_room() const {
+  const Context& context = services_.context;
+  return next_.list.empty() && state().list().size() < context.layout().copies() &&
+         has_any_in_force(full_, context.now);
 }
 
 bool Repair::can_take_copy(Rank rank, bool skips_slow) {
@@ -320,9 +330,7 @@ Repair::Step Repair::choose_step() {
   if (!recall.learners.empty() && (has_begun || !view.meets_floor(list))) return recall;
   if (view.meets_floor(list)) return step_to(std::move(list), skips_slow);
 
-  const bool no_room =
-      std::ranges::any_of(full_, [&](const auto& rank) { return rank.second > context.now; });
-  if (no_room && (!serves || state().thin)) {
+  if (has_any_in_force(full_, context.now) && (!serves || state().thin)) {
     if (Step thin = step_to_thin(); thin.is_thin) return thin;
     if (!serves || view.awaits_reserve(term_.range)) plead_for_room();
   }

@@ -35,6 +35,8 @@ class Repair {
   Time tick();
 
   [[nodiscard]] size_t learners() const { return copies_.size(); }
+  // Whether the list is short, and stays so until a rank that has refused a copy has more room.
+  [[nodiscard]] bool lacks_room() const;
 
  private:
   // A list to ask for, and the copies that it needs first.

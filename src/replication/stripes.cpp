@@ -73,6 +73,11 @@ RowSet Stripes::rows_within_reach(const Head& head) const {
   return head.rows_where(is_there);
 }
 
+const Value* Stripes::last_copy_of(const Head& head) const {
+  const Value* block = services_.coding.whole_blocks.find(head.name);
+  return block != nullptr && (!is_within_reach(head) || lacks_fragments(head)) ? block : nullptr;
+}
+
 bool Stripes::is_lost_without(const Head& head, RowSet missing) const {
   const RowSet left = head.rows_where([&](uint32_t row) {
     return !missing.has(row) && !services_.context.view->is_gone(head.rows[row].keeper);

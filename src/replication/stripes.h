@@ -44,6 +44,8 @@ class Stripes {
   [[nodiscard]] bool is_within_reach(const Head& head) const {
     return rows_within_reach(head).size() >= head.data_rows;
   }
+  // The whole block, if it is out of reach but a rewrite has left it with this rank.
+  [[nodiscard]] const Value* last_copy_of(const Head& head) const;
   // Whether too few fragments of a committed head remain, on any process that might return.
   [[nodiscard]] bool lacks_fragments(const Head& head) const;
   [[nodiscard]] bool is_lost(const Head& head) const {

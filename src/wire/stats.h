@@ -46,8 +46,9 @@ struct Stats {
   uint64_t memory_budget = 0;
   uint64_t primary_keys = 0;  // In the ranges whose primary this rank is.
   uint64_t primary_bytes = 0;
-  uint32_t learners = 0;  // Copies that this rank is sending now.
-  uint64_t records = 0;   // Write results kept for exactly-once, and log entries not yet committed.
+  uint32_t learners = 0;             // Copies that this rank is sending now.
+  uint32_t ranges_without_room = 0;  // Of its own, those that lack a copy which no rank can take.
+  uint64_t records = 0;  // Write results kept for exactly-once, and log entries not yet committed.
   Epoch epoch;
 
   uint64_t full_writes = 0;  // The user's writes that ended kFull.
@@ -72,7 +73,8 @@ struct Stats {
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, live_bytes,
                   memory_budget, primary_keys, primary_bytes, learners, records, epoch, full_writes,
                   slow_sent, slow_unsent, slowest, slowest_range, events, saves, unknown_writes,
-                  lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks)
+                  lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks,
+                  ranges_without_room)
 };
 
 }  // namespace holdfast::core

@@ -117,6 +117,22 @@ TEST(View, ARestartWaitsWhileTheOnlyOtherCopyIsBeingCopied) {
   EXPECT_EQ(one_up->admission_of(claim), Admission::kAllowed);
 }
 
+TEST(View, AFillThatWasPlannedBeforeALeaverRestartedDoesNotEndBelowTheFloor) {
+  ViewImage image = launch(5, 1, 1)->image();
+  for (const size_t rank : {2, 3, 4}) image.ranks[rank].departure = Departure::kConfirmed;
+  image.ranges[0].holders = {{{0}}};
+  image.ranges[0].fillers = {{{{1}}, 10}};
+  image.ranges[0].reserves = {{{{2}}, kWholeLog, 12}};
+  const ViewPtr view = View::advance(View::from_image(image), {.exited = {{{4}}}});
+  const Change end_of_fill{
+      .promotions = {{.generation = view->range({0}).generation, .holders = {{{0}}, {{1}}}}}};
+  EXPECT_FALSE(View::advance(view, end_of_fill)->range({0}).counts_on({{2}}));
+
+  const ViewPtr restarted = View::advance(view, restarts({claim_on(*view, {{4}}, 1)}));
+  ASSERT_TRUE(restarted->takes_roles({4}));
+  EXPECT_TRUE(View::advance(restarted, end_of_fill)->range({0}).counts_on({{2}}));
+}
+
 TEST(View, OnlyRangesWhoseHoldersAreAllGoneAreLostOrReset) {
   const ViewPtr view = launch(16, 1, 4);
   const Members holders = view->range({0}).holders;

@@ -99,6 +99,8 @@ class LastCopyInRewrite : public Rebuilding {
     job.faults.apply(FaultKind::kPause, {sleeper}, pause);
     job.faults.apply(FaultKind::kKill, Ranks(keepers.begin(), keepers.begin() + 5), kForGood);
   }
+  static constexpr uint64_t kLittleMemory = 10'000;
+
   Outcome read() { return job.finish(job.start(client, Op::kGet)); }
 
   const Rank primary = job.primary();
@@ -121,6 +123,20 @@ TEST_F(LastCopyInRewrite, IsNotLostWhileItsPrimaryIsSuspended) {
   const Outcome after = read();
   EXPECT_TRUE(after.value.bytes() == block);
   EXPECT_EQ(after.version, written.version);
+}
+
+TEST_F(LastCopyInRewrite, IsReadAndCountedWhileNoRewriteFits) {
+  const Rank sleeper = job.holder(1);
+  const Peer& peer = job.cluster.process(primary).peer();
+  const uint64_t free_before = peer.free_budget();
+  lose_keepers_and_pause(sleeper, 60s);
+  for (const Rank rank : first_ranks(16)) {
+    if (rank != primary) job.cluster.process(rank).memory().limit(kLittleMemory);
+  }
+  job.pass(20s);
+  ASSERT_EQ(job.count("block_rewritten"), 0);
+  EXPECT_LT(peer.free_budget(), free_before - block.size() / 2);
+  EXPECT_TRUE(job.reads(primary, block));
 }
 
 TEST_F(LastCopyInRewrite, IsLostOnceThatPrimaryIsGone) {

@@ -148,13 +148,10 @@ TEST(Search, TheSeedThatLostABlockUnderItsOverwriteIsNoViolation) {
 }
 
 TEST(Search, AFillThatEndsAsLeaversAreRestartedKeepsTheFloor) {
-  std::string found;
-  for (const uint64_t seed : {kFirstCodedSeed + 560, kFirstCombinedSeed + 945}) {
-    const std::string violation = run_trial(seed).violation;
-    ASSERT_TRUE(violation.empty() || violation.starts_with("floor: ")) << violation;
-    found += violation + "\n";
+  for (const uint64_t seed :
+       {kFirstCodedSeed + 398, kFirstCodedSeed + 560, kFirstCombinedSeed + 945}) {
+    EXPECT_EQ(run_trial(seed).violation, "") << seed;
   }
-  GTEST_SKIP() << "Expected to fail: bug 3080.\n" << found;
 }
 
 TEST(Search, LateDrainsWritesAndMessagesAreNoViolation) {

@@ -42,6 +42,18 @@ void depart(RankState& leaver, Departure step, Epoch epoch) {
   leaver.departure = std::max(leaver.departure, step);
 }
 
+// A restarted leaver counts for the floor again. A fill that was planned without it must not end
+// below that, as the reserves would be let go.
+void replan_fills(const View& view, std::vector<RangeState>& ranges, const Change& change,
+                  bool stayers_have_changed) {
+  if (change.joins.empty() || !stayers_have_changed) return;
+  for (RangeState& range : ranges) {
+    if (!range.fillers.empty() && !view.meets_floor(range.list())) {
+      range.generation = range.generation.next();
+    }
+  }
+}
+
 }  // namespace
 
 void View::apply(const Change& change) {
@@ -53,6 +65,7 @@ void View::apply(const Change& change) {
     council_ = change.council;
   }
 
+  const std::optional<Floor> stayed = staying_;
   const std::vector<Member> moved = apply_standings(change);
   const bool recovering = !change.recoveries.empty();
   const Floor old_floor = floor_;
@@ -71,6 +84,7 @@ void View::apply(const Change& change) {
       if (affected || dropped) range.generation = range.generation.next();
     }
   }
+  replan_fills(*this, ranges_, change, staying_ != stayed);
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {

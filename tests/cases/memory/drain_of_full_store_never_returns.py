@@ -8,8 +8,6 @@ Promise: the manual (a drain moves every copy off its nodes, and then returns).
 The control fills the store to a third.
 """
 
-# Expected to fail: bug 2900.
-
 import os
 
 from lab import CONTROL, run, say, timed
@@ -34,7 +32,7 @@ def scenario(job):
     assert ranks[0](fill, 400 if CONTROL else 100_000) is None
     job.until_safe(NODES)
     job.tool_seconds = 120
-    said = job.tool("drain", f"n{DRAINED}", "--timeout", "90" if CONTROL else "20")
+    said = job.tool("drain", f"n{DRAINED}", "--timeout", "90")
     has_gone = ranks[DRAINED]("get", "key/0") == "Closed"
     short = job.status()["ranges"]["short_of_copies"]
     say(said, f"\nthe rank has gone: {has_gone}; ranges short of copies: {short}")

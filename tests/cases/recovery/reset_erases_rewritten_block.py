@@ -1,7 +1,7 @@
 """`recover --reset-lost` erases a block that has survived, and that a get has just returned.
 
 Too many keepers die while a primary is rewriting one block, which it has whole in its memory. So the
-range's blocks are counted as lost. The rewrite then ends, and that block can be read again. A reset
+range's blocks are counted as lost. The rewrite then ends, and that block has its fragments again. A reset
 that is run before the next count erases it all the same.
 
 Promise: docs/recovery.md (`--reset-lost` empties only the keys that are lost; "keys that survived
@@ -16,17 +16,17 @@ import time
 
 from lab import CONTROL, run, say
 from place import until
-from rewriting import kill_keepers_in_rewrite, read, stock  # noqa: F401
+from rewriting import is_rewritten, kill_keepers_in_rewrite, read, stock  # noqa: F401
 
 
 def scenario(job):
     reader, dead = kill_keepers_in_rewrite(job)
     time.sleep(0.3)
     say(job.tool("recover", "--dead", *dead))
-    say("a get gives", got := reader(read))
-    assert got != b"LLLL", "the rewrite ended too soon"
-    until(lambda: reader(read) == b"LLLL", "the end of the rewrite", 20)
-    say("a get gives the value")
+    say("a get gives", reader(read))
+    assert not is_rewritten(job, dead), "the rewrite ended too soon"
+    until(lambda: is_rewritten(job, dead) and reader(read) == b"LLLL", "the rewrite's end", 20)
+    say("the block has been rewritten, and a get gives it")
     time.sleep(5 if CONTROL else 0)
     say(job.tool("recover", "--reset-lost"))
     say("a get gives", got := reader(read))

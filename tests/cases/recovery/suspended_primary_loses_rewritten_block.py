@@ -10,7 +10,7 @@ import time
 
 from lab import CONTROL, run
 from place import until
-from rewriting import LARGE, NODES, kill_keepers_in_rewrite, read, stock  # noqa: F401
+from rewriting import is_rewritten, kill_keepers_in_rewrite, read, stock  # noqa: F401
 
 
 def scenario(job):
@@ -22,14 +22,8 @@ def scenario(job):
         until(lambda: node in reader("store.down_ranks()"), "the primary's suspension")
         primary.process.send_signal(signal.SIGCONT)
 
-    def is_rewritten():
-        try:
-            return len(job.locate(LARGE)["fragments"]["keepers"]) <= NODES - len(dead)
-        except (ValueError, KeyError, TypeError):  # The range is failing over.
-            return False
-
     end = time.monotonic() + 90
-    while not (is_rewritten() and reader(read) == b"LLLL"):
+    while not (is_rewritten(job, dead) and reader(read) == b"LLLL"):
         if time.monotonic() > end:
             return "the primary runs, and its block still has too few fragments"
         time.sleep(0.5)

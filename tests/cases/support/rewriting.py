@@ -32,6 +32,13 @@ def read(store):
     return item.value if item else "not found"
 
 
+def is_rewritten(job, dead):
+    try:
+        return len(job.locate(LARGE)["fragments"]["keepers"]) <= NODES - len(dead)
+    except (ValueError, KeyError, TypeError):  # The range is failing over.
+        return False
+
+
 def kill_keepers_in_rewrite(job, small_blocks=4000):
     """Gives the primary, and the dead nodes. The case must import `stock`, for its ranks."""
     ranks = job.launch(NODES, domains=4, wired=True, memory="1GiB")
