@@ -1,0 +1,9 @@
+# While the job's directory hangs, the job stops saving to a healthy disk
+
+Rank: 3. Status: open. Tests: `cases.snapshots.hung_job_directory_stops_saves`.
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** `HOLDFAST_DIR` hung, and `HOLDFAST_SNAPSHOT_DIR` was on a file system that worked. A job that saves every second saved once more, and then not for 20 s, in 3 of 3 runs and at 1a94ae0c too, but not in the control. In one other run the last snapshot was whole, but no `close` had returned 40 s later. The promise: the job saves every `HOLDFAST_SNAPSHOT_EVERY` seconds.
+
+**Cause** (read, not proved by a fix). `Autosaver` calls the event log directly, which appends to a file in the job's directory. So the attempt never ends once it logs "saved". The deputy would stop at its own first line, before it saves. The rank's loop posts its lines to a background thread instead.
