@@ -11,7 +11,7 @@ No data is lost, but only `recover` helps. The promise: five nodes in three doma
 **Cause** (read, not proved by a fix). `Safety::state` judges ranges and blocks, and not the council. `CouncilUpkeep::review` fills seats only 130 ms after the last change
 of a standing, and once every candidate has answered. So the gap is short, unless a candidate is paused. But a script that restarts ranks in turn and waits for `SAFE` meets it.
 
-`safety.cpp` is new since 1a94ae0c, on which the case was not run.
+1a94ae0c has it too (3 of 3 runs).
 
 **Fix.** `Safety::state` is `DEGRADED` while the council would outlast fewer crashes, up to two, than the best one among the ranks that answer. `status` says so, and its JSON has `council.short_of_seats`.
 
