@@ -3,6 +3,7 @@
 #include <charconv>
 #include <map>
 
+#include "flow/deadlines.h"
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger_pages.h"
 
@@ -12,6 +13,9 @@ namespace {
 constexpr uint64_t kLeastHeaderCopies = 16;
 constexpr uint64_t kMostHeaderCopies = 1024;
 constexpr uint64_t kPagesPerHeaderCopy = 16;
+// Of the first kLeastHeaderCopies. Not all, as one range that is down would stop every ledger.
+constexpr uint64_t kEnoughHeaderCopies = 8;
+constexpr Duration kCopySpread = kCallDeadline / 2;
 
 }  // namespace
 
@@ -38,41 +42,82 @@ Value LedgerPages::as_unconfirmed_copy() const {
   return encode_value(header);
 }
 
-// As an earlier release made it.
-bool LedgerPages::is_without_copies() {
-  return shape_.id == 0 && !shape_.finished_when_retired && !client_.is_read_only() &&
-         client_.get(copy_key(name_, 0)).status != Status::kOk;
+// If this fails, the first claim does it.
+void LedgerPages::offer_copies() {
+  if (shape_.has_copies || shape_.finished_when_retired || client_.is_read_only()) return;
+  try {
+    write_copies();
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption) throw_after_write(failed);
+  }
 }
 
-// The ledger may have been retired or erased meanwhile, and then the copies must go again.
+// Thousands may come here while the header's maker is still at work, so each gives the others time.
+void LedgerPages::require_copies() {
+  if (has_copies_) return;
+  SharedRecord<Header> record = header();
+  const auto is_wanted = [&] {
+    return is_own(*record) && !record->has_copies && !record->finished_when_retired;
+  };
+  record.read();
+  if (is_wanted() && !has_made_header_) {
+    const Client::Watch watch{record.key(), record.version()};
+    const Duration turn = kCallDeadline / 8 + Duration(client_.random() % kCopySpread.count());
+    const auto changed = client_.await({&watch, 1}, client_.now() + turn, [] { return false; });
+    if (changed) record.adopt(changed->second);
+  }
+  if (is_wanted()) write_copies();
+  if (is_own(*record) && record->has_copies) has_copies_ = true;
+  if (!has_copies_) read_own_header();  // An unconfirmed copy must not answer for it.
+}
+
+// Several processes may do this at once, so a copy that exists is only ever confirmed. The ledger
+// may have been retired or erased meanwhile, and then the new ones must go again.
 void LedgerPages::write_copies() {
   // The header answers for a missing copy, and one that fails must not cost the others.
+  std::exception_ptr failure;
   const auto run_what_can = [&](size_t count, Client::Make make, Client::Take take) {
     try {
       client_.run_all(count, kSmallCallWindow, make, take);
     } catch (const CallFailed& failed) {
       if (failed.is_interruption) throw;
+      failure = std::current_exception();
     }
   };
-  std::vector<std::pair<size_t, Version>> made;
-  try {
-    run_what_can(
-        copies(),
-        [&](size_t index) {
-          return Call{Op::kPut, copy_key(name_, index), as_unconfirmed_copy()};
-        },
-        [&](size_t index, Outcome&& put) { made.emplace_back(index, put.version); });
-    const bool stands = is_own(header().read()) && !is_sealed(0);
-    run_what_can(
-        made.size(),
-        [&](size_t index) {
-          return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, made[index].first),
-                      stands ? as_copy(shape_) : Value{}, made[index].second};
-        },
-        [](size_t, Outcome&&) {});
-  } catch (const CallFailed& failed) {
-    if (failed.is_interruption) throw_after_write(failed);
+  std::vector<std::pair<size_t, Outcome>> keys;
+  run_what_can(
+      copies(),
+      [&](size_t index) {
+        return Call{Op::kPutIf, copy_key(name_, index), as_unconfirmed_copy()};
+      },
+      [&](size_t index, Outcome&& put) { keys.emplace_back(index, std::move(put)); });
+  const uint64_t before = last_reset();
+  SharedRecord<Header> record = header();
+  const bool stands = is_own(record.read()) && !is_sealed(0);
+  if (stands) {
+    had_header_after_ = before;
+  } else {
+    std::erase_if(keys, [](const auto& key) { return key.second.status != Status::kOk; });
   }
+  uint64_t findable = 0;
+  run_what_can(
+      keys.size(),
+      [&](size_t index) {
+        return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, keys[index].first),
+                    stands ? as_copy(shape_) : Value{}, keys[index].second.version};
+      },
+      [&](size_t index, Outcome&& put) {
+        // A conflict with a key that exists shows that another process has confirmed it.
+        findable += keys[index].first < kLeastHeaderCopies && put.version != 0 ? 1 : 0;
+      });
+  if (!stands) return;
+  if (findable < kEnoughHeaderCopies) {
+    if (failure) std::rethrow_exception(failure);
+    return;
+  }
+  has_copies_ = true;
+  record.update(
+      [&](Header& state) { return is_own(state) && !std::exchange(state.has_copies, true); });
 }
 
 // An erasure that takes the header after this look finds these seals, and no write here makes one.

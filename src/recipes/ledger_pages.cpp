@@ -93,7 +93,7 @@ LedgerPages::LedgerPages(Client& client, const std::string& name, int64_t tasks)
       name_(name),
       shape_(agree_on_shape(client, name, tasks, has_made_header_)),
       prefix_(key_with_id(name, shape_.id, "tasks/")) {
-  if (has_made_header_ || is_without_copies()) write_copies();
+  if (has_made_header_ || shape_.id == 0) offer_copies();
 }
 
 LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::string& name,
@@ -109,6 +109,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
     const auto make = [&](Header& state) {
       if (state.page_tasks != 0) return false;
       state = make_header(client, name, tasks);
+      state.has_copies = false;  // The reset that took it has taken some of those too.
       return true;
     };
     const bool may_be_lost = shape.page_tasks == 0 && client.crew()->last_reset() != 0;

@@ -44,6 +44,8 @@ class LedgerPages {
   void check_not_erased();
   // The same, but it trusts the page for which it last passed, while that has slots.
   void check_not_erased(uint64_t number, const TaskPage& page);
+  // Before a claim. Without copies of the header, a reset that took it would take all results.
+  void require_copies();
 
   // Notes that a claim's finish is repeated through another client than the one in which it failed,
   // as no page shows that after retiring. Returns false if the ledger is retired already.
@@ -113,7 +115,7 @@ class LedgerPages {
   // header, which all processes would ask. An erase takes them all, and a reset hardly ever does.
   static std::string copy_key(const std::string& name, uint64_t number);
   [[nodiscard]] uint64_t copies() const;
-  bool is_without_copies();
+  void offer_copies();
   void write_copies();
   // Of a copy or a seal. Those of the first release give a header of zeros.
   static std::optional<Header> copy_in(const Outcome& got);
@@ -155,6 +157,8 @@ class LedgerPages {
   const Header shape_;
   const std::string prefix_;                  // Of all that retiring erases, but for the copies.
   std::atomic<uint64_t> unsealed_after_ = 0;  // These losses took no seal, as there was none.
+  // Or it needs none for its results, as the pages of a ledger with no ID are found without them.
+  std::atomic<bool> has_copies_ = shape_.has_copies || shape_.id == 0;
   std::atomic<uint64_t> checked_page_ = UINT64_MAX;
 };
 

@@ -112,15 +112,16 @@ struct LedgerHeader {
   uint64_t id = 0;  // Random, to tell it from an erased ledger of the same name.
   std::vector<uint64_t> passed_on_when_retired;  // See LedgerPages::note_passed_on.
   uint64_t stood_after = 0;  // In a copy: a Crew::last_reset that had not taken the header.
+  bool has_copies = false;   // Enough are confirmed.
 
   static std::optional<LedgerHeader> from_first_format(const Value& value) {
-    for (const size_t missing : {1, 3, 4}) {
+    for (const size_t missing : {1, 2, 4, 5}) {
       if (auto header = decode_shorter<LedgerHeader>(value, missing)) return header;
     }
     return std::nullopt;
   }
   HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired, id,
-                  passed_on_when_retired, stood_after)
+                  passed_on_when_retired, stood_after, has_copies)
 };
 
 // The news that all tasks which are left have failed. Putting them back makes it out of date, so it

@@ -300,7 +300,7 @@ TEST_P(OlderLedgerRecords, CarryOn) {
       LedgerHeader header = decode_value<LedgerHeader>(stored.value).value();
       header.id = 0;
       stored.value = encode_value(header);
-      added += 3;
+      added += 4;
     }
     stored.value = Value::copy_of(stored.value.bytes().substr(0, stored.value.size() - added));
   }

@@ -149,6 +149,40 @@ TEST_F(SharedClaim, IsTrueOnceIfTwoClientsRepeatItThroughFaults) {
   }
 }
 
+TEST_F(SharedClaim, ResultsOutliveTheHeaderWhereverItsMakerWasCutOff) {
+  for (const bool maker_works : {false, true}) {
+    for (int cut_at = 0, calls = 1; cut_at < calls; ++cut_at) {
+      job_.table.clear();
+      calls = 0;
+      one_.before_call = [&](const Call&) {
+        return calls++ < cut_at ? Fault::kNone : Fault::kUnavailable;
+      };
+      std::optional<Ledger> ledger;
+      status_of([&] { ledger.emplace(one_, "l", 1, kLease); });
+      one_.before_call = nullptr;
+      if (!ledger || !maker_works) ledger.emplace(other_, "l", 1, kLease);
+      ASSERT_TRUE(ledger->finish(ledger->claim().value(), "r"));
+      int copies_lost = 0;
+      job_.reset([&](const std::string& key) {
+        return key.ends_with("ledger") ||
+               (key.find("header/") != std::string::npos && ++copies_lost < 8);
+      });
+      ASSERT_EQ(open(other_).pages().progress(), 1) << cut_at;
+    }
+  }
+}
+
+TEST_F(SharedClaim, IsRefusedWhileTheHeaderCannotBeCopied) {
+  one_.before_call = [](const Call& call) {
+    const bool is_copy = is_write(call.op) && call.key.find("header/") != std::string::npos;
+    return is_copy ? Fault::kUnavailable : Fault::kNone;
+  };
+  Ledger ledger = open(one_);
+  EXPECT_EQ(status_of([&] { ledger.claim(); }), Status::kUnavailable);
+  one_.before_call = nullptr;
+  EXPECT_TRUE(ledger.claim());
+}
+
 class ErasedLedger : public SharedClaim {
  protected:
   struct Killed {};
@@ -199,7 +233,8 @@ TEST_F(ErasedLedger, DoesNotReturnByALateRepairOfItsHeader) {
 
 TEST_F(ErasedLedger, DoesNotReturnByTheCopiesOfAMakerThatDied) {
   one_.before_call = [&, copies = 0](const Call& call) mutable {
-    if (call.op == Op::kPut && ++copies == 1) erase();
+    if (is_write(call.op) && call.key.find("header/") != std::string::npos && ++copies == 1)
+      erase();
     if (copies == 2) throw Killed{};
     return Fault::kNone;
   };

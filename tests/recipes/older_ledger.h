@@ -11,6 +11,7 @@ inline void make_older_ledger(FakeJob& job, const std::string& name, int64_t tas
   FakeProcess maker(job);
   LedgerHeader header = LedgerPages(maker, name, tasks).header().read();
   header.id = 0;
+  header.has_copies = false;
   for (const std::string& key : job.keys_with(hidden_key(name, "header/"))) job.table.erase(key);
   job.apply({Op::kPut, hidden_key(name, "ledger"), encode_value(header)});
 }

@@ -4,8 +4,6 @@ headers of some, and with them all results, though most pages and copies of the 
 In the control they are opened after the outage.
 """
 
-# Expected to fail in some runs: bug 3165.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 
