@@ -10,8 +10,9 @@ namespace holdfast::core {
 struct KeyState {
   Version version = 0;
   size_t size = 0;
-  int64_t count = 0;  // If it has a counter's size.
-  Version guard = 0;  // The version of its guard. Only kPutGuarded needs it.
+  int64_t count = 0;        // If it has a counter's size.
+  Version guard = 0;        // The version of its guard. Only kPutGuarded needs it.
+  bool is_damaged = false;  // The count does not match its checksum.
 };
 
 // The length of a user's log after an entry with Effect::kStoreRecord.

@@ -136,9 +136,10 @@ bool Writes::predates_reset(const Request& request) const {
 }
 
 KeyState Writes::state_of(std::string_view key, Op op) const {
-  const auto count = [&](size_t size, const auto& value) {
-    return (op == Op::kAdd || op == Op::kAppend) && size == kCounterBytes ? read_counter(value())
-                                                                          : 0;
+  const auto state = [&](Version version, size_t size, const auto& value) -> KeyState {
+    if ((op != Op::kAdd && op != Op::kAppend) || size != kCounterBytes) return {version, size};
+    const Value counter = value();
+    return {version, size, read_counter(counter), /*guard=*/0, !counter.intact()};
   };
   if (const auto newest = newest_by_key_.find(key); newest != newest_by_key_.end()) {
     const Entry& entry = replica_.at(newest->second);
@@ -146,18 +147,16 @@ KeyState Writes::state_of(std::string_view key, Op op) const {
     if (entry.effect == Effect::kStoreRecord && key != entry.key) {
       return {entry.result.version, kCounterBytes, entry.result.number + 1};
     }
-    const size_t size = entry.value.size();
-    return {entry.result.version, size, count(size, [&] { return entry.value; })};
+    return state(entry.result.version, entry.value.size(), [&] { return entry.value; });
   }
   if (const auto found = inherited_items_.find(absl::string_view(key.data(), key.size()));
       found != inherited_items_.end()) {
     const Item& item = found->second;
-    return {item.version, item.value.size(), count(item.value.size(), [&] { return item.value; })};
+    return state(item.version, item.value.size(), [&] { return item.value; });
   }
   const std::optional<Row> row = replica_.table.find(key);
   if (!row) return {};
-  const size_t size = row->value_size();
-  return {row->version(), size, count(size, [&] { return row->value(); })};
+  return state(row->version(), row->value_size(), [&] { return row->value(); });
 }
 
 void Writes::decide_erase_all(const Request& request, Version version, Entry& entry) const {
@@ -191,6 +190,11 @@ void Writes::decide_erase_all(const Request& request, Version version, Entry& en
 // An append stores another key than it names. `current` then becomes that key's state.
 void Writes::decide_one(const Request& request, Version version, KeyState& current,
                         Entry& entry) const {
+  // A sum would get a checksum of its own, and replace the sound copies.
+  if (current.is_damaged) {
+    entry.result = {Status::kCancelled};
+    return;
+  }
   decide(request, current, version, entry);
   if (entry.effect == Effect::kStoreRecord) {
     entry.key = record_key(request.key, records_in(entry.result.number));
