@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping
+import time
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
 from . import _native
 from .arrays import Array, Description, Slices, dense, described, read_array, whole_number
-from .errors import InvalidArgument
+from .errors import InvalidArgument, Unavailable
 from .exiting import reporting_background_puts
 from .paths import Path, encoded
 
 TYPE_OF_BYTES = "V1[bytes]"
+# While its step is replaced, `get_fields` goes on for at least these, and for `retry_for`.
+LEAST_TRIES, LEAST_SECONDS = 4, 5
 
 
 class Checkpoints:
@@ -23,9 +26,12 @@ class Checkpoints:
     on from, or None.
     """
 
-    def __init__(self, store: object, saved: _native.Checkpoints) -> None:
+    def __init__(
+        self, store: object, saved: _native.Checkpoints, retry_for: Callable[[], float]
+    ) -> None:
         self._store = store
         self._saved = saved
+        self._retry_for = retry_for
 
     def resume_alone(self) -> int | None:
         """Resumes as the only writer."""
@@ -137,7 +143,15 @@ class Checkpoints:
     def get_fields(self, step: int, part: int) -> dict[str, Any] | None:
         """All fields of a part, from one save. None unless the step is whole and still kept."""
         listed = self._saved.field_names(*_place(step, part))
+        began, tries = time.monotonic(), 0
         while listed is not None:
+            spent = time.monotonic() - began
+            if tries >= LEAST_TRIES and spent > LEAST_SECONDS and spent > self._retry_for():
+                raise Unavailable(
+                    f"step {step} was saved again {tries} times while its fields were being read; "
+                    "repeat the call, or give each save a step of its own"
+                )
+            tries += 1
             save, names, refusal = listed.version, _names_in(listed.value), None
             try:
                 fields = {name: self.get_field(step, part, name) for name in names}

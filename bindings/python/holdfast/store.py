@@ -228,7 +228,8 @@ class Store:
     def checkpoints(self, name: Key, parts: int = 1, keep: int = 2) -> Checkpoints:
         """The saved steps of one model, each in `parts` parts. With keep=0 they are only read."""
         numbers = whole_number(parts, "parts"), whole_number(keep, "keep")
-        return Checkpoints(self, _native.Checkpoints(self._capsule, name, *numbers))
+        saved = _native.Checkpoints(self._capsule, name, *numbers)
+        return Checkpoints(self, saved, lambda: _native.source_of(self._capsule)[-1])
 
     def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
         """Waits until every rank has arrived, is down or has closed. All get the same list."""

@@ -3,8 +3,6 @@
 With --control the model saves another step, and keeps both.
 """
 
-# Expected to fail in some runs: bug 2930.
-
 from job import CONTROL, run
 
 SAVE = """
