@@ -113,7 +113,15 @@ std::unique_ptr<Client::Flight> SessionClient::begin_flight() {
 }
 
 std::vector<std::string> SessionClient::keys_with(const std::string& prefix) {
-  Scanner scanner(session_.endpoint(), session_.size(), prefix, session_.retry_for());
+  return scan(prefix, session_.retry_for());
+}
+
+std::vector<std::string> SessionClient::keys_unless_down(const std::string& prefix) {
+  return scan(prefix, {});
+}
+
+std::vector<std::string> SessionClient::scan(const std::string& prefix, Duration retry_for) {
+  Scanner scanner(session_.endpoint(), session_.size(), prefix, retry_for);
   std::vector<std::string> keys;
   std::vector<Item> items;
   const auto step = [&] {

@@ -31,6 +31,7 @@ class SessionClient final : public Client {
 
   std::unique_ptr<Flight> begin_flight() override;
   std::vector<std::string> keys_with(const std::string& prefix) override;
+  std::vector<std::string> keys_unless_down(const std::string& prefix) override;
   [[nodiscard]] std::optional<Member> member() const override;
   [[nodiscard]] bool is_guest() const override;
   [[nodiscard]] bool is_read_only() const override {
@@ -44,6 +45,7 @@ class SessionClient final : public Client {
   uint64_t random() override;
 
  private:
+  std::vector<std::string> scan(const std::string& prefix, Duration retry_for);
   CrewPtr held_crew(Epoch wanted) override;
   [[nodiscard]] Duration retry_for() const override;
 

@@ -98,7 +98,7 @@ bool CheckpointSeries::erase_unlisted() const {
   const std::string prefix = hidden_key(name_, "");
   std::vector<std::string> keys;
   try {
-    keys = client_.keys_with(prefix);
+    keys = client_.keys_unless_down(prefix);
   } catch (const CallFailed& failed) {
     if (failed.is_interruption || failed.outcome.status != Status::kUnavailable) throw;
     return false;

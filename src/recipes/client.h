@@ -82,6 +82,10 @@ class Client {
 
   virtual std::unique_ptr<Flight> begin_flight() = 0;
   virtual std::vector<std::string> keys_with(const std::string& prefix) = 0;
+  // For work that can be put off: it does not wait for a range that is down.
+  virtual std::vector<std::string> keys_unless_down(const std::string& prefix) {
+    return keys_with(prefix);
+  }
   [[nodiscard]] virtual std::optional<Member> member() const = 0;  // Only a rank has one.
   [[nodiscard]] virtual bool is_guest() const = 0;
   // Whether it refuses all writes, by throwing std::invalid_argument.

@@ -4,8 +4,6 @@ has no key there.
 In the control there has been no reset.
 """
 
-# Expected to fail in some runs: bug 3168.
-
 from job import CONTROL, run
 from losing import lose_and_reset
 
