@@ -59,7 +59,7 @@ class Eraser {
 
   // The scan goes on while earlier pages are erased, so that all ranges work at once.
   // Returns how many keys all its runs have erased.
-  int64_t run(Scanner& scanner, absl::FunctionRef<bool(std::string_view)> spares) {
+  int64_t run(Scanner& scanner, absl::FunctionRef<bool(const ItemView&)> spares) {
     std::vector<ScannedPage> pages;
     uint64_t pages_read = 0;
     for (Status status{}; (status = scanner.step(pages)) != Status::kNotFound;) {
@@ -71,7 +71,7 @@ class Eraser {
         tolerate(status);
       }
       for (ScannedPage& page : pages) {
-        std::erase_if(page.items, [&](const ItemView& item) { return spares(item.key); });
+        std::erase_if(page.items, spares);
         if (!page.items.empty()) start(std::move(page));
         finish_until(reserve::is_drawn_on() ? 0 : kErasedPagesAtOnce);
       }
@@ -241,8 +241,8 @@ class Eraser {
 int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& prefix,
                      const CallOptions& options, Duration patience, ArrayRemains& remains) {
   Scanner scanner(endpoint, ranges, prefix);
-  return Eraser(endpoint, options, patience).run(scanner, [&](std::string_view key) {
-    return is_of_shorter_name(key, prefix) || remains.take(key);
+  return Eraser(endpoint, options, patience).run(scanner, [&](const ItemView& item) {
+    return is_of_shorter_name(item.key, prefix) || remains.take(item.key);
   });
 }
 
@@ -252,15 +252,16 @@ int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry
   Scanner scanner(session.endpoint(), session.size(), prefix);
   Eraser eraser(session.endpoint(), session.call_options(),
                 std::max(SessionClient::kPatienceOfTasks, retry_for));
-  int64_t erased = eraser.run(scanner, [&](std::string_view key) {
-    return is_of_shorter_name(key, prefix) || recipes.defers(key) || remains.take(key);
+  int64_t erased = eraser.run(scanner, [&](const ItemView& item) {
+    return is_of_shorter_name(item.key, prefix) || recipes.defers(item.key, item.version) ||
+           remains.take(item.key);
   });
   SessionClient client(session, SessionClient::Caller::kTask);
   eraser.persist([&] { recipes.erase_roots(client); });
   if (recipes.has_deferred()) {
     Scanner second(session.endpoint(), session.size(), prefix);
-    erased = eraser.run(second, [&](std::string_view key) {
-      return !recipes.was_deferred(key) || remains.take(key);
+    erased = eraser.run(second, [&](const ItemView& item) {
+      return !recipes.was_deferred(item.key, item.version) || remains.take(item.key);
     });
   }
   remains.free(client);

@@ -1,5 +1,7 @@
 #include "recipes/recipe_remains.h"
 
+#include <algorithm>
+
 #include "base/log_keys.h"
 #include "recipes/checkpoint_series.h"
 #include "recipes/hidden_keys.h"
@@ -23,20 +25,27 @@ std::string_view folder_of_key(std::string_view key) {
 
 }  // namespace
 
-bool RecipeRemains::was_deferred(std::string_view key) const {
-  return folders_.contains(folder_of_key(key));
+bool RecipeRemains::was_deferred(std::string_view key, Version version) const {
+  if (!is_record_key(key)) return folders_.contains(folder_of_key(key));
+  const auto log = logs_.find(length_key_of(key));
+  return log != logs_.end() && version <= log->second;
 }
 
-bool RecipeRemains::defers(std::string_view key) {
+bool RecipeRemains::defers(std::string_view key, Version version) {
   if (!is_hidden(key) || is_hidden(prefix_)) return false;
-  if (was_deferred(key)) return true;
+  if (is_record_key(key) || is_length_key(key)) {
+    const std::string length = length_key(user_name_of(key));
+    Version& newest = logs_[length];
+    newest = std::max(newest, version);
+    roots_.insert(length);
+    return is_record_key(key);
+  }
+  if (was_deferred(key, version)) return true;
   const std::string_view folder = folder_of_key(key);
   if (!folder.empty()) folders_.emplace(folder);
   const std::string_view name = user_name_of(key);
   const std::string_view rest = key.substr(name.size() + kHiddenMark.size());
-  if (key.substr(name.size()).starts_with(kLengthSuffix)) {
-    roots_.insert(length_key(name));
-  } else if (rest == "ledger" || LedgerPages::names_copy(rest) || !task_folder_of(key).empty()) {
+  if (rest == "ledger" || LedgerPages::names_copy(rest) || !task_folder_of(key).empty()) {
     roots_.insert(hidden_key(name, "ledger"));
     has_ledger_ = true;
   } else if (rest == "steps" || !folder.empty()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -14,11 +15,11 @@ class RecipeRemains {
   explicit RecipeRemains(std::string prefix) : prefix_(std::move(prefix)) {}
 
   // For each key of the first scan. Returns whether it must wait for a second: a ledger's reader
-  // takes a missing page for an empty one as long as the header stands, and a model resumes from a
-  // step as long as its record does.
-  bool defers(std::string_view key);
-  [[nodiscard]] bool has_deferred() const { return !folders_.empty(); }
-  [[nodiscard]] bool was_deferred(std::string_view key) const;
+  // takes a missing page for an empty one as long as the header stands, a model resumes from a
+  // step as long as its record does, and a log with a length must have no gap.
+  bool defers(std::string_view key, Version version);
+  [[nodiscard]] bool has_deferred() const { return !folders_.empty() || !logs_.empty(); }
+  [[nodiscard]] bool was_deferred(std::string_view key, Version version) const;
 
   // These two may be repeated after a failure.
   void erase_roots(Client& client) const;   // After the first scan's last erase.
@@ -28,6 +29,8 @@ class RecipeRemains {
   std::string prefix_;
   std::set<std::string> roots_;  // The key of each that says what the others are.
   std::set<std::string, std::less<>> folders_;
+  // By length key, the newest version that the first scan saw. A later log has the same keys.
+  std::map<std::string, Version, std::less<>> logs_;
   bool has_ledger_ = false;
 };
 

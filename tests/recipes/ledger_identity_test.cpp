@@ -190,7 +190,7 @@ class ErasedLedger : public SharedClaim {
   // The erasure's last steps must do alone, as its scan spares keys that are written meanwhile.
   void erase() {
     RecipeRemains remains("l");
-    for (const std::string& key : job_.keys_with("")) remains.defers(key);
+    for (const auto& [key, stored] : job_.table) remains.defers(key, stored.version);
     remains.erase_roots(other_);
     remains.erase_strays(other_);
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "recipes/recipe_remains.h"
 #include "tests/recipes/fake_job.h"
 #include "tests/support/colliding_values.h"
 
@@ -231,6 +232,22 @@ TEST_F(Logs, AHandleOfAnErasedLogTrimsOnlyWhatItHasReadOfTheNext) {
     log.read(2, 4, {});
     EXPECT_NO_THROW(log.trim(log.end())) << "it has read past all old positions";
   }
+}
+
+TEST_F(Logs, AnErasureTakesRecordsAfterTheLengthAndSparesTheNextLog) {
+  begin_again(3);
+  RecipeRemains remains("n");
+  std::erase_if(job_.table,
+                [&](const auto& row) { return !remains.defers(row.first, row.second.version); });
+  ASSERT_EQ(job_.table.size(), 3);
+  ASSERT_EQ(log_.end(), 0);
+  remains.erase_roots(process_);
+  other_.append("next");
+  std::erase_if(job_.table, [&](const auto& row) {
+    return remains.was_deferred(row.first, row.second.version);
+  });
+  EXPECT_EQ(texts_of(log_.read(0, 9, job_.time)), Texts{"next"});
+  EXPECT_EQ(job_.table.size(), 2);
 }
 
 }  // namespace

@@ -4,8 +4,6 @@ is told that a later record has been trimmed.
 In the control the erasure begins when the snapshot has ended.
 """
 
-# Expected to fail in some runs: bug 3164.
-
 from job import CONTROL, run
 
 APPEND = """
