@@ -12,7 +12,7 @@ What an old handle writes is now nothing to the next ledger, wherever it was pau
 
 The copies never change, so an erase takes them all, though it spares keys that are written meanwhile. A reset of half of all ranges takes the header and 16 copies about once in 2^17.
 They also spread the check that each page needs, and so replace the rule by which a handle trusted its last page.
-The process that makes the header writes them. If it fails to, the header answers alone, and the ledger does not outlive a reset that takes it.
+The process that makes the header writes them. If it fails to, the first claim does ([bug 3165](bugs/3165-ledger-opened-in-outage-is-lost-to-reset.md)).
 
 The ledgers of earlier releases have the ID 0 and keep their keys. They get copies when they are opened.
 

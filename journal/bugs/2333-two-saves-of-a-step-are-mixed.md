@@ -22,3 +22,4 @@ Waiting would break the programs of that other case, which work in the last rele
 | A part's nth put belongs to the nth save | The other case gets an older value for an acknowledged put |
 | A resume completes the second save with the parts that were put twice into the first | Both cases would pass. But the other case's program, if it crashes before its last put, would resume from a mix, where today it is right |
 | A resume discards a step that is in such doubt | That program would lose a whole step, and with `keep=1` its only one |
+| A second put waits a while for its step to be whole, and then replaces the part | Both cases would pass, but writers that lag by longer would mix as before |

@@ -1,6 +1,6 @@
 # A ledger that was made during an outage loses all its results with its header
 
-Rank: 1. Status: open. Tests: `cases.coordination.ledger_opened_in_outage_is_lost_to_reset`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.ledger_opened_in_outage_is_lost_to_reset`, `recipes.SharedClaim`.
 
 **Found by** a model testing the fixes for Zarr, tables, erasures and resets.
 
@@ -8,6 +8,17 @@ Rank: 1. Status: open. Tests: `cases.coordination.ledger_opened_in_outage_is_los
 
 **Cause.** Read. If one of its 16 puts fails, `write_copies` swallows the error and confirms none of the other 15. Since the fix of bug 2741 those count for nothing, and no later opening confirms them.
 
-**Fixed in part.** The copies that were written are confirmed though others failed. In one run, 1 of 54 ledgers then lost its results, where 7 had.
+**First try.** The copies that were written were confirmed though others failed. Then 1 of 54 ledgers lost its results, as the check between the two steps can fail too, or the opener die there.
 
-**Open** if the check between the two steps fails, or the opener dies there. Not tried: have a later opening confirm them, without thousands of openers doing so at once.
+**Fix.** No task is claimed until 8 of the first 16 copies are confirmed, which the header notes. A process that finds no such note waits up to 1 s for it, by a random draw, and then writes the copies itself.
+A copy that exists is only confirmed, never made again, so several may do so at once.
+
+| Option | Why not |
+|---|---|
+| Each opening that finds no note writes the copies | Thousands open while the maker is at work. And a handle that opened in the outage would stay without |
+| Repair when the random copy that a claim checks is unconfirmed | One confirmed copy in 16 would sometimes pass |
+| Demand all 16 | One range that is down would stop most new ledgers |
+
+**Cost.** The header is one byte longer, and its maker writes it twice. A handle that opened before the note was there reads the header again at its first claim. That claim fails if 8 copies cannot be written.
+
+**Test.** The case failed before the fix (1 of 54), and passes, also with `--control`. The unit tests cut the maker off before each of its calls.

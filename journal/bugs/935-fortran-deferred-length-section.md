@@ -11,3 +11,6 @@ Rank: 1. Status: open. Tests: `cases.languages.fortran_deferred_length_section_i
 Even `print *, names(2:3)` is wrong, with no library. Five declarations of the argument fail alike, and both sections have identical descriptors.
 
 **Open.** The fault is the compiler's, but a put still says OK for other bytes. Its case was deleted in ff00a38f, and is back unchanged. Refusing every array of strings would end it, and with it all batches in Fortran. The manual says to give the strings a fixed length.
+
+**Checked again** with 12.2. The descriptor of `names(2:3)` has the same type, length, offset, span and bounds as that of a sound section of fixed length, so not even such sections alone can be refused.
+It is so with `-O0`, `-O2`, `-frepack-arrays`, `-fcheck=all` and `-fno-automatic`, so no flag that the package could export among these helps.
