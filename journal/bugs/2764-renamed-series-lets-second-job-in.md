@@ -15,3 +15,4 @@ Rank: 1. Status: open. Tests: `cases.series.job_on_other_host_follows_rename_at_
 **Open** if the second job opens on another host within those 2 s. The first is then told that it cannot save, so the two never share the series.
 
 **Why no fix is whole.** That newcomer sees exactly what a first run sees. It could only wait, in every first run, and for no time that is sure to be enough on a slow file system.
+Or it could search the directories beside the series for the moved claim. That was weighed and not built: it finds only a rename within one parent, and every first run would list strangers' directories, of which one may hang.
