@@ -6,8 +6,6 @@ Promise: an acknowledged put survives a crash, and docs/command.md (`run` carrie
 Control: the file stays.
 """
 
-# Expected to fail: bug 3346.
-
 import contextlib
 import os
 import signal
