@@ -46,4 +46,15 @@ Recovery was also refused for no reason, as it counted ranks that had left among
 **Open** for writes that a job of one or two nodes acknowledges after that save, which `death_of_only_rank_left_loses_later_writes` shows.
 Also for a death before a save that takes over 25 s is whole, and after ranks have left with an error, as those are promised to go after 5 s.
 
-**Why no fix is whole.** A job of one node acknowledges writes that are in one memory. To outlive that node it would have to refuse them, or write each to disk first.
+**Tried for the rest.** Leavers stayed for as long as fewer than three nodes would be left. In a job of three, two ranks left, and the third put a key 35 s later and was killed. One run each:
+
+| | The key is in a snapshot | Both `leave` calls had returned after 35 s |
+|---|---|---|
+| As it is | No | Yes |
+| Leavers stay | Yes | No |
+
+`killed_leaver_strands_other_leavers` then failed, and neither case named `death_of_only_rank_left` had ended after 110 s. So it turns the loss into a hang of any program that waits for a leaver, and was not kept.
+
+**Why no fix is whole.** The open case asks for three things: both leavers' calls return, a put then succeeds, and its value outlives the only process left. So the value must be on disk before it is acknowledged.
+The store has no log on disk, and a snapshot for each write would copy all data each time. The only other ways are to hold the leavers, as tried, or to refuse the put.
+Each breaks a promise: leavers wait at most 30 s, failed ranks 5 s, and a job that ranks have left takes writes on fewer than three nodes. The other two forms follow from those same limits.
