@@ -122,7 +122,7 @@ def main(name, *arguments):
     mark = re.search(r"^# Expected to fail.*", text, re.MULTILINE)
     if "SHARES_CORES" not in os.environ:  # See tests/schedule.
         take_cores(CORES)
-    if not lacks("root"):
+    if not lacks("root") and "\n# Needs: network.\n" not in text:
         Host().enter()  # Ranks dial the ports of the dead, which another test may have by then.
     host = Withheld()
     code, output = play(script, arguments, needs)

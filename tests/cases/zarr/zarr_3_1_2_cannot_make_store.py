@@ -6,6 +6,7 @@ Needs: micromamba, which fetches Zarr from conda-forge.
 """
 
 # Needs: zarr.
+# Needs: network.
 
 import shutil
 import subprocess
