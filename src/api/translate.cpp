@@ -198,7 +198,9 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
   }
   holdfast_result result = result_of(translate(outcome.status));
   result.version = outcome.version;
-  if (outcome.status != Status::kUnavailable) result.number = outcome.number;
+  if (outcome.status != Status::kUnavailable && outcome.status != Status::kUnknown) {
+    result.number = outcome.number;
+  }
   if (outcome.status == Status::kUnknown) result.ticket = outcome.ticket;
   result = reported(shape, result);
   if (outcome.status == Status::kInvalid) {

@@ -327,6 +327,7 @@ GuestConfig guest_options(const holdfast_options& options, const Environment& en
   const Setting node = sources.text("node", options.node);
   config.node = node.given() ? node.as_name() : host_name();
   config.awaits_start = true;
+  config.follows_job = true;
   if (const std::optional<MemberStart> start = start_of_member(config.dir, environment)) {
     config.life = start->life;
     config.launch = start->launch;

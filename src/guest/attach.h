@@ -19,6 +19,8 @@ struct GuestConfig {
   bool awaits_start = false;       // Whether to wait even if no rank is starting a job yet.
   std::optional<GuestLife> life;   // If the guest is part of a member of an ensemble.
   std::optional<uint64_t> launch;  // Of the only store that it may use, likewise.
+  // Whether questions about the job may move it. A tool's orders must go where its questions went.
+  bool follows_job = false;
 };
 
 // The store that answers in the directory is not that of GuestConfig::launch.

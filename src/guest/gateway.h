@@ -30,12 +30,13 @@ class Gateway {
   // `is_out` says that this rank has ended while the job may run on. Its outcomes would then pass
   // for the job's, so guests are dropped unanswered, and move on as they do after a crash.
   Gateway(Machine& machine, const Reactor& reactor, const Member& self,
-          std::function<bool()> is_out, std::function<Progress()> launched,
-          std::function<const View&()> view)
+          std::function<bool()> is_out, std::function<bool()> job_ended,
+          std::function<Progress()> launched, std::function<const View&()> view)
       : machine_(machine),
         reactor_(reactor),
         self_(self),
         is_out_(std::move(is_out)),
+        job_ended_(std::move(job_ended)),
         launched_(std::move(launched)),
         view_(std::move(view)) {}
 
@@ -160,6 +161,7 @@ class Gateway {
   const Reactor& reactor_;
   const Member& self_;
   std::function<bool()> is_out_;
+  std::function<bool()> job_ended_;
   std::function<Progress()> launched_;
   std::function<const View&()> view_;
   GuestWriteIds write_ids_;

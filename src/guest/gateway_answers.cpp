@@ -24,6 +24,8 @@ void Gateway::on_outcome(const ClientPtr& guest, const Made& made, OfferedParts*
   if (status == Status::kOk && made.block.is_block()) made.block.note_stored();
   const bool is_stopped =
       made.is_repeated && guest->writes.erase(number) == 0 && status == Status::kUnknown;
+  // The cause comes first, or the guest would take this for an outage.
+  if (status == Status::kUnknown && job_ended_()) answer(guest, EndNotice{});
   answer(guest,
          GuestOutcome{.number = number, .outcome = std::move(outcome), .is_stopped = is_stopped});
 }

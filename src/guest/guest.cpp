@@ -39,7 +39,8 @@ StoreReplaced::StoreReplaced(const std::string& dir)
 Guest::Guest(const GuestConfig& config)
     : directory_(config.dir.empty() ? "" : std::filesystem::absolute(config.dir)),
       node_(config.node),
-      life_(config.life) {
+      life_(config.life),
+      follows_job_(config.follows_job) {
   if (config.dir.empty())
     throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
   const Time deadline = after(reactor_.tick(), config.timeout);
@@ -242,7 +243,7 @@ void Guest::use(ConnectionPtr gateway) {
                   link_->make_bases());
   echoes_.clear();
   unconfirmed_ = 0;
-  echo_sent_.reset();
+  awaited_echo_.reset();
   for (const auto& [id, pending] : pending_) {
     line(pending.call.value.large()).push(id, pending.call.is_alone);
   }
@@ -280,6 +281,7 @@ void Guest::on_packet(Packet&& packet) {
 void Guest::on_echo(const Echo& echo) {
   const bool is_useless = echo.is_cut_off || (echo.is_in_doubt && is_ill_served());
   is_useless ? seek_better_gateway() : better_search_.reset();
+  if (echo.is_cut_off || echo.is_in_doubt) send_scout();
   if (echoes_.empty()) return;
   window_->on_answer(echoes_.front(), reactor_.now());
   echoes_.pop_front();
@@ -310,6 +312,7 @@ void Guest::lose_gateway() {
     if (contact.rank == gateway_->peer().rank) contact.up = false;  // It is then tried last.
   }
   better_search_.reset();
+  scout_.reset();
   news_.reset();
   writes_.drop_grant();
   grant_asked_ = false;
@@ -342,39 +345,67 @@ void Guest::move_if_asked() {
   if (!has_writes_under_way) lose_gateway();
 }
 
-// A paused gateway keeps its connection, so only an echo shows that it is gone.
+// A paused gateway keeps its connection, so only an echo shows that it is gone. It cannot answer
+// one that is still advancing behind the guest's own bytes.
 void Guest::watch_gateway() {
   if (pending_.empty()) {
     // One more turn takes the last answer out of the socket. An exit is then a close, which the
     // gateway can tell from a cut however long the guest has been idle.
     if (reactor_.now() < gateway_->last_heard() + kReviewInterval) review_later();
     better_search_.reset();
-    return echo_sent_.reset();
+    return awaited_echo_.reset();
   }
   review_later();
-  if (!echo_sent_ || gateway_->last_heard() > echo_sent_) {
-    echo_sent_ = reactor_.now();
+  const uint64_t acknowledged = gateway_->acknowledged_bytes();
+  if (!awaited_echo_ || gateway_->last_heard() > awaited_echo_->since) {
     send_echo();
-  } else if (reactor_.now() - *echo_sent_ >= kGuestSilence && !pinned_) {
+    awaited_echo_ = {reactor_.now(), gateway_->given_bytes(), acknowledged};
+  } else if (acknowledged > awaited_echo_->acknowledged && acknowledged < awaited_echo_->end) {
+    awaited_echo_ = {reactor_.now(), awaited_echo_->end, acknowledged};
+  } else if (reactor_.now() - awaited_echo_->since >= kGuestSilence && !pinned_) {
     lose_gateway();
   }
 }
 
-// The gateway is kept until another rank answers. Questions about the job stay with it, as it may
-// be all that is left.
+// The gateway is kept until another rank answers.
 void Guest::seek_better_gateway() {
   const auto needs_job = [](const auto& entry) { return entry.second.call.op <= Op::kSnapshot; };
   if (pinned_ || std::ranges::none_of(pending_, needs_job)) return;
   const std::shared_ptr<RecordNews> news = take_news();
   const bool has_others = news && take_contacts(*news);
   if (!has_others && better_search_ && !better_search_->all_refused()) return;
-  JobRecord others = job_;
-  std::erase_if(others.contacts,
-                [&](const Contact& contact) { return contact.rank == gateway_->peer().rank; });
-  better_search_.emplace(reactor_, std::move(others), Address{}, [this](ConnectionPtr got) {
+  better_search_.emplace(reactor_, other_ranks(), Address{}, [this](ConnectionPtr got) {
     lose_gateway();
     use(std::move(got));
   });
+}
+
+bool Guest::only_watches() const {
+  return std::ranges::all_of(pending_, [](const auto& entry) {
+    return entry.second.call.op >= Op::kStats && entry.second.call.op <= Op::kLocate;
+  });
+}
+
+// A gateway in doubt may be all that is left, so questions about the job leave it only for a rank
+// that is known to be better.
+void Guest::send_scout() {
+  if (!follows_job_ || pinned_ || (scout_ && !scout_->is_over()) || !only_watches()) return;
+  if (const std::shared_ptr<RecordNews> news = take_news()) take_contacts(*news);
+  scout_.emplace(reactor_, other_ranks());
+}
+
+void Guest::follow_scout() {
+  ConnectionPtr sound = scout_ ? scout_->take() : nullptr;
+  if (!sound || has_end_notice_ || !only_watches()) return;
+  lose_gateway();
+  use(std::move(sound));
+}
+
+JobRecord Guest::other_ranks() const {
+  JobRecord others = job_;
+  std::erase_if(others.contacts,
+                [&](const Contact& contact) { return contact.rank == gateway_->peer().rank; });
+  return others;
 }
 
 std::vector<CallId> Guest::pending_ids() const {
@@ -386,6 +417,7 @@ std::vector<CallId> Guest::pending_ids() const {
 void Guest::stop(std::string_view /*failure*/) {
   search_.reset();
   better_search_.reset();
+  scout_.reset();
   link_.reset();
   if (gateway_ && gateway_->is_open() && gateway_->queued_bytes() == 0)
     gateway_->send_last(GuestClose{});

@@ -10,6 +10,7 @@
 #include "flow/block_window.h"
 #include "guest/answer_parts.h"
 #include "guest/attach.h"
+#include "guest/gateway_scout.h"
 #include "guest/guest_line.h"
 #include "guest/guest_link.h"
 #include "guest/guest_writes.h"
@@ -57,6 +58,11 @@ class Guest final : public Machine {
     bool has_heard_not_yet = false;  // See GuestNotYet.
     bool has_had_parts = false;      // A second try waits for the whole value.
   };
+  struct AwaitedEcho {
+    Time since;             // When it was sent, or last seen to advance on the link.
+    uint64_t end;           // Its place in the stream to the gateway.
+    uint64_t acknowledged;  // Of that stream, at `since`.
+  };
   // What the job's record showed. A background task fills it, as reading the file may block.
   struct RecordNews {
     std::atomic<bool> has_come = false;
@@ -88,6 +94,10 @@ class Guest final : public Machine {
   void on_echo(const Echo& echo);
   [[nodiscard]] bool is_ill_served() const;
   void seek_better_gateway();
+  [[nodiscard]] bool only_watches() const;
+  void send_scout();
+  void follow_scout();
+  [[nodiscard]] JobRecord other_ranks() const;
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
 
@@ -132,6 +142,7 @@ class Guest final : public Machine {
   std::shared_ptr<const Descriptor> held_directory_;  // It follows a move, and shows a removal.
   std::string node_;
   std::optional<GuestLife> life_;
+  bool follows_job_;
   JobRecord job_;
   bool has_chosen_job_ = false;
   bool attached_ = false;
@@ -144,6 +155,7 @@ class Guest final : public Machine {
   Time idle_search_ends_;
   absl::btree_set<Rank> lately_lost_;       // Gateways, during that search.
   std::optional<JobSearch> better_search_;  // While the gateway is of no use.
+  std::optional<GatewayScout> scout_;       // While it is in doubt, and only asked about the job.
   ConnectionPtr gateway_;
   std::unique_ptr<GuestLink> link_;
   std::array<Descriptor, 4> parted_;  // The sockets to the last gateways.
@@ -154,7 +166,7 @@ class Guest final : public Machine {
   bool is_asked_to_move_ = false;
   bool holds_writes_ = false;    // Until it has moved.
   bool has_end_notice_ = false;  // It counts once the gateway, which may yet answer, has gone.
-  std::optional<Time> echo_sent_;
+  std::optional<AwaitedEcho> awaited_echo_;
   Lateness lateness_;
   // Paces what is sent or answered whole. An echo confirms it, so a slow range does not close it.
   std::optional<Window> window_;

@@ -120,6 +120,7 @@ Time Guest::flush() {
   const Time give_up_at = give_up_early();
   room_at_ = kNever;
   move_if_asked();
+  follow_scout();
   if (gateway_) {
     const Time pull_at = link_->tick();
     window_->review(reactor_.now());
@@ -248,6 +249,8 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
   } else {
     small_bytes_ += pending.flight.small_bytes = charge;
   }
+  // A view comes back before a review would ask whether the gateway is in doubt.
+  if (follows_job_ && call.op == Op::kView && echoes_.empty()) send_echo();
   if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
   if (is_large && goes_whole) {
     send_echo({.bulk = link_bytes});
@@ -313,7 +316,9 @@ void Guest::give_up(CallId id) {
   if (call.op == Op::kSettle) {
     finish(id, {.status = Status::kUnknown, .ticket = call.argument});
   } else if (call.author && may_have_happened(id)) {
-    finish(id, {.status = Status::kUnknown, .ticket = writes_.doubt(*call.author, call.key)});
+    finish(id, {.status = Status::kUnknown,
+                .number = job_ended_ || has_end_notice_ ? kCutShortByEnd : 0,
+                .ticket = writes_.doubt(*call.author, call.key)});
   } else {
     finish(id, {.status = job_ended_ ? Status::kClosed : Status::kUnavailable});
   }

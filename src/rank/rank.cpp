@@ -312,6 +312,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
                    net_.reactor,
                    net_.identity.self,
                    [this] { return peer_->replaced() || (has_stopped && !peer_->job_ended()); },
+                   [this] { return peer_->job_ended(); },
                    [this] { return describe_launch(); },
                    [this]() -> const View& { return peer_->view(); }};
   RecordKeeper keeper_{config_, net_.identity, background_};

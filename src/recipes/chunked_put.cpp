@@ -75,7 +75,8 @@ class ChunkedPut {
       if (failed.outcome.status == Status::kFull && end_other_uploads()) return std::nullopt;
       // Only the commit changes the array, whatever became of another write.
       if (failed.outcome.status == Status::kUnknown && !may_be_committed) {
-        failed.outcome = {Status::kUnavailable};
+        const bool has_job_ended = failed.outcome.number == kCutShortByEnd;
+        failed.outcome = {has_job_ended ? Status::kClosed : Status::kUnavailable};
       }
       throw;
     }

@@ -79,6 +79,10 @@ void Connection::allow_for(Duration slack) {
 bool Connection::is_retransmitting() const { return is_backing_off(socket_); }
 SentPackets Connection::sent_packets() const { return core::sent_packets(socket_); }
 
+uint64_t Connection::acknowledged_bytes() const {
+  return written_ - std::min(written_, unacknowledged_bytes(socket_));
+}
+
 void Connection::on_events(uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) hung_up_ = true;
   if ((events & EPOLLIN) != 0 || hung_up_) readable_ = true;

@@ -68,6 +68,10 @@ class Connection final : public Watcher, public Stream {
   [[nodiscard]] Time last_moved() const override { return last_moved_; }
   [[nodiscard]] Time last_heard() const override { return last_heard_; }
 
+  // Positions in the stream of frames: all that was given to send, and what the other host has.
+  [[nodiscard]] uint64_t given_bytes() const { return written_ + queued_bytes(); }
+  [[nodiscard]] uint64_t acknowledged_bytes() const;
+
   [[nodiscard]] bool is_stranger() const { return stage_ == Stage::kAwaitingHello; }
   [[nodiscard]] bool is_open() const { return stage_ == Stage::kOpen; }
   // Whether it broke by a timeout or the like, so that the other end may still have it open.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 
@@ -161,6 +162,11 @@ bool has_unacknowledged_data(const Descriptor& socket) {
   socklen_t length = sizeof info;
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
   return info.tcpi_unacked > 0;
+}
+
+uint64_t unacknowledged_bytes(const Descriptor& socket) {
+  int bytes = 0;
+  return ioctl(socket.get(), TIOCOUTQ, &bytes) == 0 ? static_cast<uint64_t>(bytes) : 0;
 }
 
 Address local_address(const Descriptor& socket) {

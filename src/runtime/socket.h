@@ -26,6 +26,7 @@ void acknowledge_now(const Descriptor& socket);
 bool is_backing_off(const Descriptor& socket);
 bool has_unacknowledged_data(const Descriptor& socket);
 SentPackets sent_packets(const Descriptor& socket);
+uint64_t unacknowledged_bytes(const Descriptor& socket);  // Sent or not.
 
 // As the kernel has measured it. 0 if both ends have one IP, or it does not say.
 Duration remote_round_trip(const Descriptor& socket);

@@ -75,6 +75,8 @@ enum class Op : uint8_t {
 inline constexpr uint64_t kAfterError = 1;
 // Outcome::number of a kSettle that is kInvalid as a reset has emptied the write's range.
 inline constexpr int64_t kTakenByReset = 1;
+// Outcome::number of a guest's write that is kUnknown because the job has ended.
+inline constexpr int64_t kCutShortByEnd = 1;
 inline constexpr uint32_t kOwnGateway = UINT32_MAX;
 
 constexpr bool is_write(Op op) { return op >= Op::kPut && op <= Op::kSettle; }

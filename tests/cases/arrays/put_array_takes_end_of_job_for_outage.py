@@ -4,8 +4,6 @@ has a long retry_for, and should end Closed.
 With --control the job closes just before the put.
 """
 
-# Expected to fail in some runs: bug 2925.
-
 from job import CONTROL, run, together
 from place import until
 

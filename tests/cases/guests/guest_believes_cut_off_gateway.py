@@ -5,7 +5,6 @@ With --control the guest first gets a key, which makes it move.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2926.
 
 import time
 

@@ -5,7 +5,6 @@ With --control one guest puts all the blocks together.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2924.
 
 import os
 
