@@ -18,7 +18,7 @@ async def unfinished():
 
 def puts_under_way():
     stacks = map(traceback.extract_stack, sys._current_frames().values())
-    return sum(any(frame.name == "set_sync" for frame in stack) for stack in stacks)
+    return sum({"set_sync", "put"} <= {frame.name for frame in stack} for stack in stacks)
 
 def press_ctrl_c():
     while puts_under_way() < at_once:
