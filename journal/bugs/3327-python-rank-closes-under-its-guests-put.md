@@ -1,6 +1,6 @@
 # At Python's exit, a rank closes the job under a background put of its own process's guest
 
-Rank: 3. Status: open. Tests: `cases.checkpoints.python_rank_closes_under_its_guests_put`.
+Rank: 3. Status: fixed. Tests: `cases.checkpoints.python_rank_closes_under_its_guests_put`.
 
 **Found by** a model testing the clients.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.checkpoints.python_rank_closes_under_its_gu
 **Promise.** checkpoints.h: an exit with 0 waits for background puts.
 
 **Cause.** Read. The finalizers run newest first, and each adds a handler by `end_at_exit` in bindings/python/exit.cpp. Those run newest first too, so the rank closes before the guest, and before `finish_all_puts`, which was added earlier still. The rank's `close` waits only for its own session's puts.
+
+**Fix.** A rank that closes unasked first waits for the background puts of its process's guests, so the order of the handlers no longer matters.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** It also waits for those of a guest of another job.

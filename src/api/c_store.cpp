@@ -115,6 +115,8 @@ holdfast_result holdfast_await_background_puts(holdfast_store* store) {
 void holdfast_close_implicitly(holdfast_store* store) {
   const auto close = [](void* own) {
     end_handle(static_cast<holdfast_store*>(own), [](Session& session) {
+      if (session.local() != nullptr && leaving_at_exit() == Leaving::kNo)
+        await_puts_of_guests(session);
       session.close(checked_timeout(HOLDFAST_FOREVER), Session::Told::kNobody);
     });
   };

@@ -193,6 +193,19 @@ void finish_puts_at_exit() {
 #endif
 }
 
+void await_puts_of_guests(const Session& rank) {
+  const auto have_ended = [](Duration slice) {
+    bool is_any_left = false;
+    for_each_session([&](Session& each) {
+      is_any_left |=
+          each.local() == nullptr && !each.closing() && each.before_close().may_be_under_way();
+    });
+    if (is_any_left) std::this_thread::sleep_for(std::min(slice, kExitPoll));
+    return !is_any_left;
+  };
+  while (!rank.block(std::chrono::hours(1), have_ended)) continue;
+}
+
 void fail_at_exit(const char* message) {
   std::fprintf(stderr, "holdfast: %s\n", message);
   has_untold_failure = true;

@@ -6,11 +6,17 @@
 
 namespace holdfast::core {
 
+class Session;
+
 // Has the process's exit end every store that has not closed or left by then. Call it on opening.
 void end_stores_at_exit();
 
 // Has an exit with the status 0 wait for the background puts of every store that is still open.
 void finish_puts_at_exit();
+
+// For a rank that is about to close unasked: waits for the background puts of its process's guests,
+// which need the job. It can be interrupted.
+void await_puts_of_guests(const Session& rank);
 
 // Says why on stderr, and turns an exit status of 0 into 1.
 void fail_at_exit(const char* message);

@@ -8,8 +8,6 @@ Promise: checkpoints.h (an exit with 0 waits for background puts).
 With --control the put goes through the rank's own store.
 """
 
-# Expected to fail in some runs: bug 3327.
-
 import sys
 
 from compiled import job
