@@ -1,6 +1,6 @@
 # After `close`, the repeat of an `append` or a `finish` that ended `Unknown` ends `Unknown` every time
 
-Rank: 3. Status: open. Tests: `cases.coordination.repeat_after_close_is_unknown_for_ever`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.repeat_after_close_is_unknown_for_ever`.
 
 **Found by** a model testing the clients in C and C++.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.coordination.repeat_after_close_is_unknown_
 **Promise.** holdfast.h: once the store has closed, calls end `Closed`.
 
 **Cause.** In `Client::has_happened`, the settle throws `Closed` from `Session::Work`, and `throw_after_write` turns that into `Unknown`. The fate is kept, so the next repeat does the same. A settle that is answered `Closed`, just below, is passed on as that.
+
+**Fix.** A settle that cannot begin because the store has closed ends the repeat `Closed`. The first try's fate stays unknown.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** None.

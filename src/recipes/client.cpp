@@ -94,6 +94,7 @@ bool Client::has_happened(WriteFate& fate) {
     try {
       settled = run_bare({.op = Op::kSettle, .argument = fate.ticket});
     } catch (const CallFailed& failed) {
+      if (failed.outcome.status == Status::kClosed) throw;  // No later repeat could settle it.
       throw_after_write(failed);
     }
     const Status status = settled.status;

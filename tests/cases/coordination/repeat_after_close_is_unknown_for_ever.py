@@ -8,8 +8,6 @@ Promise: holdfast.h (once the store has closed, calls end with HOLDFAST_CLOSED).
 With --control the calls are repeated until they succeed before the close, and once more after it.
 """
 
-# Expected to fail: bug 3329.
-
 from job import CONTROL, run
 from place import until
 
