@@ -11,3 +11,9 @@ Rank: 1. Status: fixed. Tests: `cases.respawning.failed_restart_kills_whole_job`
 **Fix.** That of bug 3342: `run` outlives an error in its loop, and tries again. Each try uses up a restart, so the rank is soon given up, and the others carry on.
 
 **Test.** The case shows the fault before that fix, and passes with it, also with `--control`.
+
+**Fix.** That of bug 3342: no error ends `run` while a rank runs. Each failed start is said, and counts against the rank's restarts.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** The rank stays down once those are used up, as under `launch`.

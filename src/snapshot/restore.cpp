@@ -84,7 +84,9 @@ class Loader {
       const auto share =
           std::ranges::find_if(orders.shares, [&](Rank each) { return tried.insert(each).second; });
       if (share == orders.shares.end()) {
-        rest(retrier, fmt::format("{} shares of the snapshot were not loaded", left));
+        const uint32_t size = layout_.size();  // That of each kind of share.
+        rest(retrier, fmt::format("only {} of {} shares of the snapshot were loaded",
+                                  (size - left % size) % size, size));
       } else {
         load_share(*share, read_share);
         retrier.renew();
