@@ -1,0 +1,25 @@
+"""A healthy job never claims its moved snapshot directory again if it may not list the archive.
+
+So a later job opens beside it, and it cannot save. In the control it may list the archive.
+"""
+
+# Needs: root.
+# Expected to fail in some runs: bug 3461.
+
+import os
+
+import archiving
+from job import CONTROL, run
+
+COLLEAGUE = 1234
+
+
+def scenario(job):
+    def hand_over():
+        os.chown(job.root + "/archive", COLLEAGUE, COLLEAGUE)
+        os.chmod(job.root + "/archive", 0o755 if CONTROL else 0o750)
+
+    return archiving.scenario(job, hand_over, prefix=archiving.AS_STRANGER)
+
+
+run(scenario)
