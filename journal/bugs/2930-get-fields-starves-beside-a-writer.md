@@ -13,3 +13,7 @@ With four fields and 37 saves a second, a read took 0.7 s on average. It also sh
 Reading all fields at once would need a new call in the C API, and was not built.
 
 **Test.** The case failed before the fix, and passes, also with `--control`.
+With that bound alone it failed once on a crowded machine, where four whole tries took over 15 s. So a try now looks at the step after 32 fields, and after each doubling, and ends if it was replaced.
+Six runs side by side on three cores then passed.
+
+**Cost.** A part of 2,000 fields is listed five more times.

@@ -17,6 +17,7 @@ from .paths import Path, encoded
 TYPE_OF_BYTES = "V1[bytes]"
 # While its step is replaced, `get_fields` goes on for at least these, and for `retry_for`.
 LEAST_TRIES, LEAST_SECONDS = 4, 5
+FIRST_BATCH = 32
 
 
 class Checkpoints:
@@ -152,16 +153,21 @@ class Checkpoints:
                     "repeat the call, or give each save a step of its own"
                 )
             tries += 1
-            save, names, refusal = listed.version, _names_in(listed.value), None
-            try:
-                fields = {name: self.get_field(step, part, name) for name in names}
-            except InvalidArgument as error:  # A later save of the step may have other fields.
-                refusal = error
-            listed = self._saved.field_names(*_place(step, part))
-            if listed is not None and listed.version == save:
-                if refusal is not None:
+            save, names = listed.version, list(dict.fromkeys(_names_in(listed.value)))
+            fields: dict[str, Any] = {}
+            # In batches that double, so that a try which is already spoilt ends early.
+            while listed is not None and listed.version == save:
+                if len(fields) == len(names):
+                    return fields
+                refusal = None
+                try:
+                    for name in names[len(fields) : 2 * len(fields) + FIRST_BATCH]:
+                        fields[name] = self.get_field(step, part, name)
+                except InvalidArgument as error:  # A later save of the step may have other fields.
+                    refusal = error
+                listed = self._saved.field_names(*_place(step, part))
+                if refusal is not None and listed is not None and listed.version == save:
                     raise refusal
-                return fields
         return None
 
     def field_names(self, step: int, part: int) -> list[str] | None:
