@@ -12,4 +12,4 @@ Rank: 3. Status: fixed. Tests: `cases.coordination.snapshot_beside_erasure_has_l
 
 **Cost.** An erasure that meets a log scans twice.
 
-**Test.** The case failed in 3 of 5 runs before the fix. The unit test fixes the order, with an append between the scans.
+**Test.** The case failed in 3 of 5 runs before the fix. The unit test fixes the order, with an append between the scans, and fails if the records are not held back.

@@ -22,3 +22,4 @@ A copy that exists is only confirmed, never made again, so several may do so at 
 **Cost.** The header is one byte longer, and its maker writes it twice. A handle that opened before the note was there reads the header again at its first claim. That claim fails if 8 copies cannot be written.
 
 **Test.** The case failed before the fix (1 of 54), and passes, also with `--control`. The unit tests cut the maker off before each of its calls.
+Both fail if a claim does not ask for the copies. A first form of one passed there, as its loop ended after the first call.

@@ -151,7 +151,7 @@ TEST_F(SharedClaim, IsTrueOnceIfTwoClientsRepeatItThroughFaults) {
 
 TEST_F(SharedClaim, ResultsOutliveTheHeaderWhereverItsMakerWasCutOff) {
   for (const bool maker_works : {false, true}) {
-    for (int cut_at = 0, calls = 1; cut_at < calls; ++cut_at) {
+    for (int cut_at = 0, calls = 0; cut_at <= calls; ++cut_at) {
       job_.table.clear();
       calls = 0;
       one_.before_call = [&](const Call&) {
