@@ -57,7 +57,7 @@ One page of old promises would have been quicker to write, but nobody would look
 
 | Promise | Today |
 |---|---|
-| A slow link delays only its own calls | Open bugs [2117](bugs/2117-path-that-slows-under-blocks-stalls-small-calls.md), [1952](bugs/1952-first-block-fills-a-slow-path-twice.md) and [2502](bugs/2502-one-slow-writer-shuts-fuller-range.md) |
+| A slow link delays only its own calls | Open bugs [2117](bugs/2117-path-that-slows-under-blocks-stalls-small-calls.md), [1952](bugs/1952-first-block-fills-a-slow-path-twice.md) and [3440](bugs/3440-slow-keeper-closes-coders-window.md) |
 | A range with no room for a copy serves reads and erases | It usually does (`sim.NoRoom.KeysAreReadAndErasedButNotStoredOnTooFewNodes`), but not in open bugs [2131](bugs/2131-reserve-without-memory-is-not-read.md) and [2133](bugs/2133-block-in-tail-keeps-full-range-down.md) |
 | A node that loses a quarter of its packets is suspended in 3 to 5 s | It must also do under a third of what a peer can, as [loss alone convicted healthy nodes](lossy-nodes.md). The tests that were read lose 30% or more. On a shared card it can stay even then: open bug [1855](bugs/1855-lossy-node-stays-on-shared-card.md) |
 | Opening a ledger writes one key | The first opening writes 17 to 1,025, [so that an erasure differs from a reset](ledger-keys.md): open bug [3020](bugs/3020-opening-a-ledger-writes-many-keys.md) |

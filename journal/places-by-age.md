@@ -21,8 +21,7 @@ That bounds no wait. A younger block may always fit where an older one never doe
 
 Nodes that are known to be slow still share one turn, of 2 s. With 0.8 s, both slow nodes of `sim.SlowPair` sent at once again. They are keepers too, so a healthy put took 0.76 s where the test allows 0.4.
 
-The oldest slow block is spared so that it ends. Two blocks that are each larger than the range's whole room therefore still go one after the other, however slow the first is.
-That room is 8 MiB plus an eighth of the free memory, with four copies.
+The oldest slow block is spared so that it ends. One block of another node fits beside it, however large both are.
 
 ## Options
 

@@ -408,9 +408,9 @@ HOLDFAST_API void holdfast_cursor_free(holdfast_cursor* cursor);
  *
  * A rank may use this much on top of `memory`. For values of up to 8 MiB, the first six come to
  * about 200 MiB and a tenth of its data. Each further MiB of the largest value can add 6 MiB, and
- * one for each copy.
+ * two for each copy.
  * - Two large values of its own calls, so that any size fits any budget: 64 MiB each.
- * - Other ranks' large values under way: 32 MiB, and one value for each range that it holds.
+ * - Other ranks' large values under way: 32 MiB, and one or two values for each range it holds.
  * - Old values that slow readers are still getting: 8 MiB and one value. Answers that it carries
  *   round a cut link: 32 MiB or one value.
  * - The pieces of failed puts, for 30 s: 16 MiB or one value.

@@ -27,27 +27,35 @@ class BlockRoom::Load {
  public:
   Load(const BlockRoom& room, const Entry& own)
       : room_(room), own_(own), is_slow_(room.is_slow(own.node)), nodes_{own.node.value} {
-    all_.add(own.bytes);
+    add_to_all(own);
     alike_.add(own.bytes);
   }
 
+  [[nodiscard]] bool has_same_share(const Entry& other) const {
+    return other.node == own_.node || (is_slow_ && room_.is_slow(other.node));
+  }
+
   void add(const Entry& other) {
-    const bool are_both_slow = is_slow_ && room_.is_slow(other.node);
-    all_.add(other.bytes);
-    if (other.node == own_.node || are_both_slow) alike_.add(other.bytes);
+    const bool is_alike = has_same_share(other);
+    add_to_all(other);
+    if (is_alike) alike_.add(other.bytes);
     const Duration turn = kTurnOfBlock + slack_for(kRoundTripsOfBlock, room_.context_.slack());
     if (other.is_rewrite) return;
     if (!room_.has_held(other, turn)) nodes_.insert(other.node.value);
     is_second_slow_node_ |=
-        are_both_slow && other.node != own_.node && !room_.has_held(other, kPromisedBound);
+        is_alike && other.node != own_.node && !room_.has_held(other, kPromisedBound);
   }
 
-  [[nodiscard]] bool exceeds_all(uint64_t limit) const { return all_.bytes() > limit; }
+  [[nodiscard]] bool exceeds_all(uint64_t limit) const {
+    return all_.bytes() > std::max(limit, std::min(all_.second_largest(), largest_lagging_));
+  }
   [[nodiscard]] bool exceeds_share(uint64_t limit) const { return alike_.bytes() > limit / 2; }
+  [[nodiscard]] bool has_turn() const {
+    return own_.is_rewrite || room_.context_.can_link_all_ranks() ||
+           (nodes_.size() <= kMostWritingNodes && !is_second_slow_node_);
+  }
   [[nodiscard]] bool fits(uint64_t limit) const {
-    const bool has_turn = own_.is_rewrite || room_.context_.can_link_all_ranks() ||
-                          (nodes_.size() <= kMostWritingNodes && !is_second_slow_node_);
-    return has_turn && !exceeds_all(limit) && !exceeds_share(limit);
+    return has_turn() && !exceeds_all(limit) && !exceeds_share(limit);
   }
 
  private:
@@ -56,20 +64,31 @@ class BlockRoom::Load {
    public:
     void add(uint64_t bytes) {
       sum_ += bytes;
+      second_largest_ = std::clamp(bytes, second_largest_, largest_);
       largest_ = std::max(largest_, bytes);
     }
     [[nodiscard]] uint64_t bytes() const { return sum_ - largest_; }
+    [[nodiscard]] uint64_t second_largest() const { return second_largest_; }
 
    private:
     uint64_t sum_ = 0;
     uint64_t largest_ = 0;
+    uint64_t second_largest_ = 0;
   };
+
+  void add_to_all(const Entry& entry) {
+    all_.add(entry.bytes);
+    if (room_.lagging_.contains(entry.node)) {
+      largest_lagging_ = std::max(largest_lagging_, entry.bytes);
+    }
+  }
 
   const BlockRoom& room_;
   const Entry& own_;
   bool is_slow_;
   BesideLargest all_;
   BesideLargest alike_;
+  uint64_t largest_lagging_ = 0;
   absl::flat_hash_set<uint32_t> nodes_;
   bool is_second_slow_node_ = false;  // Two of those would leave no turn for a healthy one.
 };
@@ -85,7 +104,8 @@ BlockRoom::Ticket BlockRoom::ask(const Request& request, uint64_t bytes, uint64_
                                        .node = context_.layout().node_of(request.path.origin.rank),
                                        .bytes = bytes,
                                        .began = is_rewrite(id) ? Time::min() : request.began,
-                                       .is_rewrite = is_rewrite(id)};
+                                       .is_rewrite = is_rewrite(id),
+                                       .grants_before = grants_};
   // Room that has just come free is for those that waited, at the next review.
   if (std::ranges::none_of(granted_, kHasEnded) && may_begin(entry, limit)) grant(id);
   return place;
@@ -100,29 +120,35 @@ bool BlockRoom::has_held(const Entry& entry, Duration time) const {
   return context_.now - time >= entry.granted_at;
 }
 
-BlockRoom::Load BlockRoom::load_beside(const Entry& entry, Time began_from) const {
+BlockRoom::Load BlockRoom::load_beside(const Entry& entry) const {
   Load load(*this, entry);
-  for (const auto& [id, other] : granted_) {
-    if (other.began >= began_from) load.add(other);
-  }
+  for (const auto& [id, other] : granted_) load.add(other);
   return load;
 }
 
 // Each block that waits must fit beside all that pass it. So it waits only for older ones, and for
 // those that were under way when it came.
+bool BlockRoom::may_pass(const Entry& entry, const Entry& older, uint64_t limit) const {
+  Load load(*this, older);
+  for (const auto& [id, other] : granted_) {
+    if (other.began >= older.began && other.grants_before >= older.grants_before) load.add(other);
+  }
+  load.add(entry);
+  return load.has_turn() && !load.exceeds_all(limit) &&
+         !(load.has_same_share(entry) && load.exceeds_share(limit));
+}
+
 bool BlockRoom::may_begin(const Entry& entry, uint64_t limit) const {
   return load_beside(entry).fits(limit) && std::ranges::all_of(waiting_, [&](const auto& each) {
            const Entry& passed = each.second;
-           if (passed.began >= entry.began || kHasEnded(each)) return true;
-           Load load = load_beside(passed, passed.began);
-           load.add(entry);
-           return load.fits(limit);
+           return passed.began >= entry.began || kHasEnded(each) || may_pass(entry, passed, limit);
          });
 }
 
 void BlockRoom::grant(WriteId id) {
   Entry& entry = granted_.insert(waiting_.extract(id)).position->second;
   entry.granted_at = context_.now;
+  entry.grants_before = grants_++;
   entry.place.lock()->is_granted = true;
 }
 
@@ -137,6 +163,16 @@ bool BlockRoom::forget_ended() {
   if (std::erase_if(granted_, has_ended) == 0) return false;
   std::erase_if(slow_until_, [&](const auto& each) { return now >= each.second; });
   return true;
+}
+
+void BlockRoom::find_lagging() {
+  lagging_.clear();
+  for (const auto& [node, until] : slow_until_) {
+    if (context_.now < until) lagging_.insert(node);
+  }
+  for (const auto& [id, entry] : granted_) {
+    if (has_held(entry, kSlowBlock)) lagging_.insert(entry.node);
+  }
 }
 
 bool BlockRoom::grant_by_age(uint64_t limit) {
@@ -174,6 +210,7 @@ Time BlockRoom::review(uint64_t limit) {
   if (forget_ended() || has_grown || now >= review_at_) {
     review_at_ = now + kPlaceReviewPeriod;
     std::erase_if(waiting_, kHasEnded);
+    find_lagging();
     const bool has_granted = grant_by_age(limit);
     if (recall_if_needed(limit) || has_granted) return now;
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "membership/context.h"
 
@@ -14,8 +15,9 @@ namespace holdfast::core {
 // wait for another.
 //
 // The largest block is not counted, so any size fits, and a huge one that arrives slowly leaves the
-// whole limit to the others. One node's blocks may take half of the limit, and so may those of all
-// the nodes whose last block was slow. In a large job, only a few nodes have a turn at once.
+// whole limit to the others. Beside a block of a node that lags, one other of any size fits too.
+// One node's blocks may take half of the limit, and so may those of all the nodes whose last block
+// was slow. In a large job, only a few nodes have a turn at once.
 //
 // A block passes an older one only if it takes nothing that the older one waits for. A rewrite
 // counts as the oldest, and needs no turn. A slow block soon loses its turn, and also its bytes if
@@ -46,25 +48,30 @@ class BlockRoom {
     Time began;
     bool is_rewrite = false;
     Time granted_at = kNever;
+    uint64_t grants_before = 0;  // Its own grant, or while it waits, its arrival.
   };
   using Entries = std::map<WriteId, Entry>;
   class Load;
 
   [[nodiscard]] bool is_slow(NodeId node) const;
   [[nodiscard]] bool has_held(const Entry& entry, Duration time) const;
-  [[nodiscard]] Load load_beside(const Entry& entry, Time began_from = Time::min()) const;
+  [[nodiscard]] Load load_beside(const Entry& entry) const;
+  [[nodiscard]] bool may_pass(const Entry& entry, const Entry& older, uint64_t limit) const;
   [[nodiscard]] bool may_begin(const Entry& entry, uint64_t limit) const;
   void grant(WriteId id);
   bool forget_ended();
+  void find_lagging();
   bool grant_by_age(uint64_t limit);
   bool recall_if_needed(uint64_t limit);
 
   const Context& context_;
   Entries granted_;
   Entries waiting_;
+  uint64_t grants_ = 0;
   uint64_t reviewed_limit_ = 0;
   Time review_at_;
   std::map<NodeId, Time> slow_until_;
+  std::set<NodeId> lagging_;  // Their last block was slow, or one that is under way is.
 };
 
 }  // namespace holdfast::core

@@ -8,8 +8,6 @@ namespace {
 // The room of a range in a large job.
 class Places : public OneRank {
  protected:
-  static constexpr uint64_t kLimit = 100;
-
   Places() {
     context.view =
         View::launch(std::make_shared<Layout>(uniform_sites(9, 1, 1), 3), std::vector<Address>(9));
@@ -20,19 +18,27 @@ class Places : public OneRank {
     context.now += milliseconds(1);
     const Request request{
         .path = {.origin = {{node}}, .number = ++number_}, .guest = id, .began = context.now};
-    return room_.ask(request, bytes, kLimit);
+    return room_.ask(request, bytes, limit);
+  }
+  // Its call began before all others, but it was slow to get here.
+  BlockRoom::Ticket ask_late(uint32_t node, uint64_t bytes) {
+    return room_.ask({.path = {.origin = {{node}}, .number = ++number_}, .began = start_}, bytes,
+                     limit);
   }
   void pass(Duration time) {
     context.now += time;
-    room_.review(kLimit);
+    room_.review(limit);
   }
   void end(BlockRoom::Ticket& ticket) {
     ticket.reset();
     pass({});
   }
 
+  uint64_t limit = 100;
+
  private:
   BlockRoom room_{context};
+  Time start_ = context.now;
   uint64_t number_ = 0;
 };
 
@@ -54,6 +60,37 @@ TEST_F(Places, SmallBlocksPassALargeOneButLeaveItItsRoom) {
   EXPECT_TRUE(next[0]->is_granted);
   for (auto& each : first) end(each);
   EXPECT_TRUE(large->is_granted);
+}
+
+TEST_F(Places, ABlockThatWaitsForYoungerOnesOfItsNodeHoldsUpNoOtherNode) {
+  const std::vector younger = {ask(1, 40), ask(1, 40)};
+  const auto older = ask_late(1, 40);
+  EXPECT_FALSE(older->is_granted);
+  EXPECT_TRUE(ask(2, 40)->is_granted);
+}
+
+TEST_F(Places, NorDoesOneWhoseShareHasShrunkSinceItWasPassed) {
+  auto first = ask(1, 60);
+  const auto older = ask(1, 70);
+  const auto passing = ask(1, 40);
+  ASSERT_TRUE(!older->is_granted && passing->is_granted);
+  limit = 70;
+  end(first);
+  EXPECT_FALSE(older->is_granted);
+  EXPECT_TRUE(ask(2, 10)->is_granted);
+}
+
+TEST_F(Places, ABlockOfAnySizeFitsBesideThatOfASlowNode) {
+  const std::vector slow = {ask(1, 500), ask(1, 500)};
+  auto healthy = ask(2, 500);
+  EXPECT_FALSE(healthy->is_granted);
+  pass(kAmpleTime);
+  EXPECT_TRUE(healthy->is_granted);
+  const auto next = ask(3, 500);
+  pass(kAmpleTime / 2);
+  EXPECT_FALSE(slow[1]->is_granted || next->is_granted);
+  end(healthy);
+  EXPECT_TRUE(next->is_granted);
 }
 
 TEST_F(Places, ARewriteNeedsNoTurn) {

@@ -1,7 +1,6 @@
 """The ranks of one slow node fill a range's room for blocks, and other puts fail."""
 
 # Needs: root.
-# Expected to fail in some runs: bug 205.
 
 import os
 import time
