@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/digest.h"
 #include "flow/deadlines.h"
 #include "runtime/loop.h"
 
@@ -37,7 +38,9 @@ void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
                  call.op == Op::kSettle ? machine.calls.settle_given_up(call) : std::nullopt) {
     machine.calls.complete(id, std::move(*known));
   } else {
-    machine.calls.recognize_repeat(id, call);
+    if (call.value.is_block() && call.value.is_shared()) {
+      name_by_bytes(call.value, machine.job_secret());
+    }
     machine.submit(id, std::move(call), waited);
   }
 }
@@ -51,8 +54,9 @@ Duration extended_wait(Duration timeout, Duration set_back) {
 
 using Copies = absl::InlinedVector<Call, 1>;
 
-// Fewer, if the system refuses the memory.
-Copies copy(const CallSource& source, size_t first, size_t end) {
+// Fewer, if the system refuses the memory. A value that other threads may see is named only under
+// the lock.
+Copies copy(const CallSource& source, size_t first, size_t end, const Secret& job_secret) {
   const ReserveAccess access(Need::kVital);
   Copies calls;
   try {
@@ -60,6 +64,9 @@ Copies copy(const CallSource& source, size_t first, size_t end) {
     for (size_t index = first; index < end; ++index) calls.push_back(source.copy(index));
   } catch (const std::bad_alloc&) {
     // The rest end unavailable.
+  }
+  for (Call& call : calls) {
+    if (call.value.is_block() && !call.value.is_shared()) name_by_bytes(call.value, job_secret);
   }
   return calls;
 }
@@ -120,9 +127,10 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
 
     const auto [end, bytes] =
         charge_turn(source, *group, next, next == 0 && reactor_.now() >= patient_until);
+    const Secret job_secret = machine_.job_secret();
     // Meanwhile other threads drive the machine, and their calls end on time.
     if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
-    Copies calls = copy(source, next, end);
+    Copies calls = copy(source, next, end, job_secret);
     if (!visit) visit.emplace(*this);
     await({[&] { return !stalled_; }, std::min(latest, patient_until)});
 
