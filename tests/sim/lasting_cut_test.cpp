@@ -263,6 +263,18 @@ TEST_P(LastingCut, TheDetourOutlivesItsHopAndEndsWithTheFault) {
   EXPECT_EQ(job.sent_since("Forwarded"), 0);
 }
 
+// One test of a node's speed moves 3 GB on these links.
+TEST(LinkThatDropsLargePackets, HasItsSuspendedEndTestedOnlyOnceByHealthyNodes) {
+  CutJob job(job_for_cuts(5, 1));
+  job.pass(20s);
+  job.spoil(LinkFault::kDropsLarge, {0}, {1});
+  const uint64_t before = job.cluster.network().counts().bytes;
+  job.learn_from({Rank{0}, Rank{1}});
+  job.pass(40s);
+  EXPECT_FALSE(job.view().is_up(Rank{0}) && job.view().is_up(Rank{1}));
+  EXPECT_LT(job.cluster.network().counts().bytes - before, 4'000'000'000);
+}
+
 // Nine nodes in three domains, one of which has been restarted and so lacks its fragments. Once a
 // domain is lost, blocks have none to spare.
 TEST(LastingCutAfterLosses, TheEndThatBlocksNeedStaysUp) {

@@ -151,6 +151,16 @@ bool Proof::is_fast_enough() const {
                              [&](Member each) { return contains(speed_passed_by_, each); });
 }
 
+bool Proof::awaits_own_link() const {
+  return !carries_large_ && bad_path_ && !slows_whole_node(bad_path_->fault);
+}
+
+bool Proof::is_behind_own_link(Member who) const {
+  const Layout& layout = context_.layout();
+  return awaits_own_link() && bad_path_ && bad_path_->peer.value < layout.size() &&
+         layout.node_of(who.rank) == layout.node_of(bad_path_->peer);
+}
+
 void Proof::on_speed_tested(Member examiner, bool has_passed) {
   const uint32_t turn = speed_asks_ / kAsksOfOneSpeedExaminer;
   if (has_passed) {
@@ -159,6 +169,13 @@ void Proof::on_speed_tested(Member examiner, bool has_passed) {
     return;
   }
   was_found_slow_ = true;
+  // The other end of a link that drops large packets fails every test. That must not have healthy
+  // examiners fill their links again and again, so the one that has passed this node stays.
+  if (is_behind_own_link(examiner) && !speed_passed_by_.empty() &&
+      !contains(speed_passed_by_, examiner)) {
+    speed_asks_ = turn * kAsksOfOneSpeedExaminer;
+    return;
+  }
   // While none passes it, the fault is probably this node's. So it keeps its examiners for as long
   // as they remember their controls' speed. After that, new ones cost no more trials.
   if (last_turn_with_pass_ != turn && context_.now < turn_began_ + kExpectedBack)
@@ -218,8 +235,7 @@ void Proof::examine() {
   const std::optional<Member> peer = examiner();
   const bool awaits_large = peer && !carries_large_;
   // Each test of speed fills the links of healthy nodes, and large packets may be lost for good.
-  const bool spares_links = awaits_large && bad_path_ && !slows_whole_node(bad_path_->fault) &&
-                            tests_asked_ > kAsksBesideSpeed;
+  const bool spares_links = peer && awaits_own_link() && tests_asked_ > kAsksBesideSpeed;
   if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
   for (const Member each : speed_examiners()) {
     if (!spares_links && !contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});

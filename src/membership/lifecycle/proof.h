@@ -49,6 +49,9 @@ class Proof {
   [[nodiscard]] std::optional<Member> examiner() const;
   [[nodiscard]] Members speed_examiners() const;
   [[nodiscard]] bool is_fast_enough() const;
+  // Whether it is out for one link, which a full-sized probe has yet to pass.
+  [[nodiscard]] bool awaits_own_link() const;
+  [[nodiscard]] bool is_behind_own_link(Member who) const;
   void examine();
 
   const Context& context_;
