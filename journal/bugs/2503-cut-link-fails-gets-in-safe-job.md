@@ -1,6 +1,6 @@
 # With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end
 
-Rank: 2. Status: open. Tests: `cases.links.cut_link_fails_gets_in_safe_job`.
+Rank: 2. Status: fixed. Tests: `cases.links.cut_link_fails_gets_in_safe_job`, `sim.CutReader.FindsACutBetweenTwoNodesOnceForAllTheirRanks`.
 
 **Found by** a model testing the core, with faults that last.
 
@@ -11,13 +11,19 @@ With one thread a rank, gets of 60 KB did not fail. A bad link is to get one end
 
 With [detours](../detours.md) the longest outage is 9 to 10 s (2 runs). In the 24 threads whose gets were read one by one, none failed after the first 12 s.
 
-**Cause.** Not proved. The fault is found too slowly. A reader seems to have only one such get out at a time, and each finds out about one link of the 64 between the two nodes.
+**Cause,** traced in the simulator. The reader's window lets one such get out at a time. Each first try took the cut link, and held the window for 0.8 s, so few calls had time for their repeat by a hop.
+A link was checked only after two lost connections, and each of the eight for itself: the first detour came after 3.8 s.
 
-**Tried,** and not kept, as the case allows 5 s:
+**Tried first,** and not kept, as the case allows 5 s:
 
 | Change | Longest outage |
 |---|---|
 | A rank that takes a hop takes it for all ranks of the peer's node | 8 and 7 s |
 | That, and a primary checks a link as soon as an answer is lost on it | 7 s, twice |
 
-So the wait seems not to be at the primary. The next suspect is a reader's first hop on the far node: each contact there has its first loss forgiven. Counting losses by node has not been tried.
+**Fix.** The first of those, and an origin checks a link as soon as a get that met silence on it has had a large answer by a hop. The links to the node's other ranks are checked at their first use.
+Checking on the silence alone failed `sim.RepairUnderLoad.RowsAreBackOnTheFloorAboutAsSoonAsOnIdleLinks` and a test of loss on all links. Checking after any answer by a hop failed two others of `sim.Seeds/BadLinks`.
+
+**Test.** The longest outage was 9 s before, and 2 s with the fix as it is now.
+
+**Cost.** A check, of four small probes and one of 12 KiB, after each such get, unless congestion is heavy. Where only one rank's link is bad, the first messages to its node's others take a hop for nothing.

@@ -77,6 +77,22 @@ Members LinkChecks::likely_hops_to(Member peer) const {
   return hops;
 }
 
+// The followers of both ends. In a large job they may be the only ranks with an open link for large
+// values to an end that can make no new ones.
+Members LinkChecks::fellow_holders(Member peer) const {
+  const View& view = *context_.view;
+  Members hops;
+  for (const Member end : {peer, context_.self}) {
+    const std::vector<RangeId> ranges = view.ranges_of(end);
+    const auto led =
+        std::ranges::find(ranges, end, [&](RangeId range) { return view.primary(range); });
+    if (led == ranges.end()) continue;
+    std::ranges::copy_if(view.range(*led).holders, std::back_inserter(hops),
+                         [&](Member each) { return can_be_hop(each.rank, peer); });
+  }
+  return hops;
+}
+
 // The view may be old, and call most of the dead up. So the first is the one that was heard last,
 // and if no contact has lately been heard, any rank will do.
 Members LinkChecks::hops_to(Member peer) const {
@@ -128,7 +144,11 @@ void LinkChecks::begin(Member peer) {
     return check.tries_link ? try_link(peer, check, {}) : try_hop(peer, check);
   }
   check.due = context_.now + kTimeForLink + slack_for(kRoundTripsForLink, context_.slack());
-  for (const Member hop : hops_to(peer)) probe(peer, hop, 0);
+  const bool tries_fellows = link.failed_checks % 4 == 2 && !context_.can_link_all_ranks();
+  const Members fellows = tries_fellows ? fellow_holders(peer) : Members{};
+  // A small probe would pass them all.
+  for (const Member hop : fellows) probe(peer, hop, kFullProbeBytes);
+  for (const Member hop : fellows.empty() ? hops_to(peer) : Members{}) probe(peer, hop, 0);
   if (link.had_no_way && context_.view->is_up(peer)) {
     route({context_.self, peer, context_.view->epoch(), DialBack{stamp_of(context_.now)}});
   }
@@ -179,7 +199,7 @@ void LinkChecks::on(Member from, Member hop, const DetourTaken& taken) {
   if (taken.won_race) {
     take_winner(from, hop);
   } else if (!detours_.note(from, context_.now).hop) {
-    take_hop(from, hop);
+    take_hop_to_node(from, hop);
   }
 }
 
@@ -265,6 +285,22 @@ void LinkChecks::take_hop(Member peer, Member hop) {
   link.try_direct_at = context_.now + doubled(kShortestDetour, link.bad_verdicts++, kLongestDetour);
 }
 
+// A fault is mostly one between nodes, and calls would pay for finding it once for each rank. The
+// other links are checked at their first use.
+void LinkChecks::take_hop_to_node(Member peer, Member hop) {
+  const View& view = *context_.view;
+  if (!view.is_up(hop)) return;
+  take_hop(peer, hop);
+  for (const Rank rank : view.layout().ranks_of(view.layout().node_of(peer.rank))) {
+    const Member mate = view.member(rank);
+    if (mate == context_.self || !view.is_up(rank) || detours_.leads_to(mate) ||
+        context_.host.last_heard(mate) >= context_.now - kHoldUp) {
+      continue;
+    }
+    set_hop(mate, hop);
+  }
+}
+
 // Returns whether the check is over.
 bool LinkChecks::advance(Member peer, Check& check) {
   if (check.step == Step::kTriesLink) {
@@ -280,7 +316,7 @@ bool LinkChecks::advance(Member peer, Check& check) {
       set_hop(peer, std::nullopt);
     }
   } else if (check.tries_link) {
-    take_hop(peer, check.hop);
+    take_hop_to_node(peer, check.hop);
     context_.send_by(check.hop, peer, DetourTaken{});
   } else {
     link.check_at = context_.now + kDetourCheckPeriod;

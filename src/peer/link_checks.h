@@ -55,6 +55,7 @@ class LinkChecks {
   [[nodiscard]] bool can_be_hop(Rank rank, Member peer) const;
   [[nodiscard]] Members any_hops_to(Member peer) const;
   [[nodiscard]] Members likely_hops_to(Member peer) const;
+  [[nodiscard]] Members fellow_holders(Member peer) const;
   [[nodiscard]] Members hops_to(Member peer) const;
   void route(Forwarded&& forwarded) const;
   void begin(Member peer);
@@ -69,6 +70,7 @@ class LinkChecks {
   void on_link_passed(Member peer);
   void clear(Member peer);
   void take_hop(Member peer, Member hop);
+  void take_hop_to_node(Member peer, Member hop);
   void set_hop(Member peer, std::optional<Member> hop);
 
   const Context& context_;

@@ -423,6 +423,7 @@ void Origin::on(Reply&& reply) {
   }
 
   repeats_.on_answer();
+  if (outcome.value.large()) doubt_silent_link(pending);
   note_for_walks(pending, reply);
   if (is_write(op)) {
     gate_.on_written(pending.permit, outcome.status != Status::kCancelled);

@@ -175,6 +175,7 @@ class Origin : private CallGate::Caller {
   [[nodiscard]] Time give_up_at(const Pending& pending) const;
   void retry_by(Pending& pending, Time time);
   void note_setback(Pending& pending);
+  void doubt_silent_link(const Pending& pending) const;
   bool defers_repeat(Pending& pending);
   void queue_again(uint64_t number, Pending& pending);
   void enqueue_again(uint64_t number, Pending& pending);

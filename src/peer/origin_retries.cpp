@@ -65,6 +65,20 @@ bool Origin::defers_repeat(Pending& pending) {
   return true;
 }
 
+// A hop has carried a large answer. Each new call would try the link first and hold the window,
+// until TCP has given the link up. Silence alone is no sign, as a full link is silent by any hop.
+void Origin::doubt_silent_link(const Pending& pending) const {
+  const Member target = context_.view->member(pending.target);
+  if (!doubts_link_to_target(pending) || pending.first_hop == target.rank ||
+      router_.next_hop(target.rank) != target.rank || context_.path_to(target.rank) == 0 ||
+      !context_.view->is_up(target) || context_.congestion.is_heavy(context_.now)) {
+    return;
+  }
+  Detours::Link& link = context_.detours.note(target, context_.now);
+  if (context_.now >= link.check_at && !std::exchange(link.is_wanted, true))
+    context_.detours.wanted.push_back(target);
+}
+
 void Origin::queue_again(uint64_t number, Pending& pending) {
   gate_.abandon(pending.permit);
   if (pending.is_cancelled) {

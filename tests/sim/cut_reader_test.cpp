@@ -33,5 +33,35 @@ TEST(CutReader, DoesNotKeepTakingADetourThatIsCutToo) {
   }
 }
 
+// Each reader's window lets only one such get out at a time.
+TEST(CutReader, FindsACutBetweenTwoNodesOnceForAllTheirRanks) {
+  Job shape = CodedScript::job();
+  shape.sites = uniform_sites(26, 8, 2);
+  shape.settings = {};
+  shape.model.through_codec = false;
+  shape.model.stall_limit = kStallLimit;
+  CodedScript job(shape);
+  const Layout& layout = job.cluster.layout();
+  const Ranks near = layout.ranks_of({2});
+  const Ranks far = layout.ranks_of({24});
+  std::vector<std::string> keys;
+  std::set<Rank> without_key(far.begin(), far.end());
+  for (int index = 0; !without_key.empty(); ++index) {
+    const std::string key = std::to_string(index);
+    if (without_key.erase(job.view().primary(layout.range_of(key)).value_or(Member{}).rank) == 0)
+      continue;
+    const Call put{Op::kPut, keys.emplace_back(key), Value::hollow("v", 60'000)};
+    ASSERT_EQ(job.finish(job.start(near[0], put)).status, Status::kOk);
+  }
+  job.pass(5s);
+  job.faults.obstruct(far, near, {}, kForGood);
+  job.faults.obstruct(near, far, {}, kForGood);
+  for (int tries = 0; tries < 2; ++tries) {
+    std::vector<std::string> unread = keys;
+    try_all(job, near[1], unread);
+    EXPECT_TRUE(tries == 0 || unread.empty()) << unread.size();
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -7,7 +7,6 @@ Promise: docs/recovery.md (other bad links are routed around).
 The control cuts no link.
 """
 
-# Expected to fail in some runs: bug 2503.
 # Needs: root.
 
 import time

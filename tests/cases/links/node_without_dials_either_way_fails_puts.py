@@ -8,7 +8,6 @@ The control has no firewall.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2949.
 
 import time
 
@@ -46,9 +45,11 @@ def scenario(job):
             rule = f'{device} "eth0" tcp flags & (syn | ack) == syn drop'
             chain = f"chain c {{ type filter hook {hook} priority 0; {rule}; }};"
             job.hosts[WALLED].nft(f"table ip wall_{hook} {{ {chain} }}\n")
+    began = time.monotonic()
     writer.start(repeat, key, True)
     reader.start(repeat, key, False)
     endings = [writer.answer(), reader.answer()]
+    say(f"the calls took {time.monotonic() - began:.0f} s")
     assert set(endings) <= {"ok", "Unknown", "Unavailable"}, endings
     say(f"the job is {job.status()['verdict']}; the last put and get ended {endings}")
     if endings != ["ok", "ok"]:
