@@ -1,0 +1,12 @@
+# After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index
+
+Rank: 3. Status: open. Tests: `cases.zarr.last_row_of_format_2_is_unwritable`.
+
+**Found by** a model testing the fixes for Zarr, the recipes and guests.
+
+**How it showed.** An array of 5 by 3 had chunks of 4 by 4. After a reset, `array[4] = 2` raised `Lost` (2 of 2 runs; 0 of 1 with format 3). `array[4:] = 2` works.
+In either format, `array.oindex[[4], :] = 2` raises it too. Both were so before the fix of [bug 2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md). 1a94ae0c has no such check.
+
+**Promise.** docs/zarr.md: the chunk is `Lost` until you write all of it.
+
+**Cause.** `_extent` in chunk_pipeline.py knows only the metadata of format 3, and `_covers` knows no list of indices.
