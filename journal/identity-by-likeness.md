@@ -12,17 +12,14 @@ Receivers keep the pieces of a failed call, and primaries its fragments, so that
 | A cryptographic digest of each block | Every put would pay for it |
 | Verify a resumed block against its source | A hop has passed wrong pieces on by then, and stripes would need a second rule |
 | The writer keeps each failed value, and compares bytes | It holds up to 64 MiB a put, and any bound on that lets two callers evict each other for ever |
-| A drawn name, which the writer gives again to the same bytes | Built first, as `FailedPuts`. No other process knew the name (bugs 2451 and 2601) |
-| **A quick hash under the job's secret** | Chosen |
+| **A drawn name, which the writer gives again to the same bytes** | Chosen |
 
 The digest keeps the checksum as its lower half, and the maker draws 31 bits above it: a counter from a random start. So no place that compares digests had to change, nor any message.
 Values of one process differ for certain within 2^31 of each other. Values of two processes that were made to share size and checksum are confused with a chance of 2^-31, which their bytes cannot raise.
 A stored value keeps its digest, as does its head, and an excerpt derives one from it, so repeated gets still go on.
 
-A put's block then has those bits replaced by a hash of its bytes, under keys from the job's secret. NH shortens each 2 KiB to 16 bytes, Poly1305 sums those, and SipHash gives the name.
-Two values that were made to share size and checksum, without that secret, are confused with a chance of about 2^-31, now also within one process.
-
-The recipes know the same bytes by a `SecretHash`: Poly1305 under a key that never leaves the process, as their notes do not either.
+`FailedPuts` knows the same bytes by a `SecretHash`: Poly1305 under a key that never leaves the process. Its bound holds for any values that were chosen without the key.
+The recipes use it too, as their notes also stay in the process.
 
 ## Checkpoints
 

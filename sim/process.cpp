@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/digest.h"
 #include "kademlia/walk_routes.h"
 #include "sim/cluster.h"
 #include "wire/frame.h"
@@ -110,7 +109,7 @@ void Process::call(Call call, Answer answer) {
       answer(std::move(outcome));
     };
   }
-  core::name_by_bytes(call.value, /*job_secret=*/{});
+  failed_puts_.on_begun(next_call_, call);
   answers_.emplace(next_call_, std::move(answer));
   submissions_.push_back({next_call_++, time_awake(), std::make_unique<Call>(std::move(call))});
   admit_submissions();
@@ -301,6 +300,7 @@ void Process::send(Member to, const Address& address, Envelope&& envelope) {
 void Process::complete(CallId call, Outcome&& outcome) {
   auto entry = answers_.extract(call);
   if (!entry) throw Violation("completion", "a call was answered twice");
+  failed_puts_.on_ended(call, outcome.status);
   agenda_.after(busy_until_ - agenda_.now(),
                 [answer = std::move(entry.mapped()), outcome = std::move(outcome)]() mutable {
                   answer(std::move(outcome));

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "flow/failed_puts.h"
 #include "flow/link_policy.h"
 #include "peer/peer.h"
 #include "sim/network/network.h"
@@ -167,6 +168,7 @@ class Process final : Host, Transport, Sleeper {
   Instant short_of_memory_until_{};
   std::vector<Input> inbox_;
   size_t calls_in_inbox_ = 0;
+  core::FailedPuts failed_puts_;
   std::deque<Submission> submissions_;  // Those that have no place in it yet.
   Instant next_run_ = Instant::max();
   std::vector<Instant> alarms_;  // Wakings that are on the agenda, latest first.

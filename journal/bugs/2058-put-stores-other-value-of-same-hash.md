@@ -1,6 +1,6 @@
 # A put ends OK but stores an earlier put's bytes, if the two have the same size and XXH3-64
 
-Rank: 1. Status: fixed. Tests: `cases.coding.put_stores_other_value_of_same_hash`, `base.Digest.OnlyTheSameBytesInTheSameJobShareOne`.
+Rank: 1. Status: fixed. Tests: `cases.coding.put_stores_other_value_of_same_hash`, `flow.FailedPuts.OnlyTheSameBytesGetTheDigestOfAFailedTry`.
 
 **Found by** a model testing the languages and recipes, at 1a94ae0c.
 
@@ -10,8 +10,8 @@ With --control the second value differs in one more byte, so that the hashes dif
 
 **Cause** (read; the control shows that the hash decides): KeptBlocks::key_of in src/transfer/kept_blocks.cpp knows a block by size and digest alone. KeptBlocks::watch keeps a slow write's value that its receiver did not store, and BlockReceiver::begin goes on from it for any key and any caller. The receivers between ranks use the same class.
 
-**Fix.** The upper half of a digest is now drawn by the value's maker, not computed. A put's block has it from a keyed hash of its bytes, since [bug 2601](2601-put-repeated-by-other-rank-starts-afresh.md). See [identity-by-likeness](../identity-by-likeness.md).
+**Fix.** The upper half of a digest is now drawn by the value's maker, not computed. A repeated put gets its first try's digest from `FailedPuts`, by a keyed hash of its bytes. See [identity-by-likeness](../identity-by-likeness.md).
 
 **Test.** The case shows the fault at 1a94ae0c, and passes now, also with `--control`.
 
-**Cost.** That hash. Transfers check 32 bits of the hash, not 64.
+**Cost.** A block that was offered and failed is hashed once more, and so is its repeat. Transfers check 32 bits of the hash, not 64.

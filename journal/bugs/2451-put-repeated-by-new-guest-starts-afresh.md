@@ -1,6 +1,6 @@
 # A put that is repeated through a new attachment never goes on from its pieces
 
-Rank: 3. Status: fixed. Tests: `cases.coding.put_repeated_by_new_guest_starts_afresh`.
+Rank: 3. Status: open. Tests: `cases.coding.put_repeated_by_new_guest_starts_afresh`.
 
 **Found by** a model testing the fixes of series and recipes.
 
@@ -8,6 +8,10 @@ Rank: 3. Status: fixed. Tests: `cases.coding.put_repeated_by_new_guest_starts_af
 
 **Cause.** New with the fix of bug 2058. Only the `FailedPuts` of the store that made the first try knows its name, and only under the same key.
 
-**Fix.** At first a gateway's `FailedPuts` also saw its guests' puts. That left tries through different ranks, and the fix of those has replaced it: [bug 2601](2601-put-repeated-by-other-rank-starts-afresh.md).
+**Fix.** A gateway's `FailedPuts` now also sees its guests' puts, and knows a repeat by its bytes under any key. Tries through different ranks are [bug 2601](2601-put-repeated-by-other-rank-starts-afresh.md).
 
-**Test.** The case was expected to fail until the first fix, and passes with either.
+**Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
+
+**Cost.** A gateway hashes a guest's block that has failed, and its repeat.
+
+**Open** for its remainder, [bug 2601](2601-put-repeated-by-other-rank-starts-afresh.md), which has the test.

@@ -41,7 +41,6 @@ class Guest final : public Machine {
   void submit(CallId id, Call&& call, Duration waited) override;
   void cancel(CallId id) override;
   [[nodiscard]] uint64_t room() const override { return kMaxValueBytes; }
-  [[nodiscard]] Secret job_secret() const override { return job_.secret; }
   Time flush() override;
   void stop(std::string_view failure) override;
 

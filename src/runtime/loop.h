@@ -10,7 +10,6 @@
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
 #include "runtime/call_source.h"
-#include "runtime/handshake.h"
 #include "runtime/memory_gauge.h"
 #include "runtime/pending_calls.h"
 #include "runtime/reactor.h"
@@ -28,7 +27,6 @@ class Machine {
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
   [[nodiscard]] virtual Intake intake() const { return {}; }
-  [[nodiscard]] virtual Secret job_secret() const { return {}; }
   virtual bool hears_nobody() { return false; }                     // As in Peer.
   [[nodiscard]] virtual bool is_in_doubt() const { return false; }  // Likewise.
   virtual void admit(const GuestLife& /*life*/) {}                  // Likewise.

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "base/digest.h"
 #include "flow/deadlines.h"
 #include "runtime/loop.h"
 
@@ -38,9 +37,7 @@ void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
                  call.op == Op::kSettle ? machine.calls.settle_given_up(call) : std::nullopt) {
     machine.calls.complete(id, std::move(*known));
   } else {
-    if (call.value.is_block() && call.value.is_shared()) {
-      name_by_bytes(call.value, machine.job_secret());
-    }
+    machine.calls.recognize_repeat(id, call);
     machine.submit(id, std::move(call), waited);
   }
 }
@@ -54,9 +51,8 @@ Duration extended_wait(Duration timeout, Duration set_back) {
 
 using Copies = absl::InlinedVector<Call, 1>;
 
-// Fewer, if the system refuses the memory. A value that other threads may see is named only under
-// the lock.
-Copies copy(const CallSource& source, size_t first, size_t end, const Secret& job_secret) {
+// Fewer, if the system refuses the memory.
+Copies copy(const CallSource& source, size_t first, size_t end) {
   const ReserveAccess access(Need::kVital);
   Copies calls;
   try {
@@ -64,9 +60,6 @@ Copies copy(const CallSource& source, size_t first, size_t end, const Secret& jo
     for (size_t index = first; index < end; ++index) calls.push_back(source.copy(index));
   } catch (const std::bad_alloc&) {
     // The rest end unavailable.
-  }
-  for (Call& call : calls) {
-    if (call.value.is_block() && !call.value.is_shared()) name_by_bytes(call.value, job_secret);
   }
   return calls;
 }
@@ -127,10 +120,9 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
 
     const auto [end, bytes] =
         charge_turn(source, *group, next, next == 0 && reactor_.now() >= patient_until);
-    const Secret job_secret = machine_.job_secret();
     // Meanwhile other threads drive the machine, and their calls end on time.
     if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
-    Copies calls = copy(source, next, end, job_secret);
+    Copies calls = copy(source, next, end);
     if (!visit) visit.emplace(*this);
     await({[&] { return !stalled_; }, std::min(latest, patient_until)});
 

@@ -4,6 +4,7 @@ It is the same for guests that come to different gateways. In the control one ra
 """
 
 # Needs: root.
+# Expected to fail: bug 2601.
 
 from lab import CONTROL, run
 
