@@ -1,6 +1,6 @@
 # A log's `trim` ends `Closed`, though it has erased some of the records
 
-Rank: 3. Status: open. Tests: `cases.coordination.trim_ends_closed_but_erases`.
+Rank: 3. Status: fixed. Tests: `cases.coordination.trim_ends_closed_but_erases`.
 
 **Found by** a model testing the clients.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.coordination.trim_ends_closed_but_erases`.
 **Promise.** docs/ensembles.md: a put or erase that fails after it has taken effect ends `Unknown`.
 
 **Cause.** `RecordLog::erase_records` makes a series of writes, and passes a later one's failure on as it is, where `retire` and `erase_array` use `throw_after_write`. `Unavailable` and an interruption take the same path (read).
+
+**Fix.** A failure of any write but the first ends the trim `Unknown`.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** None.

@@ -236,11 +236,17 @@ void RecordLog::erase_records(int64_t count, absl::FunctionRef<std::string(int64
   constexpr size_t kMostBytesBesideKey = kPositionBytes + 4;
   const size_t keys_per_write = kLargeValueBytes / (length_key_.size() + kMostBytesBesideKey) - 1;
   for (int64_t next = 0; next < count;) {
+    const bool is_first = next == 0;
     std::vector<Fingerprint> keys;
     for (; next < count && keys.size() < keys_per_write; ++next) {
       keys.push_back({key_at(next), Fingerprint::kAnyVersion});
     }
-    client_.run({Op::kEraseIf, keys.front().key, encode_value(keys), newest});
+    try {
+      client_.run({Op::kEraseIf, keys.front().key, encode_value(keys), newest});
+    } catch (const CallFailed& failed) {
+      if (is_first) throw;
+      throw_after_write(failed);
+    }
   }
 }
 

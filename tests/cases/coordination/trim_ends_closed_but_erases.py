@@ -8,8 +8,6 @@ docs/api.md (after any other error the write did not happen).
 With --control the guest closes before the trim.
 """
 
-# Expected to fail in some runs: bug 3330.
-
 from job import CONTROL, run
 
 # With so long a name, one write erases few records.
