@@ -17,6 +17,7 @@
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
 #include "tools/launcher/stand_ins.h"
+#include "tools/launcher/stop_note_watch.h"
 #include "tools/launcher/stop_watch.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/process_tree.h"
@@ -222,16 +223,10 @@ int stand_in(const Arguments& arguments, const std::string& life) {
 // Gives an exit code if the rank is out of the job instead.
 std::optional<int> serve_until_stopped(Store& store, const std::string& dir,
                                        absl::FunctionRef<bool()> is_signalled) {
-  const std::filesystem::path note = tools::JobNotes(dir).stop_note();
-  for (Clock::time_point next_look; !is_signalled(); std::this_thread::sleep_for(100ms)) {
+  tools::StopNoteWatch note(dir, store.size() * kPollPerRank);
+  for (; !is_signalled(); std::this_thread::sleep_for(100ms)) {
     if (const std::optional<int> code = exit_code_if_out(store)) return code;
-    if (is_told_to_stop(store)) break;
-    if (Clock::now() < next_look) continue;
-    next_look = Clock::now() + store.size() * kPollPerRank;
-    // Opening the directory gets past an NFS client's memory of a name that was missing.
-    std::error_code ignored;
-    const std::filesystem::directory_iterator afresh(dir, ignored);
-    if (exists(note, ignored)) break;
+    if (is_told_to_stop(store) || note.has_appeared()) break;
   }
   return std::nullopt;
 }

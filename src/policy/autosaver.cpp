@@ -66,7 +66,9 @@ std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
 Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
     : rank_(rank),
       plan_(std::move(plan)),
-      log_(std::move(log)),
+      log_([this, sink = std::move(log)](std::string_view line) {
+        logging_.post([sink, text = std::string(line)] { sink(text); });
+      }),
       // A restart cannot tell when the last save was, and must not put the next one off.
       periodic_due_(steady_clock::now() + (rank.rejoined() ? Duration{} : plan_.series.every)),
       first_nodes_(std::min<size_t>(rank.layout()->node_count(), kSafeNodes)),
@@ -81,6 +83,7 @@ void Autosaver::stop() {
   thread_.join();
   claim_keeper_.stop();
   attempt_.reset();
+  logging_.finish();
 }
 
 void Autosaver::expect_end() {

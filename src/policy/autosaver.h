@@ -8,6 +8,7 @@
 
 #include "policy/claim_keeper.h"
 #include "rank/rank.h"
+#include "runtime/background_tasks.h"
 #include "runtime/thread.h"
 #include "wire/saving.h"
 
@@ -65,6 +66,7 @@ class Autosaver {
 
   LocalRank& rank_;
   const SavePlan plan_;
+  BackgroundTasks logging_;  // The log is in the job's directory, whose disk may hang.
   const Log log_;
   ClaimKeeper claim_keeper_{rank_, plan_};
   Instant periodic_due_;

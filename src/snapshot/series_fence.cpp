@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "directory/job_search.h"
+#include "runtime/hanging_look.h"
 #include "snapshot/save.h"
 #include "snapshot/series_entries.h"
 
@@ -48,8 +49,13 @@ void leave_notice(const Tenant& earlier, const Tenant& own) {
   write_tenant(notice, own);
 }
 
+// HOLDFAST_DIR may hang while the series' disk works, and saves must then go on.
 std::vector<std::filesystem::path> notices_to(const Tenant& tenant) {
-  return claims_in(notice_folder_of(tenant));
+  const auto found = std::make_shared<std::vector<std::filesystem::path>>();
+  if (!look_unless_it_hangs(
+          [found, folder = notice_folder_of(tenant)] { *found = claims_in(folder); }))
+    return {};
+  return *found;
 }
 
 std::vector<uint64_t> launches_in(const std::filesystem::path& series) {

@@ -6,8 +6,6 @@ Promise: docs/command.md (SIGTERM to all ranks closes the job), and the last sna
 Control: the directory works.
 """
 
-# Expected to fail in some runs: bug 3347.
-
 import time
 
 from outage import Outage

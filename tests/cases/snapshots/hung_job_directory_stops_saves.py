@@ -4,8 +4,6 @@ Promise: docs/snapshots.md (the job saves every HOLDFAST_SNAPSHOT_EVERY seconds,
 Control: the directory works.
 """
 
-# Expected to fail: bug 3345.
-
 import time
 
 from job import CONTROL, run
