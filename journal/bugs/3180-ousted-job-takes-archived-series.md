@@ -11,7 +11,9 @@ Rank: 1. Status: partly fixed. Tests: `cases.series.unseen_ousted_job_takes_empt
 **First fix.** A keeper that has seen the takeover makes no claim again. That missed a job which woke only as the directory was moved, and any save.
 
 **Second fix.** A store that opens leaves a notice in the `HOLDFAST_DIR` of the one that it ousts, and every claim and save of that one looks there. The notice is void only while the series shows that its writer died unsaved.
-For a directory that the successor cannot see, the keeper holds the series open, and so can check the fence in it after a rename. The second to fourth cases fail before and pass after.
+The second and third cases fail before and pass after.
+
+**Undone.** For a directory that the successor cannot see, the keeper held the series open, and checked the fence in it after a rename. That made healthy jobs give their series up (bugs 3460 and 3461).
 
 | Way, not built | Why not |
 |---|---|
@@ -19,7 +21,6 @@ For a directory that the successor cannot see, the keeper holds the series open,
 | Order stores by the time of their launch | A store that is starting would beat a healthy one that makes its claim again |
 | Undo the fix of bug 2764 | Any move would let a second job in |
 
-**Cost.** One more listing in each check of the fence, one descriptor on the saving rank, and a folder `holdfast.ousted.*` in the ousted job's directory. A paused job whose two successors were both killed unsaved no longer gets its series back.
+**Cost.** One more listing in each check of the fence, and a folder `holdfast.ousted.*` in the ousted job's directory. A paused job whose two successors were both killed unsaved no longer gets its series back.
 
-**Open** if the successor cannot write in that `HOLDFAST_DIR`, or there is none, and the ousted job does not look at the series between the takeover and its removal. The first case shows that.
-After a rename such a job can still save there, or claim it through a rank that has only just become its keeper.
+**Open** if the successor cannot write in that `HOLDFAST_DIR`, or there is none, or it hangs, and the ousted job does not look at the series between the takeover and its move or removal. The first and fourth cases show that.

@@ -1,7 +1,6 @@
 #include "policy/claim_keeper.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -9,7 +8,6 @@
 #include "base/checksum.h"
 #include "directory/directory.h"
 #include "runtime/clock.h"
-#include "runtime/descriptor.h"
 #include "runtime/presence.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
@@ -47,23 +45,16 @@ class ClaimKeeper::Claim {
     if (!Directory(claim).read_job() || !read_tenant(claim)) {
       if (now - seen_ < kClaimUnseenFor || has_last_snapshot()) return;
       try {
-        if (last_seen_in_) {
-          refuse_if_taken_over(fmt::format("/proc/self/fd/{}", last_seen_in_.get()), plan_);
-        }
         remake(claim, record);
       } catch (const SeriesTakenOver&) {
         is_ousted_ = true;
         return leave_host();
       }
     }
-    last_seen_in_ = Descriptor([&] { return open_at(AT_FDCWD, series_.c_str(), O_PATH); });
     seen_ = now;
   }
 
-  void leave_host() {
-    presence_.reset();
-    last_seen_in_.reset();
-  }
+  void leave_host() { presence_.reset(); }
 
  private:
   // The claim is dropped with it. A rank that was paused or cut off may not know of the end.
@@ -98,8 +89,7 @@ class ClaimKeeper::Claim {
   const SavePlan plan_;
   const fs::path series_ = plan_.series.directory;
   Time seen_ = read_clock();
-  Descriptor last_seen_in_;  // It follows a rename, for a store that no notice can reach.
-  bool is_ousted_ = false;   // For good, though what shows that may be moved away.
+  bool is_ousted_ = false;  // For good, though what shows that may be moved away.
   std::optional<Presence> presence_;
 };
 

@@ -3,8 +3,6 @@
 So a later job opens beside it, and it cannot save. In the control no job starts in the archive.
 """
 
-# Expected to fail in some runs: bug 3460.
-
 import archiving
 from job import CONTROL, run
 

@@ -4,7 +4,6 @@ So a later job opens beside it, and it cannot save. In the control it may list t
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 3461.
 
 import os
 
