@@ -243,7 +243,10 @@ std::optional<Progress> BootstrapMember::register_on(Channel& channel) {
   registration_.address = start_.address_behind(channel);
   channel.send(registration_);
   start_.wait([&] { return channel.has_news() || heard_from_parent(); }, kAnswerTimeout);
-  return channel.take<Progress>();
+  std::optional<Progress> answer = channel.take<Progress>();
+  // It may have reached the last store's rank 0, which has yet to close.
+  if (!answer || answer->stage == Progress::Stage::kLaunched) registration_.extents.reset();
+  return answer;
 }
 
 Progress BootstrapMember::still_waiting() const {

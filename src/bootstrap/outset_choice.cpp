@@ -42,7 +42,11 @@ OutsetAnswer answer_outset_question(StartContext& start, const OutsetQuestion& q
 SeriesExtents furthest_extents(const std::vector<Registration>& ranks) {
   SeriesExtents furthest = ranks.front().extents.value_or(SeriesExtents{});
   const auto heed = [](SeriesExtent& best, const SeriesExtent& other) {
-    if (other.directory == best.directory && other.newest > best.newest) best = other;
+    const bool is_named_alike = other.directory == best.directory ||
+                                (!other.from_here.empty() && other.from_here == best.from_here);
+    if (!is_named_alike || other.newest <= best.newest) return;
+    best.newest = other.newest;
+    best.rank = other.rank;
   };
   for (const Registration& rank : ranks) {
     if (!rank.extents) continue;

@@ -130,6 +130,10 @@ SeriesExtents OutsetChooser::look_at_series() const {
   if (series.saves_itself()) {
     seen.series.newest = restore == series.directory ? newest : newest_published(series.directory);
   }
+  const fs::path here = fs::current_path(ignored);
+  for (SeriesExtent* each : {&seen.series, &seen.restore}) {
+    each->from_here = fs::path(each->directory).lexically_relative(here);
+  }
   return seen;
 }
 

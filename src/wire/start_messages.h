@@ -48,7 +48,9 @@ struct SeriesExtent {
   std::string directory;  // Absolute. Empty if the rank names none.
   uint64_t newest = 0;    // The highest number of a snapshot there.
   Rank rank;
-  HOLDFAST_FIELDS(directory, newest, rank)
+  std::string
+      from_here{};  // Relative to the working directory, which a rank may have failed to enter.
+  HOLDFAST_FIELDS(directory, newest, rank, from_here)
 };
 struct SeriesExtents {
   SeriesExtent series;   // HOLDFAST_SNAPSHOT_DIR.

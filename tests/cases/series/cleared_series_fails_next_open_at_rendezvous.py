@@ -3,8 +3,6 @@
 The message blames a missing mount. In the control the ranks meet in a shared directory.
 """
 
-# Expected to fail in some runs: bug 3463.
-
 import socket
 
 from saving import CONTROL, main

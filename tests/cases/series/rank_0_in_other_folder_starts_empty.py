@@ -5,7 +5,6 @@ do. In the control it is another rank's node.
 """
 
 # Needs: root.
-# Expected to fail: bug 3462.
 
 import os
 
