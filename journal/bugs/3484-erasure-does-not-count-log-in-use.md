@@ -1,0 +1,12 @@
+# `erase_prefix` counts none of the records of a log that is in use
+
+Rank: 3. Status: open. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
+
+**Found by** a model testing the fixes for Zarr, the recipes and guests.
+
+**How it showed.** With no fault, an erasure took a log of over 2,000 records while a guest was appending, and gave 0 or 1 as its count (3 of 3 runs; 0 of 1 with no appender). With eight such logs it gave 8 for 23,000 keys.
+It did not show just before the fix of [bug 3164](3164-snapshot-beside-erasure-has-log-with-gaps.md) (0 of 2), or at 1a94ae0c (0 of 1).
+
+**Promise.** holdfast.h: `number` counts the keys erased.
+
+**Cause** (read). The first scan now spares the records. An append keeps the length, or makes it again, so `RecipeRemains::erase_roots` calls `RecordLog::erase`. That takes all records and counts none, and leaves nothing for the second scan.
