@@ -90,9 +90,11 @@ void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& o
                   store, quoted_path(series)));
 }
 
-// Not one that has ended, nor one whose series this is only a copy of.
+// Not one that has ended or been requeued, nor one whose series this is only a copy of.
 void notify_if_ousted(const Tenant& earlier, const SavePlan& plan) {
-  if (!plan.tenant || is_same_place(earlier.directory, plan.tenant->directory)) return;
+  if (!plan.tenant || plan.tenant->batch_job.supersedes(earlier.batch_job) ||
+      is_same_place(earlier.directory, plan.tenant->directory))
+    return;
   try {
     const std::optional<JobRecord> job = Directory(earlier.directory).read_job();
     if (job && !job->finished && job->saving &&

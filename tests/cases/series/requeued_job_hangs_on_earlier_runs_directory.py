@@ -3,8 +3,6 @@
 The new run has another, and needs nothing from that one. In the control it answers.
 """
 
-# Expected to fail: bug 3464.
-
 import subprocess
 
 from outage import Outage
