@@ -8,7 +8,6 @@ Control: the marks stay.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 3465.
 
 from slurm import CONTROL, give_up, play, verdict
 
