@@ -115,11 +115,7 @@ bool is_done(core::Endpoint& job, const core::Drain& drain, const core::ViewPtr&
   if (left == 0) return true;
   const auto is_gone = [&](core::Member who) { return view->is_gone(who); };
   if (!std::ranges::all_of(drain.members, is_gone)) return false;
-  size_t without_room = 0;
-  for (const core::NodeFigures& node : core::read_job(job, view).nodes) {
-    without_room += node.sum.ranges_without_room;
-  }
-  return without_room >= left;
+  return core::ranges_without_room(core::read_job(job, view)) >= left;
 }
 
 // A rank serves until it hears of its release. Until then a launcher takes it for part of the

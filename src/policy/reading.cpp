@@ -87,6 +87,12 @@ Safety safety_in(const Reading& reading) {
   return Safety(*reading.view, reading.answered, std::move(blocks));
 }
 
+size_t ranges_without_room(const Reading& reading) {
+  size_t count = 0;
+  for (const NodeFigures& node : reading.nodes) count += node.sum.ranges_without_room;
+  return count;
+}
+
 Safety read_safety(Endpoint& job, const ViewPtr& view) {
   return view->codes_blocks() ? safety_in(read_job(job, view)) : Safety(*view);
 }

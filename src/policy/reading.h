@@ -23,6 +23,8 @@ Reading read_job(Endpoint& job, ViewPtr view);
 
 // These refer to the view, which must outlast them.
 Safety safety_in(const Reading& reading);
+// How many ranges lack a copy that no rank has room for.
+size_t ranges_without_room(const Reading& reading);
 // Surveys the job only if it codes blocks. Otherwise it believes the view.
 Safety read_safety(Endpoint& job, const ViewPtr& view);
 

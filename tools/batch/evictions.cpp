@@ -48,7 +48,11 @@ bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr&
   // It has been evicted before, and recalled.
   if (std::ranges::count(roster.slots, next.node, &Slot::node) > 0) return false;
   const core::Safety safety = core::read_safety(store, view);
-  return safety.is_repaired() && safety.can_lose(next.members);
+  if (!safety.can_lose(next.members)) return false;
+  if (safety.is_repaired()) return true;
+  // In a full store no wait brings the missing copies.
+  return safety.has_copy_to_spare_without(next.members) &&
+         safety.is_repaired(core::ranges_without_room(core::read_job(store, view)));
 }
 
 }  // namespace

@@ -135,22 +135,35 @@ bool Safety::can_lose(std::span<const Member> going) const {
   return spare_fragments_without(going) >= 0;
 }
 
-bool Safety::is_repaired(RangeId range) const {
+bool Safety::has_all_copies(RangeId range) const {
   const Placement due = view_.placement(range, [&](Rank rank) { return view_.takes_roles(rank); });
   std::set<DomainId> due_in;
   for (const Rank rank : due) due_in.insert(view_.layout().domain_of(rank));
   std::set<DomainId> held_in;
   const Members list = view_.range(range).list();
   for (const Member who : list) held_in.insert(view_.layout().domain_of(who.rank));
-  return view_.serves(range) && !view_.is_filling(range) && list.size() >= due.size() &&
-         held_in.size() >= due_in.size();
+  return list.size() >= due.size() && held_in.size() >= due_in.size();
 }
 
-bool Safety::is_repaired() const {
+bool Safety::is_repaired(size_t without_room) const {
+  size_t short_of_copies = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    if (!view_.is_lost(range) && !is_repaired(range)) return false;
+    if (view_.is_lost(range)) continue;
+    if (!view_.serves(range) || view_.is_filling(range)) return false;
+    if (!has_all_copies(range) && ++short_of_copies > without_room) return false;
   }
   return are_blocks_counted_ && blocks_.unsafe == 0;
+}
+
+bool Safety::has_copy_to_spare_without(std::span<const Member> going) const {
+  const auto goes = [&](Member who) { return std::ranges::count(going, who) > 0; };
+  const auto stays = [&](Member who) { return answers(who) && !goes(who); };
+  for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
+    const Members& holders = view_.range(range).holders;
+    if (std::ranges::any_of(holders, goes) && std::ranges::count_if(holders, stays) < 2)
+      return false;
+  }
+  return true;
 }
 
 }  // namespace holdfast::core

@@ -36,7 +36,10 @@ class Safety {
   // are suspended.
   [[nodiscard]] bool can_lose(std::span<const Member> going) const;
   // Whether all that is not lost serves, and repair has nothing more to do for its safety.
-  [[nodiscard]] bool is_repaired() const;
+  // `without_room` ranges lack a copy that no rank can take.
+  [[nodiscard]] bool is_repaired(size_t without_room = 0) const;
+  // Whether each range that the members in `going` hold has two other holders that answer.
+  [[nodiscard]] bool has_copy_to_spare_without(std::span<const Member> going) const;
 
   // Whether two more crashes, or one, would stop the council, though other seats could outlast
   // them.
@@ -54,7 +57,7 @@ class Safety {
   [[nodiscard]] bool has_all_counts(std::optional<size_t> ranges_asked) const;
   [[nodiscard]] bool may_run(Member who, std::span<const Rank> dead) const;
   [[nodiscard]] size_t ranges_lost(std::span<const Rank> dead) const;
-  [[nodiscard]] bool is_repaired(RangeId range) const;
+  [[nodiscard]] bool has_all_copies(RangeId range) const;
 
   const View& view_;
   std::vector<bool> answered_;

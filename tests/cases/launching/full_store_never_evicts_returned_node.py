@@ -7,7 +7,6 @@ not needed". In the control the store is a fifth full.
 """
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 3500.
 
 from slurm import CONTROL, give_up, play, verdict
 
