@@ -36,12 +36,24 @@ bool may_have_had_store(const std::filesystem::path& directory, uint32_t size) {
          (core::has_any_notes(directory) && !core::Directory(directory).read_job());
 }
 
+// Whether the store has closed with this rank in it. A large job's record has only a sample of
+// them.
+bool has_closed_with(core::Rank rank, const std::vector<core::JobRecord>& records) {
+  if (records.empty() || !records.front().finished) return false;
+  const std::vector<core::Contact>& contacts = records.front().contacts;
+  const auto is_own = [&](const core::Contact& each) { return each.up && each.rank == rank; };
+  return std::ranges::any_of(contacts, is_own) ||
+         std::cmp_greater_equal(std::ranges::count(contacts, true, &core::Contact::up),
+                                core::kMaxContacts);
+}
+
 // Surviving lost ranks is the point of the job, so a rank that was killed from outside does not
 // fail it, if the store went on to close. A rank that crashed or reported an error does.
 class ExitCode {
  public:
-  void note(const tools::Exit& exit) {
-    const bool killed = exit.signal == SIGKILL || exit.signal == SIGTERM;
+  // No other rank takes over what one does after the store has closed.
+  void note(const tools::Exit& exit, bool is_after_close) {
+    const bool killed = !is_after_close && (exit.signal == SIGKILL || exit.signal == SIGTERM);
     const int code = shell_code(exit);
     any_finished_ |= code == 0;
     int& first = killed ? first_kill_ : first_failure_;
@@ -193,6 +205,10 @@ int run(const Arguments& arguments) {
   std::optional<Respawner> respawner;
   if (respawns) respawner.emplace(job, start.earlier_launch());
   const auto dispose_of = [&](tools::Exit& exit) {
+    const bool is_after_close =
+        exit.signal != 0 &&
+        has_closed_with(exit.rank, tools::records_of_job(job.directory(), start.earlier_launch(),
+                                                         options.shape.ranks()));
     if (respawner) {
       const std::optional<tools::Exit> settled = respawner->settle(exit);
       if (!settled) return false;
@@ -201,7 +217,7 @@ int run(const Arguments& arguments) {
       exit = respawner->what_counts(exit);
     }
     if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
-    code.note(exit);
+    code.note(exit, is_after_close);
     start.note(exit);
     return true;
   };
@@ -242,7 +258,8 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.footer(
       "Once it has started, the job goes on when ranks die. The exit code is that of the first "
       "rank\n"
-      "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count unless others closed\n"
+      "that failed or crashed. Ranks ended by SIGKILL or SIGTERM count unless others went on to "
+      "close\n"
       "the store. It is 1 if the job lacks its last snapshot.");
 }
 

@@ -130,6 +130,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 | [one-verdict-for-every-end](one-verdict-for-every-end.md) | One verdict for every end of a store | |
 | [series-fence](series-fence.md) | Fencing a series of snapshots | |
+| [who-chooses-the-outset](who-chooses-the-outset.md) | No node's view of the files decides alone what a job restores | |
 | [strangers](strangers.md) | Other users of a machine: each socket and file | |
 
 ## Calls and tools

@@ -21,21 +21,15 @@ Numbers are not consecutive. All testers were models.
 | [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
 | [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
 | [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
-| [2004](2004-full-job-drops-firewalled-holders.md) | 1 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
 | [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
 | [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
 | [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
-| [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
-| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
-| [3120](3120-spares-leave-one-copy.md) | 1 | Spares replace silent holders while a range has one copy up, so one crash loses it |
-| [3161](3161-read-of-one-shard-mixes-two-writes.md) | 1 | One read of a Zarr shard gives parts of two writes |
-| [3162](3162-write-to-lost-shard-overwrites-later-one.md) | 1 | A Zarr write that has raised `Lost` for a shard goes on, and overwrites a later write |
-| [3165](3165-ledger-opened-in-outage-is-lost-to-reset.md) | 1 | A ledger that was made during an outage loses all its results with its header |
+| [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
 | [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
-| [3183](3183-rank-0-without-mount-starts-empty.md) | 1 | If rank 0's node has not mounted the series' file system, the job starts empty |
-| [3186](3186-two-returned-holders-are-killed.md) | 1 | `launch` kills two returned holders while the third is still being copied, so one crash loses the range |
+| [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
+| [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -43,6 +37,7 @@ Numbers are not consecutive. All testers were models.
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
 | [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
+| [2004](2004-full-job-drops-firewalled-holders.md) | 2 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
@@ -51,30 +46,15 @@ Numbers are not consecutive. All testers were models.
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
-| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
-| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
-| [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 2 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
-| [2503](2503-cut-link-fails-gets-in-safe-job.md) | 2 | With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end |
 | [2700](2700-slow-host-shuts-out-other-guests.md) | 2 | Several guests on one slow link make the block calls of their gateway's other guests fail |
-| [2701](2701-small-rank-and-small-keys-do-not-restore.md) | 2 | A store of blocks and small keys does not fit its own settings again if one rank has less memory |
 | [2721](2721-lossy-link-gets-no-detour.md) | 2 | A link that loses some of its packets is not routed around, and calls keep failing |
 | [2724](2724-detour-keeps-its-slow-hop.md) | 2 | A detour keeps a hop whose path has slowed, and puts fail though other hops are fast |
-| [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
-| [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
-| [2924](2924-guests-on-full-link-keep-moving.md) | 2 | Guests that fill their link keep leaving healthy gateways, and their puts fail |
-| [2926](2926-guest-believes-cut-off-gateway.md) | 2 | A guest that only watches the job believes a cut-off gateway for good |
-| [2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard can never be written if the array ends within one of its chunks |
-| [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
-| [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
-| [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
-| [3182](3182-old-member-stops-store-before-first-call.md) | 2 | An old member's `serve --stop` closes the store if its successor has yet to make a call |
-| [3184](3184-node-that-cannot-enter-snapshot-fails-restore.md) | 2 | One node that may not enter the snapshot's directory makes the restore fail on every rank |
+| [3480](3480-down-range-stops-claims-of-new-ledgers.md) | 2 | While one range is down, processes with `retry_for` can claim in hardly any new ledger |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 |
-| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
 | [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
@@ -99,21 +79,19 @@ Numbers are not consecutive. All testers were models.
 | [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
 | [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
-| [2502](2502-one-slow-writer-shuts-fuller-range.md) | 3 | Where holders have little room, one writer on a slow link keeps all blocks of its size out of a range |
 | [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
 | [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
-| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2903](2903-full-store-refuses-to-shrink-block.md) | 3 | A full store refuses to replace a block by a value of an eighth of its size |
-| [2904](2904-shrunk-job-stays-degraded.md) | 3 | Once most ranks of most nodes have left, ranges stay short of a copy for good |
-| [2925](2925-put-array-takes-end-of-job-for-outage.md) | 3 | A guest's put of a large array ends Unavailable at once when the job closes |
-| [2929](2929-outage-holds-up-zarr-reads-of-snapshot.md) | 3 | Zarr calls that wait out an outage hold up all others of their process, even on a snapshot |
-| [2930](2930-get-fields-starves-beside-a-writer.md) | 3 | get_fields neither returns nor fails while a model keeps saving the same step |
 | [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
-| [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
-| [3164](3164-snapshot-beside-erasure-has-log-with-gaps.md) | 3 | A snapshot that is taken beside an erasure has logs with gaps |
-| [3168](3168-resume-after-reset-waits-for-other-range.md) | 3 | After a reset, a resume waits out `retry_for` for a range that it does not need |
+| [3326](3326-slow-signal-handler-stops-rank.md) | 3 | A rank serves nobody while a signal handler runs on a thread that was in a wait |
+| [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
+| [3344](3344-run-forgives-rank-killed-after-close.md) | 3 | `run` exits with 0 if a rank is killed after the store has closed |
+| [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
+| [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
+| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
+| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
 
 ## Fixed
 
@@ -309,6 +287,7 @@ Numbers are not consecutive. All testers were models.
 | [202](202-cancelled-waits-fill-primary.md) | 3 | Cancelled waits stayed on their primaries for half a minute |
 | [203](203-cut-link-hides-a-wake-up.md) | 3 | Among many waits, one missed a write beyond a cut link for up to 16 s |
 | [204](204-hop-keeps-answers-without-bound.md) | 2 | A hop that carried large answers round a cut link kept them without bound |
+| [205](205-slow-node-fills-block-room.md) | 3 | Several ranks on one slow node still shut other ranks' blocks out of a range |
 | [206](206-busy-rank-starves-its-waits.md) | 2 | A rank that kept its link busy with gets never checked on its waits |
 | [207](207-cut-link-that-was-never-open.md) | 2 | In a job with hops, large gets still failed across a cut link |
 | [208](208-full-after-a-pause.md) | 1 | After a holder's pause, puts ended `Full` for 8 s in a store that held two bytes |
@@ -849,14 +828,17 @@ Numbers are not consecutive. All testers were models.
 | [2338](2338-paused-rank-hangs-in-erased-barrier.md) | 2 | A rank that was paused in a barrier hangs if the others have erased its prefix |
 | [2360](2360-rotation-removes-other-jobs-snapshot.md) | 1 | A job removes the snapshots of unrelated jobs, if it resumes from one that was saved by hand |
 | [2361](2361-snapshot-command-saves-in-live-series.md) | 1 | `holdfast snapshot` saves a job that has no series into another's, which then resumes from it |
+| [2362](2362-one-failing-disk-fails-restore.md) | 2 | One node whose reads fail makes the restore fail on every rank |
 | [2363](2363-one-hung-disk-fails-restore.md) | 2 | One node whose reads hang makes the restore time out on every rank |
 | [2364](2364-sigterm-in-restore-hands-nothing-over.md) | 2 | Servers that get SIGTERM during a restore exit without handing over |
 | [2365](2365-dns-domain-column-beats-rack.md) | 1 | A table's column of DNS domains is taken for the failure domains, so one rack loses keys |
+| [2366](2366-store-with-small-rank-does-not-restore.md) | 2 | With no fault, a store of blocks does not fit its own settings again if one rank has less memory |
 | [2367](2367-server-drained-in-restore-fails.md) | 3 | A server that is drained during a restore exits with 1, and names the wrong cause |
 | [2400](2400-python-atexit-close-hides-failed-last-save.md) | 1 | A close in Python's atexit turns a failed save into exit code 0 |
 | [2401](2401-signalled-child-drops-background-put.md) | 1 | A child whose end is interrupted by sys.exit(0) drops its background put in silence |
 | [2402](2402-rendezvous-refuses-masqueraded-ranks.md) | 2 | A rendezvous refuses ranks whose connections are masqueraded |
 | [2403](2403-status-watch-outlives-killed-job.md) | 2 | On another host, `status --watch` never ends if the job is killed |
+| [2404](2404-ranks-as-nobody-beat-save-when-batch-node-is-set-down.md) | 2 | Ranks that run as `nobody` in a user namespace die unsaved when the batch node is set down |
 | [2405](2405-other-users-lingering-socket-stops-rank.md) | 2 | Another user stops a rank by passing a lingering socket to its board's socket |
 | [2406](2406-watch-takes-superseded-snapshot-for-the-last.md) | 1 | The snapshot of an abandoned close passes for the job's last one |
 | [2407](2407-exit-handler-hides-failed-put.md) | 1 | Some exit handlers swallow a background put's failure, and the exit code stays 0 |
@@ -896,6 +878,8 @@ Numbers are not consecutive. All testers were models.
 | [2463](2463-dead-guests-block-lands-late.md) | 1 | A dead guest's block is committed long after its death, over what its restart has saved |
 | [2500](2500-overwrites-overfill-restarted-rank.md) | 2 | Overwrites of blocks take a restarted rank to many times its budget, if that is smaller than the others' |
 | [2501](2501-small-restart-stops-repair-of-blocks.md) | 2 | One rank that has restarted with less memory stops the repair of blocks for good |
+| [2502](2502-one-slow-writer-shuts-fuller-range.md) | 3 | Where holders have little room, one writer on a slow link keeps all blocks of its size out of a range |
+| [2503](2503-cut-link-fails-gets-in-safe-job.md) | 2 | With one link cut between two nodes of a large job, gets of 60 KB fail for many seconds on end |
 | [2504](2504-node-without-new-links-fails-blocks.md) | 2 | In a large job, a node that takes no new connections makes calls on its large values fail for good |
 | [2505](2505-snapshot-under-memory-limit-loses-blocks.md) | 1 | With no fault, a snapshot gets so many ranks killed by their memory limit that acknowledged blocks are lost |
 | [2520](2520-old-reader-trims-next-log.md) | 1 | The reader of an erased log trims unread records of the next one |
@@ -936,6 +920,7 @@ Numbers are not consecutive. All testers were models.
 | [2661](2661-stop-succeeds-beside-working-rank.md) | 1 | `serve --stop` exited with 0 with nothing saved, if one rank ran a program |
 | [2680](2680-two-crashes-beside-leavers.md) | 3 | Two crashes among the last three ranks that stay stop every key, though leavers still run |
 | [2681](2681-once-paused-leavers-take-no-copies.md) | 3 | One crash beside leavers still stops keys, if each leaver was once suspended or restarted |
+| [2701](2701-small-rank-and-small-keys-do-not-restore.md) | 2 | A store of blocks and small keys does not fit its own settings again if one rank has less memory |
 | [2702](2702-primary-reads-its-damaged-value.md) | 1 | On a key's primary, a get and a large slice return bytes that were damaged in memory |
 | [2703](2703-guest-misses-end-if-directory-is-moved.md) | 3 | A guest without a rank never ends `Closed` if the finished job's directory is renamed or emptied |
 | [2704](2704-smaller-values-overfill-store.md) | 2 | Values that replace blocks fill a rank's whole budget, and the snapshot does not restore |
@@ -943,35 +928,86 @@ Numbers are not consecutive. All testers were models.
 | [2720](2720-cut-link-stops-job-of-three.md) | 2 | With three nodes up, one cut link makes most keys unavailable, while `status` says SAFE |
 | [2722](2722-cut-link-hangs-leave-in-job-of-four.md) | 2 | In a job of four nodes with one cut link, `leave` on the end that is up never returns |
 | [2723](2723-few-good-hops-are-found-late.md) | 3 | If a node's large packets pass only within its domain, its gets fail for over 30 s |
+| [2740](2740-edge-shard-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard at the edge of its array can never be written |
 | [2741](2741-reset-revives-erased-ledger.md) | 1 | A reset brings an erased ledger back, so the next of its name runs nothing |
 | [2742](2742-old-writer-trims-next-log.md) | 1 | The writer of an erased log trims unread records of the next one |
 | [2743](2743-snapshot-after-reset-has-no-ledger.md) | 3 | After a reset, the reader of a snapshot is told that a finished ledger is not there |
 | [2744](2744-snapshot-beside-erasure-has-step-without-parts.md) | 2 | A snapshot that is taken beside an erasure has whole steps with no parts |
 | [2760](2760-unsaved-store-elsewhere-is-overlooked.md) | 1 | `run` exits with 0 though an earlier store in its own directory left no last snapshot |
 | [2761](2761-second-try-at-restore-fails-job.md) | 3 | A saved job exits with 1 if its program tried `open` again after a failed restore |
+| [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
 | [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
 | [2765](2765-changed-note-after-token-fails-requeue.md) | 3 | A requeued job is refused though its comment still has its token |
 | [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
 | [2767](2767-eviction-leaves-one-copy.md) | 1 | `launch` evicts returned holders down to one copy, so one crash loses a range |
 | [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 | [2800](2800-late-put-ends-tidewater-rank.md) | 2 | A rank of the Tidewater example failed if it paused just before a put |
+| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2901](2901-unavailable-block-put-has-happened.md) | 1 | A block's put ends `Unavailable`, though it has happened |
+| [2904](2904-shrunk-job-stays-degraded.md) | 3 | Once most ranks of most nodes have left, ranges stay short of a copy for good |
+| [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
+| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
 | [2922](2922-lost-coordinate-selects-other-step.md) | 1 | If a reset takes a coordinate's metadata, xarray selects the values of another step |
 | [2923](2923-table-of-64-bit-ints-is-saved-rounded.md) | 1 | The 64-bit integers of a pandas table or masked column are saved rounded, with OK |
+| [2924](2924-guests-on-full-link-keep-moving.md) | 2 | Guests that fill their link keep leaving healthy gateways, and their puts fail |
+| [2925](2925-put-array-takes-end-of-job-for-outage.md) | 3 | A guest's put of a large array ends Unavailable at once when the job closes |
+| [2926](2926-guest-believes-cut-off-gateway.md) | 2 | A guest that only watches the job believes a cut-off gateway for good |
 | [2927](2927-snapshot-hangs-on-cut-off-gateway.md) | 2 | A guest's snapshot hangs if its gateway is cut off |
+| [2928](2928-shard-with-edge-chunk-is-unwritable-after-reset.md) | 2 | After a reset, an absent Zarr shard can never be written if the array ends within one of its chunks |
+| [2929](2929-outage-holds-up-zarr-reads-of-snapshot.md) | 3 | Zarr calls that wait out an outage hold up all others of their process, even on a snapshot |
+| [2930](2930-get-fields-starves-beside-a-writer.md) | 3 | get_fields neither returns nor fails while a model keeps saving the same step |
 | [2940](2940-crash-in-safe-job-of-leavers.md) | 1 | One crash in a `SAFE` job loses writes that leavers still hold |
 | [2941](2941-dead-ranks-stop-save-of-shrinking-job.md) | 1 | After two ranks have crashed, leavers shrink a job to one node with no save |
 | [2942](2942-drained-ranks-stop-hides-failed-save.md) | 1 | `serve --stop` succeeds though the last snapshot fails, if a drained rank runs it |
 | [2943](2943-failed-restore-elsewhere-fails-saved-job.md) | 3 | A saved job exits with 1 if its second try at `open` used another directory |
 | [2944](2944-earlier-jobs-record-hides-unsaved-store.md) | 1 | `run` exits with 0 though a store left no last snapshot, if the job before it was killed |
 | [2945](2945-eviction-comes-after-spare-gave-up.md) | 2 | `launch` kills a returned rank after its spare has given up |
-| [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
+| [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
+| [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
+| [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3040](3040-suspended-primary-loses-rewritten-block.md) | 1 | A block is lost if its range changes while the primary has the last copy for a rewrite |
 | [3060](3060-scrub-never-rests.md) | 3 | A keeper with few fragments checks them ten times a second |
+| [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
+| [3120](3120-spares-leave-one-copy.md) | 1 | Spares replace silent holders while a range has one copy up, so one crash loses it |
 | [3160](3160-group-made-after-reset-is-lost.md) | 2 | After a reset, a new Zarr group that is made as a parent is `Lost` |
+| [3161](3161-read-of-one-shard-mixes-two-writes.md) | 1 | One read of a Zarr shard gives parts of two writes |
+| [3162](3162-write-to-lost-shard-overwrites-later-one.md) | 1 | A Zarr write that has raised `Lost` for a shard goes on, and overwrites a later write |
 | [3163](3163-array-with-axis-named-columns-is-refused.md) | 3 | `put_array` refuses an xarray variable with an axis named `columns` |
+| [3164](3164-snapshot-beside-erasure-has-log-with-gaps.md) | 3 | A snapshot that is taken beside an erasure has logs with gaps |
+| [3165](3165-ledger-opened-in-outage-is-lost-to-reset.md) | 1 | A ledger that was made during an outage loses all its results with its header |
 | [3166](3166-masked-column-in-xarray-is-saved-rounded.md) | 1 | A masked column of 64-bit integers is saved rounded if xarray holds it |
 | [3167](3167-remade-group-hides-lost-coordinate.md) | 1 | A Zarr group that is made again after a reset hides the loss of a coordinate |
+| [3168](3168-resume-after-reset-waits-for-other-range.md) | 3 | After a reset, a resume waits out `retry_for` for a range that it does not need |
 | [3181](3181-second-job-takes-directory-after-first-rank-died.md) | 1 | Once a node's first rank has died, a second job on that node takes a healthy job's emptied directory |
+| [3182](3182-old-member-stops-store-before-first-call.md) | 2 | An old member's `serve --stop` closes the store if its successor has yet to make a call |
+| [3183](3183-rank-0-without-mount-starts-empty.md) | 1 | If rank 0's node has not mounted the series' file system, the job starts empty |
+| [3184](3184-node-that-cannot-enter-snapshot-fails-restore.md) | 2 | One node that may not enter the snapshot's directory makes the restore fail on every rank |
 | [3185](3185-drained-process-bars-next-job.md) | 3 | The process of a drained rank bars the next job from the removed directory of a finished one |
+| [3186](3186-two-returned-holders-are-killed.md) | 1 | `launch` kills two returned holders while the third is still being copied, so one crash loses the range |
 | [3200](3200-bad-node-stays-among-leavers.md) | 2 | While leavers serve on, no slow or lossy node is suspended, and puts of blocks keep failing |
+| [3300](3300-safe-with-three-seats.md) | 2 | Two crashes stop a job of five nodes for good, just after a restart has made it `SAFE` |
+| [3320](3320-forked-child-reads-zeros-for-results.md) | 1 | A ledger's results that a rank has read turn to zeros in its forked child |
+| [3321](3321-close-cuts-erasure-of-ledger-short.md) | 3 | An `erase_prefix` that covers a ledger ends `Closed` if `close` is called while it runs |
+| [3322](3322-slow-restart-file-stops-rank.md) | 2 | While `put_file` waits for the file system to open its file, the whole rank stands still |
+| [3323](3323-log-reader-outlives-python-guest.md) | 3 | A Python guest or snapshot closes under the loop that reads its log |
+| [3324](3324-child-hangs-if-forked-beside-attach.md) | 2 | A child that is forked while another thread has just attached hangs in `exit`, `attach` or a call |
+| [3325](3325-forked-childs-barrier-hangs.md) | 3 | A forked child's `barrier` hangs, where it should end `Closed` |
+| [3327](3327-python-rank-closes-under-its-guests-put.md) | 3 | At Python's exit, a rank closes the job under a background put of its own process's guest |
+| [3329](3329-repeat-after-close-is-unknown-for-ever.md) | 3 | After `close`, the repeat of an `append` or a `finish` that ended `Unknown` ends `Unknown` every time |
+| [3330](3330-trim-ends-closed-but-erases.md) | 3 | A log's `trim` ends `Closed`, though it has erased some of the records |
+| [3340](3340-save-that-spans-reset-forgets-it.md) | 1 | A snapshot that was begun before a reset of blocks forgets the reset, so lost Zarr chunks read as fill values |
+| [3341](3341-run-hangs-if-sigchld-is-ignored.md) | 2 | `run` never ends if its parent ignores SIGCHLD |
+| [3342](3342-run-dies-if-rank-dies-in-outage-of-directory.md) | 1 | If one rank dies while the job's directory gives errors, `run` kills all others |
+| [3343](3343-crash-beside-hung-directory-stops-ranks.md) | 2 | While the job's directory hangs, one crash stops healthy ranks, and their calls never return |
+| [3345](3345-hung-job-directory-stops-saves.md) | 3 | While the job's directory hangs, the job stops saving to a healthy disk |
+| [3346](3346-failed-restart-kills-whole-job.md) | 1 | If `run --respawn` cannot start a rank again, it kills all others |
+| [3347](3347-hung-job-directory-hides-sigterm-from-serve.md) | 2 | While the job's directory hangs, `serve` ignores SIGTERM, and the job is not saved |
+| [3420](3420-add-to-damaged-counter.md) | 1 | `add` gives a wrong sum for a counter that was damaged in memory |
+| [3441](3441-dropped-large-packets-cause-storm-of-speed-tests.md) | 3 | For 30 s after a link drops large packets, healthy nodes keep filling their links with tests of speed |
+| [3460](3460-job-in-archive-ends-claims.md) | 1 | A healthy job never claims its moved snapshot directory again if a job starts in the archive |
+| [3461](3461-unreadable-archive-ends-claims.md) | 1 | A healthy job never claims its moved snapshot directory again if it may not list the archive |
+| [3462](3462-rank-0-in-other-folder-starts-empty.md) | 1 | With a relative snapshot directory, a job starts empty if rank 0's node lacks the mount |
+| [3463](3463-cleared-series-fails-next-open.md) | 3 | At a rendezvous, `open` fails if rank 0 has cleared the series since it closed the last store |
+| [3464](3464-requeue-hangs-on-earlier-directory.md) | 3 | Rank 0 of a requeued job never returns from `open` if the earlier run's directory hangs |
+| [3465](3465-lost-marks-let-old-member-stop-store.md) | 2 | A replaced member's `serve --stop` closes the store once the job's marks have been removed |
+| [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |

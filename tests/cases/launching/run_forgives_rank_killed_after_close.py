@@ -6,8 +6,6 @@ Promise: docs/command.md (killed ranks count unless others went on to close the 
 Control: the rank dies of SIGABRT. With --respawn, `run` has that option.
 """
 
-# Expected to fail: bug 3344.
-
 import sys
 
 from saving import CONTROL, main
