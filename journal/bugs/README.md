@@ -87,7 +87,6 @@ Numbers are not consecutive. All testers were models.
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
 | [3326](3326-slow-signal-handler-stops-rank.md) | 3 | A rank serves nobody while a signal handler runs on a thread that was in a wait |
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
-| [3344](3344-run-forgives-rank-killed-after-close.md) | 3 | `run` exits with 0 if a rank is killed after the store has closed |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
 | [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
@@ -999,6 +998,7 @@ Numbers are not consecutive. All testers were models.
 | [3341](3341-run-hangs-if-sigchld-is-ignored.md) | 2 | `run` never ends if its parent ignores SIGCHLD |
 | [3342](3342-run-dies-if-rank-dies-in-outage-of-directory.md) | 1 | If one rank dies while the job's directory gives errors, `run` kills all others |
 | [3343](3343-crash-beside-hung-directory-stops-ranks.md) | 2 | While the job's directory hangs, one crash stops healthy ranks, and their calls never return |
+| [3344](3344-run-forgives-rank-killed-after-close.md) | 3 | `run` exits with 0 if a rank is killed after the store has closed |
 | [3345](3345-hung-job-directory-stops-saves.md) | 3 | While the job's directory hangs, the job stops saving to a healthy disk |
 | [3346](3346-failed-restart-kills-whole-job.md) | 1 | If `run --respawn` cannot start a rank again, it kills all others |
 | [3347](3347-hung-job-directory-hides-sigterm-from-serve.md) | 2 | While the job's directory hangs, `serve` ignores SIGTERM, and the job is not saved |
