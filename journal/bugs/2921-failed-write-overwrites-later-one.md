@@ -24,5 +24,5 @@ Zarr tells a store nothing of operations, so `zarr_hooks.py` wraps its `sync`, a
 **Test.** Before this fix, the second case had 10 puts go on after Ctrl-C, and 500 chunks written. Both cases pass now. So does the test file, with Zarr 3.1.1, 3.1.6 and 3.4.1, the last with both of its pipelines.
 The second case once failed after the fix, with one thread in `set_sync` and the right data. It counted threads in that function, which include one whose put has returned or is refused. It now counts those inside the put.
 
-**Cost.** An error waits for the writes under way. Three functions of Zarr are wrapped for the whole process, and a later Zarr may move them; CI installs the newest.
-An array gets the pipeline only if its store is a `ZarrStore`, or a `WrapperStore` around one.
+**Cost.** An error waits for the writes under way. Functions of Zarr are wrapped for the whole process, and a later Zarr may move them; CI installs the newest.
+An array gets the pipeline only if its store is a `ZarrStore`, or a `WrapperStore` around one. For other stores, see [bug 3481](3481-own-zarr-store-loses-the-rules-for-shards.md).

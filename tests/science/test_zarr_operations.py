@@ -1,13 +1,14 @@
 """However a Zarr write ends, it writes no more. A read of a shard sees one value."""
 
 import asyncio
+import pickle
 import signal
 import threading
 
 import pytest
 import zarr
 from zarr.core.sync import sync
-from zarr.storage import WrapperStore
+from zarr.storage import MemoryStore, WrapperStore
 
 import holdfast
 
@@ -23,7 +24,28 @@ def pipeline(request):
         yield
 
 
-@pytest.fixture(params=[lambda store: store, WrapperStore], ids=["plain", "wrapped"])
+class Own(zarr.abc.store.Store):
+    """A program's own store, in which Holdfast's cannot be seen."""
+
+    supports_writes = supports_deletes = supports_listing = True
+    supports_partial_writes = False
+    __eq__ = get = get_partial_values = exists = set = set_partial_values = delete = None
+    list = list_prefix = list_dir = None
+    CALLS = ("get", "exists", "set", "delete", "delete_dir", "list", "list_prefix", "list_dir")
+
+    def __init__(self, inner):
+        super().__init__()
+        vars(self).update({name: getattr(inner, name) for name in self.CALLS})
+
+
+class OwnWithSyncCalls(Own):
+    CALLS = (*Own.CALLS, "get_sync", "set_sync", "delete_sync")
+
+
+@pytest.fixture(
+    params=[lambda store: store, WrapperStore, Own, OwnWithSyncCalls],
+    ids=["plain", "wrapped", "own", "own_sync"],
+)
 def store(request, rank):
     return request.param(rank.zarr("out"))
 
@@ -57,6 +79,15 @@ def test_an_error_of_a_codec_ends_the_write(rank, array):
         array[:, 0] = 1
     at_error = versions(rank)
     sync(other_tasks())
+    assert versions(rank) == at_error
+
+
+async def test_an_error_ends_an_awaited_write(rank, array):
+    rank.put("out/c/3/0", b"no chunk")
+    with pytest.raises((RuntimeError, ValueError)):
+        await array._async_array.setitem((slice(None), 0), 1)
+    at_error = versions(rank)
+    await other_tasks()
     assert versions(rank) == at_error
 
 
@@ -179,3 +210,12 @@ def test_a_lost_shard_takes_only_a_write_of_all_of_it(store, monkeypatch):
             array[part] = 1
     array[4], array[:4] = 2, 3
     assert array[:].tolist() == [[3] * 5] * 4 + [[2] * 5]
+
+
+def test_an_array_on_another_store_keeps_its_pipeline(rank):
+    rank.zarr("out")
+    array = zarr.create_array(MemoryStore(), shape=(5,), shards=(4,), chunks=(2,), dtype="i4")
+    array[1:] = 1
+    assert type(array._async_array.codec_pipeline) is zarr.registry.get_pipeline_class()
+    assert b"holdfast" not in pickle.dumps(array)
+    assert array[:3].tolist() == [0, 1, 1]

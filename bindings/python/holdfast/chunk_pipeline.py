@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import re
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from functools import partial
 from numbers import Integral
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import zarr
 
 from .absent_chunks import metadata_above
-from .errors import Unavailable
 from .operations import as_operation
 
 if TYPE_CHECKING:
@@ -38,6 +39,10 @@ class ChunkUse:
         return False
 
 
+class _ShardChangedError(Exception):
+    """No error of the store, for which a program's own store might repeat the same get."""
+
+
 @dataclass
 class _ReadInParts(ChunkUse):
     """Zarr gets a shard's index and then its chunks, which must all be of one version."""
@@ -52,7 +57,7 @@ class _ReadInParts(ChunkUse):
         version = 0 if item is None else item.version
         if self.versions.setdefault((source, key), version) != version:
             self.met_a_write = True
-            raise Unavailable(f"the shard {key!r} was written while it was read")
+            raise _ShardChangedError(f"the shard {key!r} was written while it was read")
         return None if item is None else item.view
 
 
@@ -75,10 +80,9 @@ class _Write(ChunkUse):
     is_complete: bool  # Zarr's own verdict, which misses an index into a last, single row.
 
     def is_replaced(self, store: Store, key: str) -> bool:
-        if self.is_complete:
-            return True
-        extent = _extent(key, metadata_above(store, key))
-        return bool(extent) and all(map(_covers, self.selection, extent))
+        return self.is_complete or _covers_all(
+            self.selection, _extent(key, metadata_above(store, key))
+        )
 
 
 def _extent(key: str, metadata: dict[str, Any]) -> list[int]:
@@ -90,6 +94,12 @@ def _extent(key: str, metadata: dict[str, Any]) -> list[int]:
         return [min(length, end - number * length) for length, number, end in axes]
     except (KeyError, ValueError):
         return []
+
+
+def _covers_all(selection: object, extent: Sequence[int]) -> bool:
+    if not isinstance(selection, tuple) or not extent or len(selection) != len(extent):
+        return False
+    return all(map(_covers, selection, extent))
 
 
 def _covers(index: object, length: int) -> bool:
@@ -105,6 +115,46 @@ def chunk_in_use() -> ChunkUse:
     return _in_use.get(ChunkUse())
 
 
+@contextmanager
+def _using(use: ChunkUse) -> Iterator[None]:
+    """The outermost use holds, as a shard's codec may run within a pipeline or another shard."""
+    token = _in_use.set(_in_use.get(use))
+    try:
+        yield
+    finally:
+        with suppress(ValueError):  # An unfinished coroutine is collected in another context.
+            _in_use.reset(token)
+
+
+@contextmanager
+def _reading_in_parts() -> Iterator[None]:
+    """Left without an error or a result if the read met a write."""
+    with _using(in_parts := _ReadInParts()):
+        try:
+            yield
+        except Exception:
+            if not in_parts.met_a_write:
+                raise
+
+
+async def read_one_value(read: Callable[[], Awaitable[R]]) -> R:
+    with _reading_in_parts():
+        return await read()
+    with _using(_ReadAtOnce()):
+        return await read()
+
+
+def read_one_value_sync(read: Callable[[], R]) -> R:
+    with _reading_in_parts():
+        return read()
+    with _using(_ReadAtOnce()):
+        return read()
+
+
+def writing_shard(selection: object, shape: Sequence[int]) -> AbstractContextManager[None]:
+    return _using(_Write(selection, _covers_all(selection, shape)))
+
+
 @dataclass(frozen=True)
 class ChunkPipeline:
     inner: Any
@@ -117,14 +167,7 @@ class ChunkPipeline:
 
     async def read(self, batch_info: Iterable[Any], *args: Any, **kwargs: Any) -> tuple[Any, ...]:
         async def read_one(chunk: Any) -> Any:
-            _in_use.set(in_parts := _ReadInParts())
-            try:
-                return await self.inner.read([chunk], *args, **kwargs)
-            except Exception:
-                if not in_parts.met_a_write:
-                    raise
-            _in_use.set(_ReadAtOnce())
-            return await self.inner.read([chunk], *args, **kwargs)
+            return await read_one_value(partial(self.inner.read, [chunk], *args, **kwargs))
 
         # Newer Zarr wants a result for each chunk.
         results = await map_in_turns(read_one, batch_info)
@@ -133,8 +176,8 @@ class ChunkPipeline:
     async def write(self, batch_info: Iterable[Any], *args: Any, **kwargs: Any) -> None:
         async def write_one(chunk: Any) -> None:
             _, _, selection, _, is_complete = chunk
-            _in_use.set(_Write(selection, is_complete))
-            await self.inner.write([chunk], *args, **kwargs)
+            with _using(_Write(selection, is_complete)):
+                await self.inner.write([chunk], *args, **kwargs)
 
         await map_in_turns(write_one, batch_info)
 

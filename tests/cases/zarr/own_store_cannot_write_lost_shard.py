@@ -5,7 +5,6 @@ With --control the array uses Holdfast's store itself.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 3481.
 
 from job import CONTROL, run
 from own_zarr_store import OWN_STORE
