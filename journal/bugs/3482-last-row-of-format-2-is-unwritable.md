@@ -1,6 +1,6 @@
 # After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index
 
-Rank: 3. Status: open. Tests: `cases.zarr.last_row_of_format_2_is_unwritable`.
+Rank: 3. Status: fixed. Tests: `cases.zarr.last_row_of_format_2_is_unwritable`, `tests/science/test_zarr_operations.py`.
 
 **Found by** a model testing the fixes for Zarr, the recipes and guests.
 
@@ -10,3 +10,9 @@ In either format, `array.oindex[[4], :] = 2` raises it too. Both were so before 
 **Promise.** docs/zarr.md: the chunk is `Lost` until you write all of it.
 
 **Cause.** `_extent` in chunk_pipeline.py knows only the metadata of format 3, and `_covers` knows no list of indices.
+
+**Fix.** `metadata_above` also finds a `.zarray`. A selection with lists of indices is applied to a mask of the chunk's extent, which it must fill.
+
+**Test.** The case, and the test of lists and points in both formats, failed before the fix and pass now.
+
+**Cost.** Only after a get has ended `Lost`: a second lookup for format 2, and a byte for each element of the chunk for a list.

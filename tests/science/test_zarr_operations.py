@@ -4,7 +4,9 @@ import asyncio
 import pickle
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import dask.array
 import pytest
 import zarr
 from zarr.core.sync import sync
@@ -210,6 +212,48 @@ def test_a_lost_shard_takes_only_a_write_of_all_of_it(store, monkeypatch):
             array[part] = 1
     array[4], array[:4] = 2, 3
     assert array[:].tolist() == [[3] * 5] * 4 + [[2] * 5]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_lost_chunk_takes_indices_that_cover_it(rank, monkeypatch, zarr_format):
+    def lost(_store, key):
+        raise holdfast.Lost(key)
+
+    layout = {"shape": (5, 2), "chunks": (2, 4), "zarr_format": zarr_format}
+    array = zarr.create_array(rank.zarr("out"), dtype="i4", **layout)
+    monkeypatch.setattr("holdfast.absent_chunks.check_not_lost", lost)
+    for indexer, part in [
+        (array, 0),
+        (array, (4, 0)),
+        (array.oindex, ([0, 0], slice(None))),
+        (array.oindex, ([0, 1], [1])),
+        (array.vindex, ([0, 1], [0, 1])),
+    ]:
+        with pytest.raises(holdfast.Lost):
+            indexer[part] = 1
+    array.oindex[[1, 0], :] = 2
+    array.vindex[[2, 2, 3, 3], [0, 1, 0, 1]] = 3
+    array[4] = 4
+    assert array[:, 1].tolist() == [2, 2, 3, 3, 4]
+
+
+def test_an_error_in_one_task_of_dask_ends_the_others(rank, array, monkeypatch):
+    def fail_or_linger(key):
+        if key == "out/c/0/0":
+            assert other_has_begun.wait(60)
+            raise holdfast.Unavailable(key)
+        if int(key.split("/")[2]) >= CHUNKS // 2:
+            other_has_begun.set()
+            threading.Event().wait(0.05)
+
+    other_has_begun = threading.Event()
+    before_each(monkeypatch, "put", fail_or_linger)
+    ones = dask.array.ones(array.shape, chunks=(CHUNKS // 2, 2), dtype="i4")
+    with ThreadPoolExecutor(2) as pool:
+        with pytest.raises(holdfast.Unavailable):
+            ones.store(array, lock=False, scheduler="threads", pool=pool)
+        at_error = versions(rank)
+    assert versions(rank) == at_error
 
 
 def test_an_array_on_another_store_keeps_its_pipeline(rank):

@@ -82,8 +82,9 @@ def _is_marked(store: Store, key: str) -> bool:
 
 
 def metadata_above(store: Store, key: str) -> dict[str, Any]:
-    """Of the chunk's array. Empty unless that has format 3."""
-    found = _along(store, key, "/zarr.json")
+    """Of the chunk's array, in either format. Empty if there is none."""
+    found = [*filter(_describes_array, _along(store, key, "/zarr.json"))]
+    found = found or _along(store, key, "/.zarray")
     return dict(json.loads(found[-1])) if found else {}
 
 

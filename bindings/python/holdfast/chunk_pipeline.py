@@ -12,6 +12,7 @@ from functools import partial
 from numbers import Integral
 from typing import TYPE_CHECKING, Any, TypeVar
 
+import numpy
 import zarr
 
 from .absent_chunks import metadata_above
@@ -77,18 +78,19 @@ class _ReadAtOnce(ChunkUse):
 @dataclass
 class _Write(ChunkUse):
     selection: Any
-    is_complete: bool  # Zarr's own verdict, which misses an index into a last, single row.
+    is_complete: bool = False  # Zarr's own verdict, which misses some selections by index.
+    shape: Sequence[int] = ()
 
     def is_replaced(self, store: Store, key: str) -> bool:
-        return self.is_complete or _covers_all(
-            self.selection, _extent(key, metadata_above(store, key))
-        )
+        if self.is_complete or _covers_all(self.selection, self.shape):
+            return True
+        return _covers_all(self.selection, _extent(key, metadata_above(store, key)))
 
 
 def _extent(key: str, metadata: dict[str, Any]) -> list[int]:
     """Of the part of the chunk that lies within its array. Empty if that is not known."""
     try:
-        shape = metadata["chunk_grid"]["configuration"]["chunk_shape"]
+        shape = metadata.get("chunks") or metadata["chunk_grid"]["configuration"]["chunk_shape"]
         position = map(int, re.split("[/.]", key)[-len(shape) :])
         axes = zip(shape, position, metadata["shape"])
         return [min(length, end - number * length) for length, number, end in axes]
@@ -99,7 +101,14 @@ def _extent(key: str, metadata: dict[str, Any]) -> list[int]:
 def _covers_all(selection: object, extent: Sequence[int]) -> bool:
     if not isinstance(selection, tuple) or not extent or len(selection) != len(extent):
         return False
-    return all(map(_covers, selection, extent))
+    if not any(isinstance(index, numpy.ndarray) for index in selection):
+        return all(map(_covers, selection, extent))
+    try:
+        written = numpy.zeros(extent, dtype=bool)
+        written[selection] = True
+    except (IndexError, ValueError, MemoryError):  # As when the array has shrunk.
+        return False
+    return written.size > 0 and bool(written.all())
 
 
 def _covers(index: object, length: int) -> bool:
@@ -152,7 +161,7 @@ def read_one_value_sync(read: Callable[[], R]) -> R:
 
 
 def writing_shard(selection: object, shape: Sequence[int]) -> AbstractContextManager[None]:
-    return _using(_Write(selection, _covers_all(selection, shape)))
+    return _using(_Write(selection, shape=shape))
 
 
 @dataclass(frozen=True)

@@ -7,11 +7,11 @@ from __future__ import annotations
 
 import asyncio
 import threading
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from . import _native
 from .errors import Error, Unknown
@@ -58,6 +58,11 @@ class _Operation:
                 call.interruption.request()
         return [call.returned for call in calls if call.writes]
 
+    def raise_unknown_for(self, error: Exception) -> None:
+        """Any other error would say that no chunk can change from now on."""
+        if self.unknown and not isinstance(error, Unknown):
+            raise self.unknown from error
+
 
 # Outermost first. Tasks inherit it from the code that makes them.
 _current: ContextVar[tuple[_Operation, ...]] = ContextVar("operations", default=())
@@ -97,6 +102,32 @@ def blocking_operation() -> Iterator[None]:
             raise
 
 
+@contextmanager
+def operation_of_threads() -> Iterator[None]:
+    """Around a wait for other threads. After an error the writes under way run to their end."""
+    with blocking_operation(), _begin() as operation:
+        try:
+            yield
+        except Exception as error:
+            wait(operation.end(interrupts_writes=False))
+            operation.raise_unknown_for(error)
+            raise
+
+
+def within_current_operations(task: Callable[..., T]) -> Callable[..., T]:
+    """For another thread."""
+    operations = _current.get()
+
+    def run(*args: Any) -> T:
+        token = _current.set(operations)
+        try:
+            return task(*args)
+        finally:
+            _current.reset(token)
+
+    return run
+
+
 async def as_operation(work: Awaitable[T]) -> T:
     """After an error the writes under way run to their end. A cancellation interrupts them."""
     with _begin() as operation:
@@ -110,9 +141,7 @@ async def as_operation(work: Awaitable[T]) -> T:
                 await _all_of(operation.end(interrupts_writes=False))
             finally:  # This wait may be cancelled too.
                 await _all_of(operation.end(interrupts_writes=True))
-            # Any other error would say that no chunk can change from now on.
-            if operation.unknown and not isinstance(error, Unknown):
-                raise operation.unknown from error
+            operation.raise_unknown_for(error)
             raise
 
 

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 from zarr.abc import store as abc
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
-from . import _native, absent_chunks, erasures, zarr_hooks
+from . import _native, absent_chunks, dask_hooks, erasures, zarr_hooks
 from .chunk_pipeline import chunk_in_use, map_in_turns
 from .daemons import in_daemon
 from .errors import Conflict, InvalidArgument, Lost
@@ -200,6 +200,7 @@ class ZarrStore(abc.Store):
 
 
 zarr_hooks.install(ZarrStore)
+dask_hooks.install()
 
 
 @contextmanager

@@ -5,7 +5,6 @@ With --control the array has format 3.
 """
 
 # Needs: zarr.
-# Expected to fail: bug 3482.
 
 from job import CONTROL, run
 from zarr_losses import lose_a_chunk, reader
