@@ -47,4 +47,14 @@ A fourth run also had the check of a primary's own reads, and the races of detou
 
 Large gets lose 14%, much as before. The others are within the release's range.
 
+A fifth run had the last fixes on the path of a plain call.
+
+| Load | 1a94ae0c | c5f7d667 |
+|---|---|---|
+| Small calls | 578,000 (571,000 to 602,000) | 522,000 (505,000 to 611,000) |
+| Puts of 8 MiB | 795 (748 to 816) | 789 (737 to 795) |
+| Gets of 8 MiB | 1,712 (1,544 to 1,789) | 1,586 (1,513 to 1,587) |
+
+At the median small calls lose 10%, large puts 1% and large gets 7%. All ranges overlap.
+
 Recipes, Zarr and repair were not timed, nor was any fix alone.
