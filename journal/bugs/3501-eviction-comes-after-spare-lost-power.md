@@ -1,6 +1,6 @@
 # `launch` kills a returned rank though its spare has lost power
 
-Rank: 2. Status: open. Test: `cases.launching.eviction_comes_after_spare_lost_power`.
+Rank: 2. Status: fixed. Test: `cases.launching.eviction_comes_after_spare_lost_power`.
 
 **Found by** a model testing the fixes of evictions, leaving and draining.
 
@@ -10,3 +10,9 @@ The promise: the ranks of a lost node restart on a spare. It is what remains of 
 
 **Cause** (read, not proved by a fix). `has_a_successor_ended` looks only for an exit code, which a lost spare never writes.
 `Slot::is_lost` would not do either: it is cleared once the old rank is up, and `launch` says that the spare "is back".
+
+**Fix.** Old ranks are killed only while the node of their successors answers.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** If that node only seems silent, the eviction waits for it.

@@ -23,11 +23,13 @@ bool is_back(const core::View& view, const OldRanks& old) {
   return std::ranges::any_of(old.members, [&](core::Member who) { return view.is_up(who); });
 }
 
-// As when its `open` has timed out. Only the old rank can then do the work.
-bool has_a_successor_ended(const Roster& roster, const Evidence& evidence, const OldRanks& old) {
+// As when its `open` has timed out, or its spare is lost. Only the old rank can then do the work.
+bool may_lack_a_successor(const Roster& roster, const Evidence& evidence, const OldRanks& old) {
   return std::ranges::any_of(old.members, [&](core::Member who) {
     return std::ranges::any_of(roster.slots, [&](const Slot& slot) {
-      return std::ranges::binary_search(slot.ranks, who.rank.value) &&
+      if (!std::ranges::binary_search(slot.ranks, who.rank.value)) return false;
+      const auto spare = evidence.nodes.find(slot.node);
+      return spare == evidence.nodes.end() || spare->second != NodeHealth::kAnswering ||
              evidence.exit_codes.contains({false, who.rank.value, slot.moves});
     });
   });
@@ -90,7 +92,7 @@ void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* 
     // While they are silent, the view alone decides whether their successors may replace them.
     const bool are_replaced = old.members.empty() && old.may_run_on;
     if (are_replaced ||
-        (!has_a_successor_ended(roster, evidence, old) && may_evict(roster, *store, view, old))) {
+        (!may_lack_a_successor(roster, evidence, old) && may_evict(roster, *store, view, old))) {
       evict(roster, old);
     }
     mark_all(marks, old, is_evicted(roster, old) ? Move::kEvicted : Move::kSpared);

@@ -5,7 +5,6 @@ and the old rank must be killed.
 """
 
 # Needs: slurm.
-# Expected to fail in some runs: bug 3501.
 
 from slurm import CONTROL, give_up, play, verdict
 
