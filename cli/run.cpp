@@ -167,6 +167,74 @@ class Respawner {
   std::map<core::Rank, tools::Exit> ended_;  // Those that were not restarted.
 };
 
+// Deals with each rank's exit.
+class RankWatch {
+ public:
+  RankWatch(tools::Job& job, tools::StartWatch& start, uint32_t size, bool respawns)
+      : job_(job), start_(start), size_(size) {
+    if (respawns) respawner_.emplace(job, start.earlier_launch());
+  }
+
+  [[nodiscard]] bool is_any_left() const { return job_.running() > 0 || !exits_.empty(); }
+  [[nodiscard]] int exit_code() const {
+    return code_.get(job_.directory(), start_.earlier_launch(), size_);
+  }
+
+  // The directory may fail for a while, and the end of `run` would be that of the healthy ranks.
+  void take_turn() {
+    std::ranges::copy(job_.reap(50ms), std::back_inserter(exits_));
+    try {
+      review();
+      has_failed_ = false;
+    } catch (const std::exception& error) {
+      if (job_.running() == 0) throw;
+      if (std::exchange(has_failed_, true)) return;
+      for (const tools::Exit& exit : exits_) tools::say("holdfast: {}\n", to_text(exit));
+      tools::say("holdfast: the job runs on, and `run` will try again: {}\n", error.what());
+    }
+  }
+
+ private:
+  void review() {
+    if (respawner_) respawner_->tend();
+    for (auto exit = exits_.begin(); exit != exits_.end();) {
+      exit = dispose_of(*exit) ? exits_.erase(exit) : exit + 1;
+    }
+    if (respawner_) {
+      respawner_->end_latecomers();
+      respawner_->end_stranded(size_);
+    }
+    start_.review(job_.directory());
+  }
+
+  // Returns false if it has to wait.
+  bool dispose_of(tools::Exit& exit) {
+    const bool is_after_close =
+        exit.signal != 0 &&
+        has_closed_with(exit.rank,
+                        tools::records_of_job(job_.directory(), start_.earlier_launch(), size_));
+    if (respawner_) {
+      const std::optional<tools::Exit> settled = respawner_->settle(exit);
+      if (!settled) return false;
+      exit = *settled;
+      if (respawner_->restarts(exit)) return true;
+      exit = respawner_->what_counts(exit);
+    }
+    if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
+    code_.note(exit, is_after_close);
+    start_.note(exit);
+    return true;
+  }
+
+  tools::Job& job_;
+  tools::StartWatch& start_;
+  const uint32_t size_;
+  std::optional<Respawner> respawner_;
+  ExitCode code_;
+  std::vector<tools::Exit> exits_;
+  bool has_failed_ = false;
+};
+
 // Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
 int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
   job.signal_all(signal);
@@ -201,50 +269,12 @@ int run(const Arguments& arguments) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());
   }
-  ExitCode code;
-  std::optional<Respawner> respawner;
-  if (respawns) respawner.emplace(job, start.earlier_launch());
-  const auto dispose_of = [&](tools::Exit& exit) {
-    const bool is_after_close =
-        exit.signal != 0 &&
-        has_closed_with(exit.rank, tools::records_of_job(job.directory(), start.earlier_launch(),
-                                                         options.shape.ranks()));
-    if (respawner) {
-      const std::optional<tools::Exit> settled = respawner->settle(exit);
-      if (!settled) return false;
-      exit = *settled;
-      if (respawner->restarts(exit)) return true;
-      exit = respawner->what_counts(exit);
-    }
-    if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
-    code.note(exit, is_after_close);
-    start.note(exit);
-    return true;
-  };
-  std::vector<tools::Exit> exits;
-  for (bool has_failed = false; job.running() > 0 || !exits.empty();) {
+  RankWatch ranks(job, start, options.shape.ranks(), respawns);
+  while (ranks.is_any_left()) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
-    std::ranges::copy(job.reap(50ms), std::back_inserter(exits));
-    // The directory may fail for a while, and the end of `run` would be that of the healthy ranks.
-    try {
-      if (respawner) respawner->tend();
-      for (auto exit = exits.begin(); exit != exits.end();) {
-        exit = dispose_of(*exit) ? exits.erase(exit) : exit + 1;
-      }
-      if (respawner) {
-        respawner->end_latecomers();
-        respawner->end_stranded(options.shape.ranks());
-      }
-      start.review(job.directory());
-      has_failed = false;
-    } catch (const std::exception& error) {
-      if (job.running() == 0) throw;
-      if (std::exchange(has_failed, true)) continue;
-      for (const tools::Exit& exit : exits) tools::say("holdfast: {}\n", to_text(exit));
-      tools::say("holdfast: the job runs on, and `run` will try again: {}\n", error.what());
-    }
+    ranks.take_turn();
   }
-  return code.get(job.directory(), start.earlier_launch(), options.shape.ranks());
+  return ranks.exit_code();
 }
 
 void declare(CLI::App& app, Arguments& arguments) {
