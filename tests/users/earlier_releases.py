@@ -158,5 +158,9 @@ class Fourth(Release, Test):
     commit = "b9d89b05"
 
 
+class Fifth(Release, Test):
+    commit = "1a94ae0c"
+
+
 if __name__ == "__main__":
     unittest.main()
