@@ -1,6 +1,6 @@
 # In a full store, `drain` sends its rank away and then never returns
 
-Rank: 3. Status: fixed. Tests: `cases.memory.drain_of_full_store_never_returns`.
+Rank: 3. Status: open. Tests: `cases.memory.drain_of_full_store_never_returns`.
 
 **Found by** a model testing the core under a recorded load.
 
@@ -19,3 +19,5 @@ so that a launcher restarts the ranks. It then exits with 1, and says that the n
 **Cost.** One more figure in a survey. The job stays `DEGRADED` until it has room.
 
 **Test.** The case passes, also with `--control`. The command took 2.5 s.
+
+**Open** for its remainder, [bug 3502](3502-drain-that-floor-forbids-never-returns.md), which has the test.

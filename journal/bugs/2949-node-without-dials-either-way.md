@@ -1,6 +1,6 @@
 # A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job
 
-Rank: 2. Status: fixed. Tests: `cases.links.node_without_dials_either_way_fails_puts`.
+Rank: 2. Status: open. Tests: `cases.links.node_without_dials_either_way_fails_puts`.
 
 **Found by** a model testing the operator's tools.
 
@@ -14,3 +14,5 @@ A small probe by one follower of each end was not enough: the put still failed i
 **Test.** The case passed in 6 of 6 runs, three at once, and its calls succeeded after 7 to 8 s.
 
 **Cost.** Up to one probe of 12 KiB for each of those followers, and their dials. Calls fail until the third check.
+
+**Open** for its remainder, [bug 3520](3520-node-without-dials-keeps-values-unreadable.md), which has the test.

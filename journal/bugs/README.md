@@ -26,9 +26,9 @@ Numbers are not consecutive. All testers were models.
 | [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
 | [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
+| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
 | [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
 | [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
-| [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
 | [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
@@ -50,7 +50,9 @@ Numbers are not consecutive. All testers were models.
 | [2721](2721-lossy-link-gets-no-detour.md) | 2 | A link that loses some of its packets is not routed around, and calls keep failing |
 | [2724](2724-detour-keeps-its-slow-hop.md) | 2 | A detour keeps a hop whose path has slowed, and puts fail though other hops are fast |
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
+| [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3480](3480-down-range-stops-claims-of-new-ledgers.md) | 2 | While one range is down, processes with `retry_for` can claim in hardly any new ledger |
+| [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -82,6 +84,7 @@ Numbers are not consecutive. All testers were models.
 | [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
 | [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
+| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2903](2903-full-store-refuses-to-shrink-block.md) | 3 | A full store refuses to replace a block by a value of an eighth of its size |
 | [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
@@ -89,8 +92,8 @@ Numbers are not consecutive. All testers were models.
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
-| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
+| [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 
 ## Fixed
 
@@ -941,11 +944,9 @@ Numbers are not consecutive. All testers were models.
 | [2767](2767-eviction-leaves-one-copy.md) | 1 | `launch` evicts returned holders down to one copy, so one crash loses a range |
 | [2768](2768-old-ranks-crash-costs-healthy-spare.md) | 3 | A healthy spare counts as lost when the returned node that it waits to replace crashes |
 | [2800](2800-late-put-ends-tidewater-rank.md) | 2 | A rank of the Tidewater example failed if it paused just before a put |
-| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2901](2901-unavailable-block-put-has-happened.md) | 1 | A block's put ends `Unavailable`, though it has happened |
 | [2904](2904-shrunk-job-stays-degraded.md) | 3 | Once most ranks of most nodes have left, ranges stay short of a copy for good |
 | [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
-| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
 | [2922](2922-lost-coordinate-selects-other-step.md) | 1 | If a reset takes a coordinate's metadata, xarray selects the values of another step |
 | [2923](2923-table-of-64-bit-ints-is-saved-rounded.md) | 1 | The 64-bit integers of a pandas table or masked column are saved rounded, with OK |
 | [2924](2924-guests-on-full-link-keep-moving.md) | 2 | Guests that fill their link keep leaving healthy gateways, and their puts fail |
@@ -963,7 +964,6 @@ Numbers are not consecutive. All testers were models.
 | [2945](2945-eviction-comes-after-spare-gave-up.md) | 2 | `launch` kills a returned rank after its spare has given up |
 | [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
 | [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
-| [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3040](3040-suspended-primary-loses-rewritten-block.md) | 1 | A block is lost if its range changes while the primary has the last copy for a rewrite |
 | [3060](3060-scrub-never-rests.md) | 3 | A keeper with few fragments checks them ten times a second |
 | [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
@@ -1010,4 +1010,7 @@ Numbers are not consecutive. All testers were models.
 | [3463](3463-cleared-series-fails-next-open.md) | 3 | At a rendezvous, `open` fails if rank 0 has cleared the series since it closed the last store |
 | [3464](3464-requeue-hangs-on-earlier-directory.md) | 3 | Rank 0 of a requeued job never returns from `open` if the earlier run's directory hangs |
 | [3465](3465-lost-marks-let-old-member-stop-store.md) | 2 | A replaced member's `serve --stop` closes the store once the job's marks have been removed |
+| [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
+| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |
+| [3501](3501-eviction-comes-after-spare-lost-power.md) | 2 | `launch` kills a returned rank though its spare has lost power |
