@@ -255,7 +255,7 @@ std::optional<TaskClaim> Ledger::claim_here() {
     if (is_over_) return std::nullopt;
     const auto [place, verdict] = pick(*page_);
     if (verdict.action == kLeave) return std::nullopt;
-    pages_.require_copies();
+    pages_.require_copies(here_);
     pages_.check_not_erased(here_, *page_);
     TaskPage next = *page_;
     next.forget_tries(place);

@@ -17,6 +17,24 @@ constexpr uint64_t kPagesPerHeaderCopy = 16;
 constexpr uint64_t kEnoughHeaderCopies = 8;
 constexpr Duration kCopySpread = kCallDeadline / 2;
 
+// The header answers for a missing copy. So one that fails does not cost the others, and none gets
+// more than a call's usual time once `take` has counted enough. Returns the failure, if any.
+std::exception_ptr run_until_enough(Client& client, size_t count, const uint64_t& counted,
+                                    Client::Make make, Client::Take take) {
+  const Time usual_end = client.now() + kCallDeadline;
+  try {
+    client.run_all(count, kSmallCallWindow, make, take, nullptr, [&] {
+      if (counted >= kEnoughHeaderCopies && client.now() >= usual_end) {
+        throw CallFailed({Status::kUnknown});
+      }
+    });
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption) throw;
+    return std::current_exception();
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::string LedgerPages::copy_key(const std::string& name, uint64_t number) {
@@ -46,14 +64,14 @@ Value LedgerPages::as_unconfirmed_copy() const {
 void LedgerPages::offer_copies() {
   if (shape_.has_copies || shape_.finished_when_retired || client_.is_read_only()) return;
   try {
-    write_copies();
+    write_copies(0);
   } catch (const CallFailed& failed) {
     if (failed.is_interruption) throw_after_write(failed);
   }
 }
 
 // Thousands may come here while the header's maker is still at work, so each gives the others time.
-void LedgerPages::require_copies() {
+void LedgerPages::require_copies(uint64_t page) {
   if (has_copies_) return;
   SharedRecord<Header> record = header();
   const auto is_wanted = [&] {
@@ -66,53 +84,47 @@ void LedgerPages::require_copies() {
     const auto changed = client_.await({&watch, 1}, client_.now() + turn, [] { return false; });
     if (changed) record.adopt(changed->second);
   }
-  if (is_wanted()) write_copies();
+  if (is_wanted()) write_copies(page);
   if (is_own(*record) && record->has_copies) has_copies_ = true;
   if (!has_copies_) read_own_header();  // An unconfirmed copy must not answer for it.
 }
 
 // Several processes may do this at once, so a copy that exists is only ever confirmed. The ledger
 // may have been retired or erased meanwhile, and then the new ones must go again.
-void LedgerPages::write_copies() {
-  // The header answers for a missing copy, and one that fails must not cost the others.
-  std::exception_ptr failure;
-  const auto run_what_can = [&](size_t count, Client::Make make, Client::Take take) {
-    try {
-      client_.run_all(count, kSmallCallWindow, make, take);
-    } catch (const CallFailed& failed) {
-      if (failed.is_interruption) throw;
-      failure = std::current_exception();
-    }
-  };
+void LedgerPages::write_copies(uint64_t seal) {
   std::vector<std::pair<size_t, Outcome>> keys;
-  run_what_can(
-      copies(),
+  uint64_t written = 0;
+  const std::exception_ptr failure = run_until_enough(
+      client_, copies(), written,
       [&](size_t index) {
         return Call{Op::kPutIf, copy_key(name_, index), as_unconfirmed_copy()};
       },
-      [&](size_t index, Outcome&& put) { keys.emplace_back(index, std::move(put)); });
+      [&](size_t index, Outcome&& put) {
+        written += index < kLeastHeaderCopies ? 1 : 0;
+        keys.emplace_back(index, std::move(put));
+      });
   const uint64_t before = last_reset();
   SharedRecord<Header> record = header();
-  const bool stands = is_own(record.read()) && !is_sealed(0);
+  const bool stands = is_own(record.read()) && !is_sealed(seal);
   if (stands) {
     had_header_after_ = before;
   } else {
     std::erase_if(keys, [](const auto& key) { return key.second.status != Status::kOk; });
   }
   uint64_t findable = 0;
-  run_what_can(
-      keys.size(),
+  const std::exception_ptr last_failure = run_until_enough(
+      client_, keys.size(), findable,
       [&](size_t index) {
         return Call{stands ? Op::kPutIf : Op::kEraseIf, copy_key(name_, keys[index].first),
                     stands ? as_copy(shape_) : Value{}, keys[index].second.version};
       },
       [&](size_t index, Outcome&& put) {
         // A conflict with a key that exists shows that another process has confirmed it.
-        findable += keys[index].first < kLeastHeaderCopies && put.version != 0 ? 1 : 0;
+        findable += stands && keys[index].first < kLeastHeaderCopies && put.version != 0 ? 1 : 0;
       });
   if (!stands) return;
   if (findable < kEnoughHeaderCopies) {
-    if (failure) std::rethrow_exception(failure);
+    if (last_failure || failure) std::rethrow_exception(last_failure ? last_failure : failure);
     return;
   }
   has_copies_ = true;

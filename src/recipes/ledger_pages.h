@@ -45,7 +45,7 @@ class LedgerPages {
   // The same, but it trusts the page for which it last passed, while that has slots.
   void check_not_erased(uint64_t number, const TaskPage& page);
   // Before a claim. Without copies of the header, a reset that took it would take all results.
-  void require_copies();
+  void require_copies(uint64_t page);
 
   // Notes that a claim's finish is repeated through another client than the one in which it failed,
   // as no page shows that after retiring. Returns false if the ledger is retired already.
@@ -116,7 +116,7 @@ class LedgerPages {
   static std::string copy_key(const std::string& name, uint64_t number);
   [[nodiscard]] uint64_t copies() const;
   void offer_copies();
-  void write_copies();
+  void write_copies(uint64_t seal);  // Any seal will do, so a claim names the one that it needs.
   // Of a copy or a seal. Those of the first release give a header of zeros.
   static std::optional<Header> copy_in(const Outcome& got);
   static std::optional<Header> find_copy(Client& client, const std::string& name);

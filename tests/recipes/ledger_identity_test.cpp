@@ -183,6 +183,19 @@ TEST_F(SharedClaim, IsRefusedWhileTheHeaderCannotBeCopied) {
   EXPECT_TRUE(ledger.claim());
 }
 
+TEST_F(SharedClaim, NeedsNoSealButThatOfItsPageToCopyTheHeader) {
+  one_.before_call = [](const Call& call) {
+    return call.key.ends_with("retired/0") ? Fault::kUnavailable : Fault::kNone;
+  };
+  int claims = 0;
+  for (int tries = 0; tries < 8; ++tries) {
+    job_.table.clear();
+    Ledger ledger = open(one_, 1'000'000);
+    status_of([&] { claims += ledger.claim() ? 1 : 0; });
+  }
+  EXPECT_GE(claims, 4);
+}
+
 class ErasedLedger : public SharedClaim {
  protected:
   struct Killed {};

@@ -4,8 +4,6 @@ processes open them, but can claim in hardly any, though most pages and copies a
 In the control the ledgers are made before the outage.
 """
 
-# Expected to fail in some runs: bug 3480.
-
 from job import CONTROL, run
 from place import until
 
