@@ -1,6 +1,6 @@
 # `erase_prefix` counts none of the records of a log that is in use
 
-Rank: 3. Status: open. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
+Rank: 3. Status: fixed. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
 
 **Found by** a model testing the fixes for Zarr, the recipes and guests.
 
@@ -10,3 +10,7 @@ It did not show just before the fix of [bug 3164](3164-snapshot-beside-erasure-h
 **Promise.** holdfast.h: `number` counts the keys erased.
 
 **Cause** (read). The first scan now spares the records. An append keeps the length, or makes it again, so `RecipeRemains::erase_roots` calls `RecordLog::erase`. That takes all records and counts none, and leaves nothing for the second scan.
+
+**Fix.** `erase_roots` erases only the length. The second scan takes and counts all records that are no newer than that erase, so it spares a later log.
+
+**Test.** The case counted 0 keys before the fix, and passes after it, also with `--control`.

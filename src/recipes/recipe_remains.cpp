@@ -6,7 +6,6 @@
 #include "recipes/checkpoint_series.h"
 #include "recipes/hidden_keys.h"
 #include "recipes/ledger_pages.h"
-#include "recipes/log.h"
 
 namespace holdfast::core {
 namespace {
@@ -54,7 +53,7 @@ bool RecipeRemains::defers(std::string_view key, Version version) {
   return !folder.empty();
 }
 
-void RecipeRemains::erase_roots(Client& client) const {
+void RecipeRemains::erase_roots(Client& client) {
   const std::vector<std::string> all(roots_.begin(), roots_.end());
   std::vector<std::string> left;
   client.run_all(
@@ -68,7 +67,9 @@ void RecipeRemains::erase_roots(Client& client) const {
   for (const std::string& root : left) {
     const std::string name(user_name_of(root));
     if (root == length_key(name)) {
-      RecordLog(client, name).erase();
+      // The second scan takes and counts its records, also those that the first did not see.
+      const Outcome erased = client.run({Op::kErase, root});
+      if (erased.status == Status::kOk) logs_[root] = std::max(logs_[root], erased.version);
     } else if (root == hidden_key(name, "steps")) {
       CheckpointSeries(client, name, 1).erase();
     } else {

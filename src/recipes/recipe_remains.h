@@ -22,14 +22,14 @@ class RecipeRemains {
   [[nodiscard]] bool was_deferred(std::string_view key, Version version) const;
 
   // These two may be repeated after a failure.
-  void erase_roots(Client& client) const;   // After the first scan's last erase.
+  void erase_roots(Client& client);         // After the first scan's last erase.
   void erase_strays(Client& client) const;  // After the second's.
 
  private:
   std::string prefix_;
   std::set<std::string> roots_;  // The key of each that says what the others are.
   std::set<std::string, std::less<>> folders_;
-  // By length key, the newest version that the first scan saw. A later log has the same keys.
+  // By length key, the newest version that is to go. A later log has the same keys.
   std::map<std::string, Version, std::less<>> logs_;
   bool has_ledger_ = false;
 };
