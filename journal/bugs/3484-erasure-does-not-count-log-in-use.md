@@ -1,6 +1,6 @@
 # `erase_prefix` counts none of the records of a log that is in use
 
-Rank: 3. Status: fixed. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
+Rank: 3. Status: partly. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
 
 **Found by** a model testing the fixes for Zarr, the recipes and guests.
 
@@ -13,4 +13,6 @@ It did not show just before the fix of [bug 3164](3164-snapshot-beside-erasure-h
 
 **Fix.** `erase_roots` erases only the length. The second scan takes and counts all records that are no newer than that erase, so it spares a later log.
 
-**Test.** The case counted 0 keys before the fix, and passes after it, also with `--control`.
+**Test.** The case counted 0 keys before the fix. After it, 2 of 4 runs pass, and so does `--control`. The one failure whose output was kept counted 1,993 of over 2,000.
+
+**Remainder** (read, not proved). Once the length is gone, the appender begins a new log, which overwrites the first records before the second scan. Those keys are then neither erased nor counted.

@@ -91,6 +91,7 @@ Numbers are not consecutive. All testers were models.
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
+| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 
 ## Fixed
@@ -1011,6 +1012,5 @@ Numbers are not consecutive. All testers were models.
 | [3480](3480-down-range-stops-claims-of-new-ledgers.md) | 2 | While one range is down, processes with `retry_for` can claim in hardly any new ledger |
 | [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
 | [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
-| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
 | [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |
 | [3501](3501-eviction-comes-after-spare-lost-power.md) | 2 | `launch` kills a returned rank though its spare has lost power |
