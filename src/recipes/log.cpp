@@ -221,14 +221,6 @@ void RecordLog::trim(int64_t before) {
       length.version);
 }
 
-void RecordLog::erase() {
-  const Outcome erased = client_.run({Op::kErase, length_key_});
-  if (erased.status != Status::kOk) return;
-  const std::vector<std::string> keys = client_.keys_with(length_key_);
-  erase_records(
-      std::ssize(keys), [&](int64_t index) { return keys[index]; }, erased.version);
-}
-
 // Each write begins once all records before its own are gone. It spares those that are newer, so a
 // process that wakes from a pause cannot touch a later log.
 void RecordLog::erase_records(int64_t count, absl::FunctionRef<std::string(int64_t)> key_at,

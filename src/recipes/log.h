@@ -36,7 +36,6 @@ class RecordLog {
   int64_t first() { return first_below(end()); }
   int64_t end();
   void trim(int64_t before);
-  void erase();  // Also beside appends, which then begin another log.
 
  private:
   struct Length {
