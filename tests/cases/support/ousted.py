@@ -14,7 +14,9 @@ def copy_and_remove(source, target):  # As `mv` does between file systems.
     shutil.rmtree(source)
 
 
-def scenario(job, seconds_awake=0, is_hidden=False, move=os.rename, saves_at_once=False):
+def scenario(
+    job, seconds_awake=0, is_hidden=False, move=os.rename, saves_at_once=False, is_requeued=False
+):
     """If the first job `is_hidden`, the others cannot see its HOLDFAST_DIR."""
     saved = job.root + "/saved"
 
@@ -22,7 +24,11 @@ def scenario(job, seconds_awake=0, is_hidden=False, move=os.rename, saves_at_onc
         os.mkdir(own := f"{job.root}/{name}")
         hidden = ["unshare", "-m", "sh", "-ec", f'mount -t tmpfs none {own}; exec "$@"', "-"]
         settings = {"dir": own, "snapshot_dir": saved, "restore": saved, "retry_for": 60}
-        (rank,) = opened([job.spawn(0, 1, prefix=hidden if is_hidden else (), **settings)])
+        prefix = hidden if is_hidden else []
+        if is_requeued:
+            restarts = ["first", "second", "third"].index(name)
+            prefix = ["env", "SLURM_JOB_ID=77", f"SLURM_RESTART_COUNT={restarts}", *prefix]
+        (rank,) = opened([job.spawn(0, 1, prefix=prefix, **settings)])
         rank.must(f"_ = store.put('state', b'{name}')")
         return rank
 
