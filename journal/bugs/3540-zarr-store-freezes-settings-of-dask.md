@@ -1,11 +1,11 @@
-# `store.zarr` imports Dask, so later settings of Dask are ignored, and a malformed file of them fails it
+# `store.zarr` imports Dask, which fails at exit or for a malformed file, and fixes its settings too early
 
-Rank: 3. Status: open. Tests: `cases.zarr.zarr_store_freezes_settings_of_dask`.
+Rank: 2. Status: open. Tests: `cases.zarr.zarr_store_fails_at_exit`, `cases.zarr.zarr_store_freezes_settings_of_dask`.
 
 **Found by** a model testing the fixes for Zarr, series and `run`.
 
 **How it showed.** A program called `store.zarr`, set `DASK_SCHEDULER=synchronous`, and imported Dask. Its task ran on a thread of the pool.
-Another never used Dask, and `store.zarr` raised `ValueError` for a malformed `dask.yaml`. Each showed in 3 of 3 runs and 0 of 1 controls, and not at 4c9eb8be. 1a94ae0c imports no Dask (read).
+Two others never used Dask. `store.zarr` raised `ValueError` for a malformed `dask.yaml`, and `RuntimeError` if first called in an `atexit` handler, whose results were not written. Each showed in 3 of 3 runs and 0 of 1 controls, and not at 4c9eb8be. 1a94ae0c imports no Dask (read).
 
 **Promise.** docs/zarr.md: the store needs only Zarr.
 
