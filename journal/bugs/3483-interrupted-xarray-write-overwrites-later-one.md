@@ -16,7 +16,7 @@ The fix of [bug 2921](2921-failed-write-overwrites-later-one.md) ends only the o
 
 **Test.** The first case, and the test of an error in one of two tasks, failed before the fix and pass now.
 
-**Cost.** `holdfast.zarr` imports Dask if it is installed (0.3 s), and wraps `dask.threaded.get_async`. Once a run has raised, its other tasks' calls of a Zarr store of Holdfast's raise too.
+**Cost.** `holdfast.zarr` wraps `dask.threaded.get_async`, once the program has loaded that (bug 3540). Once a run has raised, its other tasks' calls of a Zarr store of Holdfast's raise too.
 
 **What remains.** A task on a worker of `dask.distributed` goes on after its client has raised: 3,000 chunks in the second case, which is expected to fail. Dask's pool of processes, and an executor given as the scheduler, must do the same (read, not run).
 Such a task shares no context with the caller, and may be in another process. No fix was tried. It would need the end of a run to be a record in the job, which each put is checked against.

@@ -1,6 +1,6 @@
 # `store.zarr` imports Dask, which fails at exit or for a malformed file, and fixes its settings too early
 
-Rank: 2. Status: open. Tests: `cases.zarr.zarr_store_fails_at_exit`, `cases.zarr.zarr_store_freezes_settings_of_dask`.
+Rank: 2. Status: fixed. Tests: `cases.zarr.zarr_store_fails_at_exit`, `cases.zarr.zarr_store_freezes_settings_of_dask`.
 
 **Found by** a model testing the fixes for Zarr, series and `run`.
 
@@ -10,3 +10,9 @@ Two others never used Dask. `store.zarr` raised `ValueError` for a malformed `da
 **Promise.** docs/zarr.md: the store needs only Zarr.
 
 **Cause.** The fix of bug 3483: `dask_hooks.install` imports `dask.threaded` at once, and Dask reads its settings on import. Only `ImportError` and `AttributeError` are caught.
+
+**Fix.** Holdfast never imports Dask. Each call of a Zarr store hooks its scheduler, if the program has loaded that.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** A run of Dask that begins before any such call is not covered, which adds to what is left of bug 3483.

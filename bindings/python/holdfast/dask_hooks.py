@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import importlib
+import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import wraps
@@ -11,11 +11,11 @@ from typing import Any
 from .operations import operation_of_threads, within_current_operations
 
 
-def install() -> None:
-    try:
-        threaded: Any = importlib.import_module("dask.threaded")
-        run = threaded.get_async
-    except (ImportError, AttributeError):
+def install_if_loaded() -> None:
+    """Importing Dask is left to the program, as that reads its settings, and fails at exit."""
+    threaded: Any = sys.modules.get("dask.threaded")
+    run: Any = getattr(threaded, "get_async", None)
+    if run is None or hasattr(run, "holdfast_hook"):
         return
 
     @wraps(run)
@@ -28,4 +28,5 @@ def install() -> None:
         with operation_of_threads():
             return run(submit_within if has_threads else submit, *args, **kwargs)
 
+    vars(run_as_operation)["holdfast_hook"] = True
     threaded.get_async = run_as_operation

@@ -67,6 +67,8 @@ class ZarrStore(abc.Store):
         return erasures.Place(self._identity[0], self._handle.prefix + os.fsencode(key))
 
     async def _call(self, call: Callable[[Store], T], *, writes: str | None = None) -> T:
+        dask_hooks.install_if_loaded()
+
         def with_store() -> T:
             with self._store(writes=writes) as store:
                 return call(store)
@@ -200,7 +202,7 @@ class ZarrStore(abc.Store):
 
 
 zarr_hooks.install(ZarrStore)
-dask_hooks.install()
+dask_hooks.install_if_loaded()
 
 
 @contextmanager

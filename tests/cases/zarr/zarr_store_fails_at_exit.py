@@ -4,7 +4,6 @@ Its first `store.zarr` imports Dask, which Python no longer allows. With --contr
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 3540.
 
 import subprocess
 import sys

@@ -5,7 +5,6 @@ With --control the variable is set first, and the file is sound.
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 3540.
 
 import sys
 from pathlib import Path
