@@ -8,7 +8,7 @@ Rank: 3. Status: fixed. Tests: `cases.series.requeued_job_hangs_on_earlier_runs_
 
 **Cause** (read). `notify_if_ousted` reads the directory of every earlier tenant. `refuse_if_held` leaves that of a superseded run alone, as the requeue has ended it.
 
-**Fix.** A run that a requeue has ended gets no notice. The series has a fence of its own against it.
+**Fix.** At first a run that a requeue had ended got no notice, which caused bug 3543. Now the start gives each notice 2 s.
 
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 

@@ -10,6 +10,7 @@
 #include "directory/job_search.h"
 #include "guest/attach.h"
 #include "policy/claim_keeper.h"
+#include "runtime/hanging_look.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/series_fence.h"
 #include "snapshot/writer.h"
@@ -90,11 +91,9 @@ void refuse_if_held(const fs::path& series, const Tenant& other, const Tenant& o
                   store, quoted_path(series)));
 }
 
-// Not one that has ended or been requeued, nor one whose series this is only a copy of.
+// Not one that has ended, nor one whose series this is only a copy of.
 void notify_if_ousted(const Tenant& earlier, const SavePlan& plan) {
-  if (!plan.tenant || plan.tenant->batch_job.supersedes(earlier.batch_job) ||
-      is_same_place(earlier.directory, plan.tenant->directory))
-    return;
+  if (!plan.tenant || is_same_place(earlier.directory, plan.tenant->directory)) return;
   try {
     const std::optional<JobRecord> job = Directory(earlier.directory).read_job();
     if (job && !job->finished && job->saving &&
@@ -232,7 +231,9 @@ void Tenancy::record(LocalRank& rank, const SavePlan& plan) {
 void Tenancy::keep(const SavePlan& plan) {
   claim_.clear();
   if (!has_taken_) return;
-  for (const Tenant& earlier : plan.earlier_tenants) notify_if_ousted(earlier, plan);
+  for (const Tenant& earlier : plan.earlier_tenants) {
+    look_unless_it_hangs([earlier, plan] { notify_if_ousted(earlier, plan); });
+  }
   for (const fs::path& claim : claims_in(plan.series.directory)) {
     std::error_code ignored;
     if (std::ranges::count(plan.earlier_tenants, read_tenant(claim)) > 0)

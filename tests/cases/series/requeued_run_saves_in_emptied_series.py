@@ -4,8 +4,6 @@ The later runs can see its HOLDFAST_DIR, but leave no notice in it. In the contr
 With --strangers the runs are no batch job's.
 """
 
-# Expected to fail in some runs: bug 3543.
-
 import sys
 
 from job import run
