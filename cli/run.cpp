@@ -4,6 +4,7 @@
 #include "cli/shape_options.h"
 #include "config/launch_variables.h"
 #include "directory/restart_notes.h"
+#include "runtime/hanging_look.h"
 #include "runtime/presence.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
@@ -140,6 +141,8 @@ class Respawner {
     });
   }
 
+  [[nodiscard]] bool is_latecomer(core::Rank rank) const { return latecomers_.contains(rank); }
+
   // A latecomer has done none of its work, so the failure that it was restarted for stands.
   [[nodiscard]] tools::Exit what_counts(const tools::Exit& exit) const {
     const auto found = latecomers_.find(exit.rank);
@@ -207,12 +210,19 @@ class RankWatch {
     start_.review(job_.directory());
   }
 
+  [[nodiscard]] bool has_died_after_close(core::Rank rank) const {
+    if (respawner_ && respawner_->is_latecomer(rank)) return false;
+    const auto records = std::make_shared<std::vector<core::JobRecord>>();
+    const auto read = [records, directory = job_.directory(), earlier = start_.earlier_launch(),
+                       size = size_] {
+      *records = tools::records_of_job(directory, earlier, size);
+    };
+    return core::look_unless_it_hangs(read) && has_closed_with(rank, *records);
+  }
+
   // Returns false if it has to wait.
   bool dispose_of(tools::Exit& exit) {
-    const bool is_after_close =
-        exit.signal != 0 &&
-        has_closed_with(exit.rank,
-                        tools::records_of_job(job_.directory(), start_.earlier_launch(), size_));
+    const bool is_after_close = exit.signal != 0 && has_died_after_close(exit.rank);
     if (respawner_) {
       const std::optional<tools::Exit> settled = respawner_->settle(exit);
       if (!settled) return false;

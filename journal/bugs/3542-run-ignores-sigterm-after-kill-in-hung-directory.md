@@ -1,6 +1,6 @@
 # While the job's directory hangs, `run` passes no signal on once a rank has been killed
 
-Rank: 3. Status: open. Tests: `cases.launching.run_ignores_sigterm_after_kill_in_hung_directory`.
+Rank: 3. Status: partly fixed. Tests: `cases.launching.run_ignores_sigterm_after_kill_in_hung_directory`.
 
 **Found by** a model testing the fixes for Zarr, series and `run`.
 
@@ -10,3 +10,7 @@ If another rank had been killed before the hang (`--second`), it showed in 2 of 
 **Promise.** docs/command.md: Ctrl-C reaches every rank, and SIGTERM to all ranks closes the job.
 
 **Cause** (read). The thread that takes signals also reads the directory. `StartWatch::review` does so after the first exit. Since the fix of bug 3344, `RankWatch::dispose_of` does so after every death by a signal.
+
+**Fixed in part.** The look at the record after a kill is given 2 s, so the case passes with `--second`.
+
+**Open** for the job's first exit, and under `--respawn`, whose looks at the directory are on the thread that takes signals. No fix of that was tried.

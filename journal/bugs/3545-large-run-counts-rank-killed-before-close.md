@@ -1,6 +1,6 @@
 # `run --respawn` of over 64 ranks exits with 137 if a rank is killed while the others wait in `close`
 
-Rank: 3. Status: open. Tests: `cases.launching.large_run_counts_rank_killed_before_close`.
+Rank: 3. Status: fixed. Tests: `cases.launching.large_run_counts_rank_killed_before_close`.
 
 **Found by** a model testing the fixes for Zarr, series and `run`.
 
@@ -9,3 +9,9 @@ Rank: 3. Status: open. Tests: `cases.launching.large_run_counts_rank_killed_befo
 **Promise.** docs/command.md: killed ranks count unless others went on to close the store.
 
 **Cause** (read). The fix of bug 3344. `run` itself kills the latecomer, and `dispose_of` takes that for a kill after the close, as `has_closed_with` holds for any rank once the record's sample is full. The verdict is then applied to the first exit.
+
+**Fix.** The exit of a latecomer, which `run` itself has killed, never counts as one after the close.
+
+**Test.** The case showed the fault before the fix, and passes now, also with `--control`.
+
+**Cost.** None.

@@ -30,6 +30,7 @@ Numbers are not consecutive. All testers were models.
 | [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
 | [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
 | [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
+| [3541](3541-write-goes-on-in-dasks-given-thread-pool.md) | 1 | If Dask is given a `ThreadPool`, a Zarr write goes on after an error, and overwrites a later one |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -91,8 +92,11 @@ Numbers are not consecutive. All testers were models.
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
+| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
+| [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
+| [3544](3544-own-store-cannot-write-lost-chunk-by-index.md) | 3 | Through a program's own Zarr store, a lost chunk cannot be written by a list of indices |
 
 ## Fixed
 
@@ -1011,6 +1015,8 @@ Numbers are not consecutive. All testers were models.
 | [3465](3465-lost-marks-let-old-member-stop-store.md) | 2 | A replaced member's `serve --stop` closes the store once the job's marks have been removed |
 | [3480](3480-down-range-stops-claims-of-new-ledgers.md) | 2 | While one range is down, processes with `retry_for` can claim in hardly any new ledger |
 | [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
-| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |
 | [3501](3501-eviction-comes-after-spare-lost-power.md) | 2 | `launch` kills a returned rank though its spare has lost power |
+| [3540](3540-zarr-store-freezes-settings-of-dask.md) | 2 | `store.zarr` imports Dask, which fails at exit or for a malformed file, and fixes its settings too early |
+| [3543](3543-requeued-run-saves-in-emptied-series.md) | 1 | The earlier run of a requeued job saves its old state in the series, once that is moved |
+| [3545](3545-large-run-counts-rank-killed-before-close.md) | 3 | `run --respawn` of over 64 ranks exits with 137 if a rank is killed while the others wait in `close` |

@@ -6,8 +6,6 @@ Promise: docs/command.md (killed ranks count unless others went on to close the 
 Control: the job has 60 ranks.
 """
 
-# Expected to fail in some runs: bug 3545.
-
 from saving import CONTROL, main
 
 RANK = """
