@@ -66,11 +66,12 @@ class Release:
     def compile(self, pattern, source, build):
         files = sorted(self.source.glob("examples/" + pattern))
         fortran = files[0].suffix == ".f90"
+        needs_module = fortran and 'include "holdfast_mpi.f90"' not in files[0].read_text()
         program = self.scratch / ("rebuilt" if build == BUILD else "as-it-was")
         shell(
             *COMPILERS[files[0].suffix],
             *["-O1", f"-I{source}/include", f"-I{build}/fortran", "-o", program],
-            *[source / "bindings/fortran/holdfast_mpi.f90"] * fortran,
+            *[source / "bindings/fortran/holdfast_mpi.f90"] * needs_module,
             *files,
             *[f"-L{build}/lib", *["-lholdfast_fortran"] * fortran, "-lholdfast"],
             cwd=self.scratch,
