@@ -97,6 +97,7 @@ Numbers are not consecutive. All testers were models.
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
 | [3544](3544-own-store-cannot-write-lost-chunk-by-index.md) | 3 | Through a program's own Zarr store, a lost chunk cannot be written by a list of indices |
+| [3560](3560-simulated-range-stays-short-of-a-copy.md) | 3 | In about 1 simulated seed in 5,000, a range stays short of a copy |
 
 ## Fixed
 
