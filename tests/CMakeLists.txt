@@ -7,7 +7,7 @@ list(REMOVE_DUPLICATES suites)
 
 # The other suites start real threads and processes, so `ctest -j` leaves them room.
 set(deterministic_suites
-  base batch flow kademlia layers membership peer recipes replication sim storage
+  base batch flow kademlia layers membership models peer recipes replication sim storage
   transfer wire)
 # ctest counts half cores. This is the most that a test reserves; schedule/ has what each one needs.
 set(real_properties PROCESSORS 8 LABELS real)
@@ -47,7 +47,7 @@ foreach(suite IN LISTS suites)
     set(properties PROCESSORS 16 LABELS real)
   endif()
   gtest_discover_tests(${suite}_test TEST_PREFIX ${HOLDFAST_TEST_PREFIX}${suite}.
-    DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
+    NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endforeach()
 
 # The codec's parity is compared with ISA-L's.
