@@ -163,5 +163,9 @@ class Fifth(Release, Test):
     commit = "1a94ae0c"
 
 
+class Sixth(Release, Test):
+    commit = "3d83c52e"
+
+
 if __name__ == "__main__":
     unittest.main()
