@@ -59,7 +59,7 @@ Only the last one in each group was built.
 
 ## The rules, and why each is needed
 
-`tests/replication/fill_model.cpp` tries every order of writes, pauses, crashes, joins, finished and unfinished copies, and resets, for one key, four members and a floor of two.
+`tests/models/fill_model.cpp` tries every order of writes, pauses, crashes, joins, finished and unfinished copies, and resets, for one key, four members and a floor of two.
 The test allows two writes and three faults, which makes 5.5 million states. One run with four faults, of any member, had 35 million states and took 99 s. Neither found a fault. Members 0 and 1 begin as the holders.
 
 | Without the rule | A shortest counterexample |

@@ -1,6 +1,6 @@
 # A filler was listed for log entries that it lacked
 
-Rank: 1. Status: fixed, and never released. Tests: `replication.FillModel.*`, and the simulator's durability check.
+Rank: 1. Status: fixed, and never released. Tests: `models.FillModel.*`, and the simulator's durability check.
 
 **Found** by seed 3921 while fills were being built.
 

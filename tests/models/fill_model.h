@@ -2,14 +2,15 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
+
+#include "tests/models/state_search.h"
 
 // A small model of how a range serves while it is being filled, and a search of all its states.
 //
 // It has one key, four members and a floor of two. A write reaches every member of the list in one
 // step, and only its primary commits it then, so the others' tails are modelled. A view reaches all
 // members at once: stale primaries and messages are the simulator's to test.
-namespace holdfast::core::fill_model {
+namespace holdfast::core::models::fills {
 
 enum class Rule : uint8_t {
   kWritesNeedTheFloor,
@@ -33,11 +34,6 @@ struct Bounds {
   int faults = 0;  // Crashes and pauses.
 };
 
-struct Finding {
-  size_t states = 0;
-  std::string counterexample;  // A shortest one. Empty if there is none.
-};
-
 Finding explore(Bounds bounds, std::optional<Rule> without = std::nullopt);
 
-}  // namespace holdfast::core::fill_model
+}  // namespace holdfast::core::models::fills

@@ -1,14 +1,9 @@
-#include "tests/replication/fill_model.h"
-
-#include <absl/container/flat_hash_set.h>
-#include <fmt/format.h>
+#include "tests/models/fill_model.h"
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <deque>
 
-namespace holdfast::core::fill_model {
+namespace holdfast::core::models::fills {
 namespace {
 
 constexpr int kMembers = 4;
@@ -50,30 +45,29 @@ struct World {
   uint8_t crashes = 0;
 };
 
-class Explorer {
+class FillModel : public Model<World> {
  public:
-  Explorer(Bounds bounds, std::optional<Rule> without) : bounds_(bounds), without_(without) {}
+  FillModel(Bounds bounds, std::optional<Rule> without) : bounds_(bounds), without_(without) {}
 
-  Finding run() {
-    World start;
-    for (int index = 0; index < kFloor; ++index) start.nodes[index] = {.row = kOldRow, .first = 0};
-    reach(start, "start", 0);
-    for (; at_ < reached_.size(); ++at_) {
-      if (const char* flaw = flaw_of(reached_[at_].world)) return {reached_.size(), story() + flaw};
-      expand(reached_[at_].world);
-    }
-    return {reached_.size()};
+  [[nodiscard]] World start() const override {
+    World world;
+    for (int index = 0; index < kFloor; ++index) world.nodes[index] = {.row = kOldRow, .first = 0};
+    return world;
+  }
+  [[nodiscard]] const char* fault_of(const World& world) const override { return flaw_of(world); }
+  void expand(const World& world, Reach reach) const override {
+    expand_members(world, [&](const char* name, int member, Change change) {
+      World next = world;
+      change(next, next.nodes[member]);
+      reach({name, only(member)}, next);
+    });
   }
 
  private:
-  struct Reached {
-    World world;
-    size_t from;
-    const char* step;
-    int member;
-  };
+  using Change = absl::FunctionRef<void(World&, Node&)>;
+  using Take = absl::FunctionRef<void(const char*, int, Change)>;
 
-  [[nodiscard]] bool has(Rule rule) const { return without_ != rule; }
+  [[nodiscard]] bool obeys(Rule rule) const { return without_ != rule; }
 
   static int listed_and_up(const World& world) {
     return static_cast<int>(std::ranges::count_if(
@@ -88,7 +82,7 @@ class Explorer {
     Node* best = nullptr;
     for (Node& node : world.nodes) {
       if (!node.is_listed() || !node.is_up()) continue;
-      if (best == nullptr || (has(Rule::kLongestLogLeads) && node.first < best->first))
+      if (best == nullptr || (obeys(Rule::kLongestLogLeads) && node.first < best->first))
         best = &node;
     }
     return best;
@@ -99,19 +93,19 @@ class Explorer {
       const Write write = world.log[node.committed++];
       if (write == Write::kOtherKey) continue;
       node.row = write == Write::kPut ? node.committed : kAbsent;
-      if (write == Write::kPut || has(Rule::kErasedKeysAreRecent)) {
+      if (write == Write::kPut || obeys(Rule::kErasedKeysAreRecent)) {
         node.recent = std::max(node.recent, node.committed);
       }
     }
   }
 
   [[nodiscard]] bool extends(const Node& node, uint8_t from, uint8_t first) const {
-    return node.reserve_ends[from] >= (has(Rule::kReservesLeaveNoGap) ? first : 1);
+    return node.reserve_ends[from] >= (obeys(Rule::kReservesLeaveNoGap) ? first : 1);
   }
 
   [[nodiscard]] uint8_t lost_before(const World& world) const {
     const auto counts = [&](const Node& node) {
-      return has(Rule::kLostNeedsProof) ? node.health != Health::kGone : node.is_up();
+      return obeys(Rule::kLostNeedsProof) ? node.health != Health::kGone : node.is_up();
     };
     uint8_t first = kNone;
     for (const Node& node : world.nodes) {
@@ -132,7 +126,7 @@ class Explorer {
     for (Node& node : world.nodes) {
       if (!node.is_listed()) continue;
       if (!node.is_up()) {
-        if (has(Rule::kUnlistedBecomeReserves)) node.reserve_ends[node.first] = committed + 1;
+        if (obeys(Rule::kUnlistedBecomeReserves)) node.reserve_ends[node.first] = committed + 1;
         node.first = kNone;
         continue;
       }
@@ -143,8 +137,8 @@ class Explorer {
     }
     for (Node& node : world.nodes) {
       std::fill(node.reserve_ends.begin() + latest, node.reserve_ends.end(), 0);
-      if (has(Rule::kReservesApplyTheirTail)) commit(world, node, node.reserve_end() - 1);
-      if (node.is_listed() && has(Rule::kListAppliesUpToItsFillers))
+      if (obeys(Rule::kReservesApplyTheirTail)) commit(world, node, node.reserve_end() - 1);
+      if (node.is_listed() && obeys(Rule::kListAppliesUpToItsFillers))
         commit(world, node, latest - 1);
       if (node.first == 0) node.recent = 0;
       if (node.health == Health::kGone) node = {Health::kGone};
@@ -155,7 +149,8 @@ class Explorer {
     Node& primary = *primary_of(world);
     world.log[world.writes++] = kind;
     for (Node& node : world.nodes) {
-      const bool takes = node.first == 0 || &node == &primary || has(Rule::kFillersTakeEveryWrite);
+      const bool takes =
+          node.first == 0 || &node == &primary || obeys(Rule::kFillersTakeEveryWrite);
       if (node.is_listed() && node.is_up() && takes) node.last = world.writes;
     }
     commit(world, primary, world.writes);
@@ -175,7 +170,7 @@ class Explorer {
     const Node primary = *primary_of(world);
     follow(primary, learner);
     if (!is_promoted) return;
-    if (has(Rule::kFillersGetTheTail)) learner.last = primary.last;
+    if (obeys(Rule::kFillersGetTheTail)) learner.last = primary.last;
     const uint8_t first = primary.committed + 1;
     for (Node& node : world.nodes) {
       if (node.is_listed() && node.is_up()) node.first = std::min(node.first, first);
@@ -193,7 +188,7 @@ class Explorer {
       learner.recent = std::max(learner.recent, primary.first);
     }
     if (!is_promoted) return;
-    const uint8_t first = has(Rule::kCopyIsNoLongerThanItsSource) ? primary.first : 0;
+    const uint8_t first = obeys(Rule::kCopyIsNoLongerThanItsSource) ? primary.first : 0;
     promote(world, learner, first, primary.committed);
   }
 
@@ -202,7 +197,7 @@ class Explorer {
     if (world.written_at < kept_from) world.truth = kAbsent;
     for (Node& node : world.nodes) {
       node.reserve_ends = {};
-      if (node.recent < kept_from && has(Rule::kResetDropsOtherRows)) node.row = kAbsent;
+      if (node.recent < kept_from && obeys(Rule::kResetDropsOtherRows)) node.row = kAbsent;
       if (node.first == kept_from) node.first = node.recent = 0;
     }
   }
@@ -215,7 +210,7 @@ class Explorer {
     if (!serves(world)) return nullptr;
     Node& primary = *primary_of(world);
     commit(world, primary, primary.last);
-    if (primary.recent >= primary.first || !has(Rule::kFillersAnswerOnlyRecentKeys)) {
+    if (primary.recent >= primary.first || !obeys(Rule::kFillersAnswerOnlyRecentKeys)) {
       return primary.row == world.truth ? nullptr : "a get gives the wrong answer";
     }
     const auto has_it = [&](const Node& node) { return node.first <= world.written_at; };
@@ -223,25 +218,19 @@ class Explorer {
                                                     : nullptr;
   }
 
-  void step(const char* name, int member, const auto& change) {
-    World next = reached_[at_].world;
-    change(next, next.nodes[member]);
-    reach(next, name, member);
-  }
-
-  void expand(World world) {
+  void expand_members(World world, Take step) const {
     const Node* primary = primary_of(world);
     for (int index = 0; index < kMembers; ++index) {
       const Node& node = world.nodes[index];
-      expand_faults(world, index);
-      if (&node == primary) expand_calls(world, index);
+      expand_faults(world, index, step);
+      if (&node == primary) expand_calls(world, index, step);
       if (primary != nullptr && node.is_up() && node.first > primary->first)
-        expand_copies(world, index);
+        expand_copies(world, index, step);
     }
   }
 
   // A member that is paused may wake or crash without counting as another fault.
-  void expand_faults(const World& world, int index) {
+  void expand_faults(const World& world, int index, Take step) const {
     const Node& node = world.nodes[index];
     const bool may_fail =
         (node.is_listed() || node.reserve_end() > 0) && world.faults < bounds_.faults;
@@ -257,7 +246,7 @@ class Explorer {
     become("crash", Health::kGone);
   }
 
-  void expand_copies(const World& world, int index) {
+  void expand_copies(const World& world, int index, Take step) const {
     const Node& node = world.nodes[index];
     if (index > kFloor && node == world.nodes[index - 1]) return;  // One spare stands for both.
     for (const bool ends : {false, true}) {
@@ -271,8 +260,8 @@ class Explorer {
     }
   }
 
-  void expand_calls(const World& world, int primary) {
-    if (world.writes < bounds_.writes && (serves(world) || !has(Rule::kWritesNeedTheFloor))) {
+  void expand_calls(const World& world, int primary, Take step) const {
+    if (world.writes < bounds_.writes && (serves(world) || !obeys(Rule::kWritesNeedTheFloor))) {
       step("put at", primary, [&](World& next, Node&) { write(next, Write::kPut); });
       step("erase at", primary, [&](World& next, Node&) { write(next, Write::kErase); });
       step("other write at", primary, [&](World& next, Node&) { write(next, Write::kOtherKey); });
@@ -283,33 +272,14 @@ class Explorer {
     }
   }
 
-  void reach(const World& world, const char* step, int member) {
-    if (seen_.insert(std::bit_cast<Bytes>(world)).second) {
-      reached_.push_back({world, at_, step, member});
-    }
-  }
-
-  [[nodiscard]] std::string story() const {
-    std::string text;
-    for (size_t index = at_; index > 0; index = reached_[index].from) {
-      text.insert(0, fmt::format("{} {}; ", reached_[index].step, reached_[index].member));
-    }
-    return text;
-  }
-
-  using Bytes = std::array<char, sizeof(World)>;
-
   Bounds bounds_;
   std::optional<Rule> without_;
-  absl::flat_hash_set<Bytes> seen_;
-  std::deque<Reached> reached_;
-  size_t at_ = 0;
 };
 
 }  // namespace
 
 Finding explore(Bounds bounds, std::optional<Rule> without) {
-  return Explorer(bounds, without).run();
+  return visit_all(FillModel(bounds, without));
 }
 
-}  // namespace holdfast::core::fill_model
+}  // namespace holdfast::core::models::fills

@@ -1,10 +1,10 @@
-#include "tests/replication/fill_model.h"
+#include "tests/models/fill_model.h"
 
 #include <gtest/gtest.h>
 
 #include <iostream>
 
-namespace holdfast::core::fill_model {
+namespace holdfast::core::models::fills {
 namespace {
 
 constexpr Bounds kBounds{.writes = 2, .faults = 3};
@@ -24,4 +24,4 @@ TEST(FillModel, EachRuleIsNeeded) {
 }
 
 }  // namespace
-}  // namespace holdfast::core::fill_model
+}  // namespace holdfast::core::models::fills
