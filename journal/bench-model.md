@@ -61,12 +61,16 @@ member that is up may stand in any generation, with or without the notaries, so 
 |---|---|---|
 | Ballots, all states: 3 holders, 3 notaries, 2 writes, 2 notes | 39.3 million | None |
 | Ballots, random: 5 holders, 5 notaries, 3 writes, 4 notes | 38.6 million | None |
-ROSTER_ROWS
+| Rosters, all states: 3 holders, a spare, 1 write, 1 election, 2 views, 1 note, 1 log given up | 8.0 million | None |
+| The same with 2 writes and 1 view | 4.7 million | None |
+| No spare, 1 write, 2 elections, 2 views, 2 notes, and an abandoned view | 16.7 million | None |
+| Rosters, random: 3 holders, a spare, 3 writes, up to 6 elections and 6 views; 14 million runs | 392 million | None |
+| 4 or 5 holders, up to 2 spares, floors of 2 and 3; 3 million runs | 94 million | None |
 
-The suite runs smaller searches, which take 4 s in all.
+The suite runs smaller searches of these two, which take 4 s in all.
 
 Random runs are a weak judge of deep faults. With one rule left out, a million runs on 3 holders found 13 of the 15, the hardest (8 and 15) after about 4 million steps.
-They missed 12, and 3, which takes 4 holders. That is why each rule's test replays a fixed history. The search of all states found 13 of those histories, and needed up to 9 million states; two were written by hand.
+They missed 12, and 3, which takes 4 holders. That is why each rule's test replays a fixed history. The search of all states found 14 of those histories, in up to 9 million states. Rule 10's was written by hand.
 
 ## Wrong guesses
 
