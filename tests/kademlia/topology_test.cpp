@@ -173,13 +173,41 @@ TEST_F(TopologyFile, RefusesARowThatMayBeAColumnOff) {
        }) {
     EXPECT_THAT([&] { read(text); }, fails_with("line 2")) << text;
   }
-  for (const char* text :
-       {"Node Name Chassis Slot OS\nn1 c1 1 Debian 12\n",
-        "Node Name  Chassis  Slot  System\nn1         c1       1     Debian 12\n",
-        "host IP Address rack slot OS\nn1 10.0.0.1 r1 1 Debian 12\n"}) {
-    EXPECT_THAT([&] { read(text); }, fails_with("as one title or as two")) << text;
-  }
+  EXPECT_THAT(
+      [&] { read("Node Name  Chassis  Slot  System\nn1         c1       1     Debian 12\n"); },
+      fails_with("\"c1\" under \"Chassis\""));
   EXPECT_THAT([&] { read("Node,Chassis,Chassis\nName,Slot,ID\nn1,1,c1\n"); }, fails_with("twice"));
+}
+
+TEST_F(TopologyFile, RefusesSingleBlanksBetweenMoreThanTwoColumns) {
+  for (const char* text : {
+           "Node Name Chassis Slot OS\nn1 c1 1 Debian 12\n",
+           "Node Label Chassis Slot OS\nn1 c1 1 Debian 12\n",
+           "host IP Address rack slot OS\nn1 10.0.0.1 r1 1 Debian 12\n",
+           "host rack note\nn1 Row 1\n",
+           "Node Label  Chassis  Slot  OS\nn1  c1  1  Debian 12\n",
+           "Node Label Chassis Slot\nn1\tc1\t1\tnew\n",
+           "Host  Chassis  Slot  OS\nn1   1   Fedora 40\n",
+           "host,chassis,slot,os\nn1 1 Debian 12\n",
+           "host\tslot\tchassis\nn1\tSlot 1\n",
+       }) {
+    EXPECT_THAT([&] { read(text); },
+                AllOf(fails_with("a single blank"), fails_with("commas or tabs, or align")))
+        << text;
+  }
+}
+
+TEST_F(TopologyFile, ReadsBlanksThatSeparateOneWay) {
+  for (const char* text : {
+           "chassis host\nc1 n1\n",
+           "host id chassis\nn1   17 c1\n",
+           "host room chassis slot\nn1   Süd1 c1         1\n",
+           "host  room  chassis\nn1  a-long-name  c1\n",
+           "\"host\" \"slot\" \"chassis\"\n\"n1\" 1 \"c1\"\n",
+           "host\tslot\tchassis\nn1\t1   c1\n",
+       }) {
+    EXPECT_EQ(read(text).domain_of("n1"), "c1") << text;
+  }
 }
 
 TEST_F(TopologyFile, KnowsATitleThatEndsInAShortenedNumber) {
@@ -238,6 +266,22 @@ TEST_F(TopologyFile, RefusesNamesThatReadTheSameInAnyScript) {
   }
 }
 
+TEST_F(TopologyFile, ShowsBothNamesThatDifferOnlyInAnAccentHyphenOrDecimalMark) {
+  for (const auto& domains : Columns{{"Süd", "Sud"},
+                                     {"Allée 1", "Allèe 1"},
+                                     {"Łódź", "Lodz"},
+                                     {"Øst", "Ost"},
+                                     {"A", "Ä"},
+                                     {"Νότος", "Νοτος"},
+                                     {"Жёлтый", "Желтый"},
+                                     {"r-1", "rー1"},
+                                     {"r-1", "r—1"},
+                                     {"1.5", "1,5"}}) {
+    EXPECT_THAT([&] { read_domains(domains); },
+                fails_with(fmt::format("\"{}\" is too like \"{}\"", domains[1], domains[0])));
+  }
+}
+
 TEST_F(TopologyFile, RefusesAWordForNoDomainOrForTheOneAbove) {
   for (const char* word : {"ibid.", "dito", "undefined", "Not assigned", "\u2026", "\u00BB"}) {
     EXPECT_THAT([&] { read_domains({"c1", word}); }, fails_with("placeholder")) << word;
@@ -257,7 +301,7 @@ TEST_F(TopologyFile, KeepsApartNamesThatReadOneWay) {
                                      {"Row 1 Rack #1", "Row 1 Rack #2"},
                                      {"Row 1 Rack#1 left", "Row 1 Rack#2 left", "hall"},
                                      {"c1 #2024 new fan", "c2"},
-                                     {"A", "Å", "Ä", "Á"},
+                                     {"Å", "Ö", "Æ", "É"},
                                      {"Шкаф А", "Шкаф Б", "Шкаф В", "Шкаф И", "Шкаф Й"},
                                      {"α", "β", "γ", "ν", "υ"},
                                      {"机柜甲", "机柜乙", "가", "각", "か", "が", "क", "का"},

@@ -15,15 +15,14 @@ constexpr auto kDomainTitles =
     std::to_array<std::string_view>({"failuredomain", "faultdomain", "chassis", "enclosure",
                                      "domain", "rack", "cabinet", "switch", "block"});
 
-// Words that end a title, as in "Node Name" and "IP Address".
-constexpr auto kSecondWords = std::to_array<std::string_view>(
-    {"name", "id", "address", "addr", "number", "no", "no.", "list", "type", "tag"});
-
 constexpr std::string_view kTooManyCells =
     "has more columns than expected; quote a name that has spaces, or name the columns in a "
     "header such as \"host,chassis,rack\"";
 constexpr std::string_view kSeparateColumns =
-    "separate the columns with commas, or give each a title of one word and a cell in every row";
+    "separate the columns with commas or tabs, or align them, each with a title of one word and a "
+    "cell in every row";
+constexpr std::string_view kSingleBlank =
+    "has over two columns and a single blank, which may separate two columns or two words of one";
 
 std::string plain_title(std::string_view title) {
   std::string plain = lower_case(title);
@@ -78,6 +77,32 @@ Cells aligned_cells(const TopologyLine& row, size_t count) {
 std::pair<ptrdiff_t, ptrdiff_t> edges_of(std::string_view cell, const TopologyLine& line) {
   const ptrdiff_t begin = cell.data() - line.text.data();
   return {begin, begin + std::ssize(cell)};
+}
+
+// The same in characters, as a reader sees them.
+std::pair<ptrdiff_t, ptrdiff_t> visible_edges_of(std::string_view cell, const TopologyLine& line) {
+  const auto characters_before = [&](ptrdiff_t edge) {
+    return std::count_if(line.text.begin(), line.text.begin() + edge,
+                         [](unsigned char byte) { return (byte & 0xC0) != 0x80; });
+  };
+  const auto [begin, end] = edges_of(cell, line);
+  return {characters_before(begin), characters_before(end)};
+}
+
+bool are_aligned(const Cells& cells, const TopologyLine& row, const Cells& titles,
+                 const TopologyLine& header) {
+  return std::ranges::equal(cells, titles, [&](std::string_view cell, std::string_view title) {
+    const auto [begin, end] = visible_edges_of(cell, row);
+    const auto [title_begin, title_end] = visible_edges_of(title, header);
+    return begin == title_begin || end == title_end;
+  });
+}
+
+// Whether only one space stands between two of these parts of a line, and no tab or quote.
+bool has_single_blank(const Cells& cells) {
+  return std::ranges::adjacent_find(cells, [](std::string_view left, std::string_view right) {
+           return std::string_view(left.end(), right.begin()) == " ";
+         }) != cells.end();
 }
 
 bool is_padded(const TopologyLine& line) {
@@ -172,27 +197,26 @@ HostsAndDomain Header::between_blanks(const TopologyLine& row) const {
     row.refuse(fmt::format("has {} cells, but the header in line {} has {} titles; {}",
                            cells.size(), line_->number, filled_.titles.size(), kSeparateColumns));
   }
-  refuse_split_title();
   refuse_shifted_cells(row, cells);
+  refuse_single_blanks(row, cells);
   return filled_.pick(cells);
 }
 
-// The counts also agree if a later cell has two words. Then the titles' own words may show the
-// shift.
-void Header::refuse_split_title() const {
-  for (size_t title = 1; title < std::max(filled_.hosts, filled_.domain); ++title) {
-    const std::string_view first = filled_.titles[title - 1];
-    const std::string_view second = filled_.titles[title];
-    const bool follows_one_blank =
-        edges_of(second, *line_).first == edges_of(first, *line_).second + 1;
-    if (follows_one_blank && is_among(lower_case(second), kSecondWords)) {
-      line_->refuse(fmt::format("may have {:?} and {:?} as one title or as two; {}", first, second,
-                                kSeparateColumns));
-    }
+// The counts also agree if one title and a later cell have two words each. So in a table of more
+// than two columns, a single blank separates cells only where each of them stands under its title.
+void Header::refuse_single_blanks(const TopologyLine& row, const Cells& cells) const {
+  if (cells.size() <= 2) return;
+  const bool has_blank_titles = separator_ == kBlanks;
+  if (has_blank_titles && are_aligned(cells, row, filled_.titles, *line_)) return;
+  // No title of two words can shift the first two columns.
+  const bool may_be_shifted = has_blank_titles && std::max(filled_.hosts, filled_.domain) > 1;
+  if (has_single_blank(cells)) row.refuse(fmt::format("{}; {}", kSingleBlank, kSeparateColumns));
+  if (may_be_shifted && has_single_blank(filled_.titles)) {
+    line_->refuse(fmt::format("{}; {}", kSingleBlank, kSeparateColumns));
   }
 }
 
-// Or else the alignment does.
+// An empty cell shows only in the alignment.
 // The cell after the two that matter shows a title such as "Chassis Slot".
 void Header::refuse_shifted_cells(const TopologyLine& row, const Cells& cells) const {
   if (!is_padded(*line_) && !is_padded(row)) return;
@@ -229,6 +253,7 @@ HostsAndDomain Header::between_tabs(const TopologyLine& row) const {
   if (aligned.size() == filled_.titles.size()) {
     readings.push_back(filled_.pick(aligned));
   } else if (!complete && words.size() == filled_.titles.size()) {
+    if (readings.empty()) refuse_single_blanks(row, words);
     readings.push_back(filled_.pick(words));
   }
   if (readings.empty()) return {all_.pick(cells).hosts, ""};

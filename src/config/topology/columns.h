@@ -66,7 +66,7 @@ class Header {
 
   [[nodiscard]] HostsAndDomain between_blanks(const TopologyLine& row) const;
   [[nodiscard]] HostsAndDomain between_tabs(const TopologyLine& row) const;
-  void refuse_split_title() const;
+  void refuse_single_blanks(const TopologyLine& row, const Cells& cells) const;
   void refuse_shifted_cells(const TopologyLine& row, const Cells& cells) const;
 
   const TopologyLine* line_;

@@ -12,6 +12,11 @@ namespace {
 // Cyrillic and Greek letters whose capitals look like Latin ones, and the Turkish dotless i.
 constexpr std::u32string_view kLookalikes = U"авекмнорстухαβεζηικμνορτυχı";
 constexpr std::u32string_view kLatinOfLookalikes = U"abekmhopctyxabezhikmnoptyxi";
+// Letters whose accent Unicode does not decompose.
+constexpr std::u32string_view kStrokedLetters = U"đħłøŧ";
+constexpr std::u32string_view kLatinOfStrokedLetters = U"dhlot";
+// What is typed for a hyphen, though Unicode calls it a letter or a symbol.
+constexpr std::u32string_view kHyphens = U"\u02D7\u2212\u2500\u2796\u30FC";
 // The accent and the letters that are typed for an apostrophe.
 constexpr std::u32string_view kApostrophes = U"\u00B4\u02B9\u02BA\u02BB\u02BC\u02BD";
 // The longest decomposition turns 3 bytes into 18 characters.
@@ -26,9 +31,17 @@ char32_t ascii_digit_of(int32_t digit) {
 
 bool separates_words(int32_t character) {
   if (character < 0x80) return !absl::ascii_isalnum(character);
+  if (kHyphens.find(character) != kHyphens.npos) return true;
   const utf8proc_category_t category = utf8proc_category(character);
   return (category >= UTF8PROC_CATEGORY_PC && category <= UTF8PROC_CATEGORY_PO) ||
          (category >= UTF8PROC_CATEGORY_ZS && category <= UTF8PROC_CATEGORY_CC);
+}
+
+// The combining marks of Latin, Greek and Cyrillic. That of й makes another letter, as do the marks
+// of other scripts.
+bool is_accent(int32_t character, std::u32string_view before) {
+  return character >= 0x300 && character <= 0x36F &&
+         !(character == 0x306 && before.ends_with(U'и'));
 }
 
 std::vector<int32_t> decomposed(std::string_view text) {
@@ -59,9 +72,12 @@ std::u32string folded(std::string_view text) {
     const utf8proc_category_t category = utf8proc_category(character);
     if (const size_t alike = kLookalikes.find(character); alike != kLookalikes.npos) {
       result += kLatinOfLookalikes[alike];
+    } else if (const size_t plain = kStrokedLetters.find(character);
+               plain != kStrokedLetters.npos) {
+      result += kLatinOfStrokedLetters[plain];
     } else if (category == UTF8PROC_CATEGORY_ND) {
       result += ascii_digit_of(character);
-    } else if (category != UTF8PROC_CATEGORY_CF) {
+    } else if (category != UTF8PROC_CATEGORY_CF && !is_accent(character, result)) {
       result += separates_words(character) ? U' ' : static_cast<char32_t>(character);
     }
   }
