@@ -1,13 +1,17 @@
-"""However a Zarr write ends, it writes no more. A read of a shard sees one value."""
+"""However a Zarr write ends, it writes no more. It undoes no other write. A read sees one value."""
 
 import asyncio
+import contextvars
 import pickle
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import dask.array
+import numpy
 import pytest
+import xarray
 import zarr
 from zarr.core.sync import sync
 from zarr.storage import MemoryStore, WrapperStore
@@ -44,12 +48,29 @@ class OwnWithSyncCalls(Own):
     CALLS = (*Own.CALLS, "get_sync", "set_sync", "delete_sync")
 
 
+class Renaming(Own):
+    """Its keys have nothing in common with the chunks' paths."""
+
+    CALLS = ()
+
+    def __init__(self, inner):
+        super().__init__(inner)
+        for name in "get", "exists", "set", "delete":
+            call = getattr(inner, name)
+            vars(self)[name] = lambda key, *how, call=call, **more: call(f"{key}~", *how, **more)
+
+
 @pytest.fixture(
     params=[lambda store: store, WrapperStore, Own, OwnWithSyncCalls],
     ids=["plain", "wrapped", "own", "own_sync"],
 )
-def store(request, rank):
-    return request.param(rank.zarr("out"))
+def new_store(request, rank):
+    return lambda: request.param(rank.zarr("out"))
+
+
+@pytest.fixture
+def store(new_store):
+    return new_store()
 
 
 @pytest.fixture
@@ -99,7 +120,7 @@ def test_ctrl_c_ends_the_write(rank, array, monkeypatch):
             signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    before_each(monkeypatch, "put", press)
+    before_each(monkeypatch, "put_if", press)
     with pytest.raises(KeyboardInterrupt):
         array[...] = 1
     at_error = versions(rank)
@@ -109,7 +130,7 @@ def test_ctrl_c_ends_the_write(rank, array, monkeypatch):
 
 async def test_a_cancellation_waits_for_the_puts_under_way(rank, array, monkeypatch):
     begun = threading.Event()
-    before_each(monkeypatch, "put", lambda _: (begun.set(), threading.Event().wait(0.2)))
+    before_each(monkeypatch, "put_if", lambda _: (begun.set(), threading.Event().wait(0.2)))
     write = asyncio.ensure_future(array._async_array.setitem(..., 1))
     await asyncio.to_thread(begun.wait)
     write.cancel()
@@ -144,7 +165,7 @@ def test_another_error_does_not_hide_a_put_that_may_yet_happen(array, monkeypatc
         threading.Event().wait(0.2)
         raise holdfast.Unknown(key)
 
-    before_each(monkeypatch, "put", fail)
+    before_each(monkeypatch, "put_if", fail)
     with pytest.raises(holdfast.Unknown):
         array[:2] = 1
 
@@ -215,12 +236,12 @@ def test_a_lost_shard_takes_only_a_write_of_all_of_it(store, monkeypatch):
 
 
 @pytest.mark.parametrize("zarr_format", [2, 3])
-def test_a_lost_chunk_takes_indices_that_cover_it(rank, monkeypatch, zarr_format):
+def test_a_lost_chunk_takes_indices_that_cover_it(store, monkeypatch, zarr_format):
     def lost(_store, key):
         raise holdfast.Lost(key)
 
     layout = {"shape": (5, 2), "chunks": (2, 4), "zarr_format": zarr_format}
-    array = zarr.create_array(rank.zarr("out"), dtype="i4", **layout)
+    array = zarr.create_array(store, dtype="i4", **layout)
     monkeypatch.setattr("holdfast.absent_chunks.check_not_lost", lost)
     for indexer, part in [
         (array, 0),
@@ -247,7 +268,7 @@ def test_an_error_in_one_task_of_dask_ends_the_others(rank, array, monkeypatch):
             threading.Event().wait(0.05)
 
     other_has_begun = threading.Event()
-    before_each(monkeypatch, "put", fail_or_linger)
+    before_each(monkeypatch, "put_if", fail_or_linger)
     ones = dask.array.ones(array.shape, chunks=(CHUNKS // 2, 2), dtype="i4")
     with ThreadPoolExecutor(2) as pool:
         with pytest.raises(holdfast.Unavailable):
@@ -263,3 +284,209 @@ def test_an_array_on_another_store_keeps_its_pipeline(rank):
     assert type(array._async_array.codec_pipeline) is zarr.registry.get_pipeline_class()
     assert b"holdfast" not in pickle.dumps(array)
     assert array[:3].tolist() == [0, 1, 1]
+
+
+LAYOUTS = {
+    "chunks": {"chunks": (2,)},
+    "shards": {"chunks": (1,), "shards": (2,)},
+    "format_2": {"chunks": (2,), "zarr_format": 2},
+}
+each_layout = pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
+each_format = pytest.mark.parametrize("zarr_format", [2, 3])
+
+
+def once_before(monkeypatch, names, action):
+    """Runs `action` before the first of these calls on a key of "out/". The others wait for it."""
+    lock, pending = threading.Lock(), [action]
+
+    def act(key):
+        if key.startswith("out/"):
+            with lock:
+                if pending:
+                    contextvars.Context().run(pending.pop())
+
+    for name in names:
+        before_each(monkeypatch, name, act)
+
+
+@pytest.fixture
+def rival(rank):
+    """The same Zarr store, through a handle whose keys lack the "out/" that the tests look for."""
+    return rank.confined("ou").zarr("t")
+
+
+WRITES = ("put", "put_if", "erase", "erase_if")
+
+
+@each_layout
+@pytest.mark.parametrize("part", [0, slice(2), slice(None)], ids=["element", "chunk", "array"])
+@pytest.mark.parametrize(("old", "mine", "later"), [(0, 1, 2), (7, 1, 2), (7, 0, 2), (7, 1, 0)])
+def test_a_write_keeps_a_later_one(store, rival, monkeypatch, layout, part, old, mine, later):
+    array = zarr.create_array(store, shape=(200,), dtype="i4", **layout)
+    array[:] = old
+    other = zarr.open_array(rival)
+    chunk = slice(198, 200) if part == slice(None) else slice(2)
+    once_before(monkeypatch, WRITES, lambda: other.__setitem__(chunk, later))
+    with pytest.raises(holdfast.Conflict, match="another writer changed the chunk"):
+        array[part] = mine
+    assert array[chunk].tolist() == [later, later]
+    array[part] = mine
+    assert (array[part] == mine).all()
+
+
+@each_layout
+def test_writers_of_the_same_values_do_not_conflict(store, rival, monkeypatch, layout):
+    array = zarr.create_array(store, data=numpy.full(4, 7), **layout)
+    other = zarr.open_array(rival)
+    once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., [1, 1, 0, 0]))
+    array[:] = [1, 1, 0, 0]
+    assert array[:].tolist() == [1, 1, 0, 0]
+
+
+def test_a_write_does_not_bring_back_what_came_and_went(rank, store, monkeypatch):
+    """The chunk is absent as the write begins and at its put, but not at its get."""
+    array = zarr.create_array(store, shape=(4,), chunks=(2,), dtype="i1", compressors=None)
+    get = holdfast.Store.get
+
+    def get_between_writes(store, key):
+        monkeypatch.setattr(holdfast.Store, "get", get)
+        rank.put(key, b"\0\5")
+        item = get(store, key)
+        rank.erase(key)
+        return item
+
+    monkeypatch.setattr(holdfast.Store, "get", get_between_writes)
+    with pytest.raises(holdfast.Conflict):
+        array[::2] = 1
+    assert 5 not in array[:]
+
+
+@each_layout
+def test_a_store_that_renames_keys_loses_no_update(rank, rival, monkeypatch, layout):
+    array = zarr.create_array(Renaming(rank.zarr("out")), shape=(2,), dtype="i4", **layout)
+    other = zarr.open_array(Renaming(rival))
+    once_before(monkeypatch, WRITES, lambda: other.__setitem__(1, 2))
+    with pytest.raises(holdfast.Conflict):
+        array[0] = 1
+    assert array[:].tolist() == [0, 2]
+
+
+def test_a_store_that_renames_keys_writes_a_lost_shard(rank, monkeypatch):
+    def lost(_store, key):
+        raise holdfast.Lost(key)
+
+    store = Renaming(rank.zarr("out"))
+    array = zarr.create_array(store, shape=(2,), dtype="i4", **LAYOUTS["shards"])
+    monkeypatch.setattr("holdfast.absent_chunks.check_not_lost", lost)
+    with pytest.raises(holdfast.Lost):
+        array[0] = 1
+    array[:] = 2
+    assert array[:].tolist() == [2, 2]
+
+
+@pytest.mark.parametrize("writes_empty_chunks", [False, True])
+def test_a_fill_value_over_an_absent_chunk_is_ordered_with_a_running_write(
+    store, rival, monkeypatch, writes_empty_chunks
+):
+    """It stores nothing unless told to. The running write then comes second, and says so."""
+    array = zarr.create_array(store, shape=(2,), chunks=(2,), dtype="i4")
+    with zarr.config.set({"array.write_empty_chunks": writes_empty_chunks}):
+        other = zarr.open_array(rival)
+    once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., 0))
+    with pytest.raises(holdfast.Conflict) if writes_empty_chunks else nullcontext():
+        array[0] = 1
+    assert array[:].tolist() == [0 if writes_empty_chunks else 1, 0]
+
+
+@each_format
+@pytest.mark.parametrize("path", ["", "a", "g"])
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_outdated_metadata_undoes_no_attribute(new_store, zarr_format, path, is_consolidated):
+    def opened(**how):
+        root = zarr.open_group(new_store(), **how)
+        return root[path] if path else root
+
+    root = zarr.create_group(new_store(), zarr_format=zarr_format)
+    root.create_array("a", shape=(2,), dtype="i4")
+    root.create_group("g")
+    if is_consolidated:
+        zarr.consolidate_metadata(new_store())
+    first, second = opened(), opened()
+    first.attrs["first"] = 1
+    first.attrs["first"] = 2
+    with pytest.raises(holdfast.Conflict, match="another writer changed the metadata"):
+        second.attrs["second"] = 3
+    opened(use_consolidated=False).attrs["second"] = 3
+    assert dict(opened(use_consolidated=False).attrs) == {"first": 2, "second": 3}
+
+
+@each_format
+def test_two_appends_do_not_fill_the_same_rows(new_store, zarr_format):
+    zarr.create_array(new_store(), data=numpy.ones(1), chunks=(1,), zarr_format=zarr_format)
+    first, second, third = (zarr.open_array(new_store()) for _ in range(3))
+    first.append([2])
+    with pytest.raises(holdfast.Conflict):
+        second.append([3])
+    with pytest.raises(holdfast.Conflict):
+        third.attrs["units"] = "m"  # It would store the old shape.
+    zarr.open_array(new_store()).append([3])
+    assert zarr.open_array(new_store())[:].tolist() == [1, 2, 3]
+
+
+@each_format
+@pytest.mark.parametrize("are_alike", [False, True])
+def test_two_makers_of_a_group_must_agree(store, rival, monkeypatch, zarr_format, are_alike):
+    def make(where, number):
+        zarr.create_group(where, zarr_format=zarr_format, attributes={"maker": number})
+
+    once_before(monkeypatch, WRITES, lambda: make(rival, 1))
+    with nullcontext() if are_alike else pytest.raises(holdfast.Conflict):
+        make(store, 1 if are_alike else 2)
+    assert zarr.open_group(rival).attrs["maker"] == 1
+
+
+@each_format
+def test_consolidating_drops_no_later_member(store, rival, monkeypatch, zarr_format):
+    def add_member():
+        zarr.create_group(rival, path="b", zarr_format=zarr_format)
+        zarr.consolidate_metadata(rival)
+
+    zarr.create_group(store, path="a", zarr_format=zarr_format)
+    once_before(monkeypatch, WRITES, add_member)
+    with pytest.raises(holdfast.Conflict):
+        zarr.consolidate_metadata(store)
+    assert sorted(zarr.open_group(rival, use_consolidated=True)) == ["a", "b"]
+
+
+def test_a_pickled_array_knows_what_it_was_opened_with(rank):
+    array = zarr.create_array(rank.zarr("out"), shape=(1,), dtype="i4")
+    first, second = (pickle.loads(pickle.dumps(array)) for _ in range(2))
+    first.attrs["first"] = 1
+    with pytest.raises(holdfast.Conflict):
+        second.attrs["second"] = 2
+
+
+def test_arrays_of_one_store_write_what_they_were_given(store):
+    """To the store, an outdated array looks like `attrs.put`, which means to drop the others."""
+    first, second = zarr.create_array(store, shape=(1,), dtype="i4"), zarr.open_array(store)
+    first.attrs["first"] = 1
+    second.attrs["second"] = 2
+    assert dict(zarr.open_array(store).attrs) == dict(second.attrs) == {"second": 2}
+
+
+@each_format
+def test_programs_that_take_turns_do_not_conflict(rank, zarr_format):
+    stores = [rank.zarr("out"), rank.zarr("out")]
+    for turn in range(6):
+        store = stores[turn % 2]
+        step = xarray.Dataset({"depth": ("t", [turn])}, {"t": [turn]}, {"turn": turn})
+        how = {"append_dim": "t"} if turn % 3 else {"mode": "w", "zarr_format": zarr_format}
+        step.to_zarr(store, **how)
+        xarray.Dataset({f"v{turn}": ("x", [turn])}).to_zarr(store, mode="a")
+        depth = zarr.open_group(store)["depth"]
+        depth.attrs["a"] = turn
+        xarray.open_zarr(store)
+        zarr.open_group(store)
+        depth.attrs["b"] = turn
+        zarr.consolidate_metadata(store)
+    assert xarray.open_zarr(stores[0]).depth.values.tolist() == [3, 4, 5]

@@ -10,20 +10,22 @@ from __future__ import annotations
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from . import _native
 from .errors import Error, Lost
-
-if TYPE_CHECKING:
-    from .store import Store
+from .store_calls import StoreCalls
 
 MARK = "/.holdfast-whole"
 METADATA = {"zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata"}
 OF_GROUPS = {"zarr.json", ".zgroup"}
 
 
-def check_not_lost(store: Store, key: str) -> None:
+def is_metadata(key: str) -> bool:
+    return _name_in(key) in METADATA
+
+
+def check_not_lost(store: StoreCalls, key: str) -> None:
     """For a key that a get has just missed."""
     folder, _, name = key.rpartition("/")
     if name in METADATA - {".zattrs"}:
@@ -46,7 +48,7 @@ def check_not_lost(store: Store, key: str) -> None:
         )
 
 
-def check_members(store: Store, key: str) -> None:
+def check_members(store: StoreCalls, key: str) -> None:
     """For the metadata of a group that has just been listed."""
     if not _was_reset_since(store, 0):
         return
@@ -61,7 +63,7 @@ def check_members(store: Store, key: str) -> None:
 
 
 @contextmanager
-def noting_group(store: Store, key: str, value: Any) -> Iterator[None]:
+def noting_group(store: StoreCalls, key: str, value: Any) -> Iterator[None]:
     """Around a put. Making a group again accepts no loss, but writing one that is there does."""
     is_group = _name_in(key) in OF_GROUPS and not _describes_array(value)
     is_remade = is_group and _last_reset_if_absent(store, key) and _has_old_arrays(store, key)
@@ -70,48 +72,48 @@ def noting_group(store: Store, key: str, value: Any) -> Iterator[None]:
         store.put(key + MARK, b"%d" % now)
 
 
-def _has_old_arrays(store: Store, group: str) -> bool:
+def _has_old_arrays(store: StoreCalls, group: str) -> bool:
     """A new array has its mark before its chunks."""
     keys = store.scan(group.rpartition("/")[0] + "/")
-    chunks = (key for key in keys if _name_in(key) not in METADATA and not key.endswith(MARK))
+    chunks = (key for key in keys if not is_metadata(key) and not key.endswith(MARK))
     return not all(_is_marked(store, key) for key in chunks)
 
 
-def _is_marked(store: Store, key: str) -> bool:
+def _is_marked(store: StoreCalls, key: str) -> bool:
     return any(not _was_reset_since(store, int(mark)) for mark in _along(store, key, MARK))
 
 
-def metadata_above(store: Store, key: str) -> dict[str, Any]:
+def metadata_above(store: StoreCalls, key: str) -> dict[str, Any]:
     """Of the chunk's array, in either format. Empty if there is none."""
     found = [*filter(_describes_array, _along(store, key, "/zarr.json"))]
     found = found or _along(store, key, "/.zarray")
     return dict(json.loads(found[-1])) if found else {}
 
 
-def note_deleted(store: Store, key: str) -> None:
-    if _name_in(key) not in METADATA and (now := _last_reset_if_absent(store, key)):
+def note_deleted(store: StoreCalls, key: str) -> None:
+    if not is_metadata(key) and (now := _last_reset_if_absent(store, key)):
         store.put(key + MARK, b"%d" % now)
 
 
-def note_if_new_array(store: Store, key: str, value: Any) -> None:
+def note_if_new_array(store: StoreCalls, key: str, value: Any) -> None:
     """Before a put. An array that still has chunks is an old one, whose metadata was lost."""
     folder, _, name = key.rpartition("/")
     if name != ".zarray" and not (name == "zarr.json" and _describes_array(value)):
         return
     now = _last_reset_if_absent(store, key)
-    if now and all(_name_in(left) in METADATA for left in store.scan(folder + "/")):
+    if now and all(is_metadata(left) for left in store.scan(folder + "/")):
         store.put(folder + MARK, b"%d" % now)
 
 
-def _last_reset_if_absent(store: Store, key: str) -> int:
+def _last_reset_if_absent(store: StoreCalls, key: str) -> int:
     return _last_reset(store) if store.stat(key) is None else 0
 
 
-def _last_reset(store: Store) -> int:
+def _last_reset(store: StoreCalls) -> int:
     return _native.was_reset_since(store._capsule, 0)[1]
 
 
-def _along(store: Store, key: str, suffix: str) -> list[bytes]:
+def _along(store: StoreCalls, key: str, suffix: str) -> list[bytes]:
     """The values at that suffix of the key and of its folders, outermost first."""
     names = key.split("/")
     values = []
@@ -123,7 +125,7 @@ def _along(store: Store, key: str, suffix: str) -> list[bytes]:
     return values
 
 
-def _was_reset_since(store: Store, mark: int) -> bool:
+def _was_reset_since(store: StoreCalls, mark: int) -> bool:
     return _native.was_reset_since(store._capsule, mark)[0]
 
 

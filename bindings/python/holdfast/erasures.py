@@ -1,4 +1,4 @@
-"""The erasure of a Zarr folder cannot be stopped, so after Ctrl-C a write there waits for it."""
+"""The erasure of a Zarr folder cannot be stopped, so after Ctrl-C a call there waits for it."""
 
 from __future__ import annotations
 

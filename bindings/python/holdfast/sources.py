@@ -6,7 +6,7 @@ import os
 import pathlib
 from collections.abc import Callable
 from functools import lru_cache
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 from uuid import UUID, uuid4
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -14,13 +14,11 @@ from . import _native
 from .errors import Closed, InvalidArgument
 from .paths import encoded
 from .starting import start_guest
-
-if TYPE_CHECKING:
-    from .store import Store
+from .store_calls import StoreCalls
 
 _processes: dict[int, UUID] = {}
-_names: WeakKeyDictionary[Store, UUID] = WeakKeyDictionary()
-_handles: WeakValueDictionary[UUID, Store] = WeakValueDictionary()
+_names: WeakKeyDictionary[StoreCalls, UUID] = WeakKeyDictionary()
+_handles: WeakValueDictionary[UUID, StoreCalls] = WeakValueDictionary()
 
 
 class Source(NamedTuple):
@@ -32,7 +30,7 @@ class Source(NamedTuple):
 class PortableHandle:
     """In the handle's own process it is that handle, as are its copies, and ends with it."""
 
-    def __init__(self, store: Store, default_retry_for: float) -> None:
+    def __init__(self, store: StoreCalls, default_retry_for: float) -> None:
         path, number, is_snapshot, prefix, read_only, retry_for = _native.source_of(store._capsule)
         # Not abspath, which drops "link/.." as text.
         directory = str(pathlib.Path(os.fsdecode(path)).absolute()) if path else ""
@@ -40,8 +38,8 @@ class PortableHandle:
         self.prefix = prefix
         self.is_read_only = read_only
         self._retry_for = retry_for or default_retry_for
-        self._own: Store | None = store
-        self._wrap: Callable[[_native.Store], Store] = type(store)
+        self._own: StoreCalls | None = store
+        self._wrap: Callable[[_native.Store], StoreCalls] = type(store)
         self._process = _this_process()
         self._is_rank = store.rank >= 0
         self._name = _name_of(store)
@@ -52,7 +50,7 @@ class PortableHandle:
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_own": None}
 
-    def here(self) -> Store:
+    def here(self) -> StoreCalls:
         whole = None
         if self._process == _this_process():
             if self._own is None:
@@ -72,7 +70,7 @@ def _this_process() -> UUID:
     return _processes.get(pid) or _processes.setdefault(pid, uuid4())
 
 
-def _name_of(store: Store) -> UUID:
+def _name_of(store: StoreCalls) -> UUID:
     name = _names.setdefault(store, uuid4())
     _handles[name] = store
     return name
@@ -80,8 +78,8 @@ def _name_of(store: Store) -> UUID:
 
 @lru_cache(maxsize=8)
 def _opened(
-    _process: UUID, wrap: Callable[[_native.Store], Store], source: Source, retry_for: float
-) -> Store:
+    _process: UUID, wrap: Callable[[_native.Store], StoreCalls], source: Source, retry_for: float
+) -> StoreCalls:
     """This process's guest of the job, or reader of the snapshot. Dask asks once for each task."""
     if not source.directory:
         raise InvalidArgument(

@@ -5,7 +5,6 @@ With --control the array uses Holdfast's store itself.
 """
 
 # Needs: zarr.
-# Expected to fail in some runs: bug 3544.
 
 from job import CONTROL, run
 from own_zarr_store import OWN_STORE
