@@ -1,6 +1,6 @@
 # A topology table with single blanks was still read one column off
 
-Rank: 3. Status: open. Tests: `cases.topology.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesARowThatMayBeAColumnOff`, `cases.topology.table_that_reads_two_ways_is_accepted`.
+Rank: 1. Status: fixed. Tests: `cases.topology.single_blanks_shift_columns`, `kademlia.TopologyFile.RefusesSingleBlanksBetweenMoreThanTwoColumns`, `cases.topology.table_that_reads_two_ways_is_accepted`.
 
 **Found by** a model testing the fix of [36](036-two-word-title-shifts-columns.md).
 
@@ -8,13 +8,10 @@ Rank: 3. Status: open. Tests: `cases.topology.single_blanks_shift_columns`, `kad
 
 **Cause.** The counts agree, and there is no alignment to go by.
 
-**Fix.** A header between blanks is refused if, before the columns that matter, one blank is followed by a word that usually ends a title: name, ID, address, number and a few more.
+**First fix.** A header between blanks was refused if it had a word that usually ends a title, such as name or ID. `Node Label` was still misread.
 
-**What is left.** With any other second word, and a two-word cell in every row, such a file is letter for letter a right table with one more column. No reader can tell.
-Refusing every table with single blanks would, but `host chassis` over `n1 c1` is the manual's own form.
+**Fix.** [Single blanks separate only a table of two columns](../ambiguous-tables.md), or one whose cells all stand under their titles. The error says so, and the list of words is gone.
 
-**Test.** The case failed before the fix.
+**Test.** The last case failed before this fix, and passes now. `ReadsBlanksThatSeparateOneWay` has what must still be read.
 
-**Cost.** `host id chassis` now needs two blanks or commas.
-
-**Open,** for that limit. The file is letter for letter a right one, so no reader can refuse it without refusing sound tables. `holdfast plan --topology` shows the count of domains.
+**Cost.** `host chassis slot` over `n1 c1 1` now needs commas, tabs, alignment or two blanks.

@@ -1,6 +1,6 @@
 # A Zarr write that has raised Full goes on, and overwrites a later write
 
-Rank: 1. Status: partly fixed. Tests: `cases.zarr.failed_write_overwrites_later_one`, `cases.zarr.interrupted_write_overwrites_later_one`, `cases.zarr.interrupted_write_goes_on_at_dask_worker`, `tests/science/test_zarr_operations.py`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.failed_write_overwrites_later_one`, `cases.zarr.interrupted_write_overwrites_later_one`, `cases.zarr.interrupted_write_goes_on_at_dask_worker`, `tests/science/test_zarr_operations.py`.
 
 **Found by** a model testing the clients and connectors.
 
@@ -27,4 +27,4 @@ The second case once failed after the fix, with one thread in `set_sync` and the
 **Cost.** An error waits for the writes under way. Functions of Zarr are wrapped for the whole process, and a later Zarr may move them; CI installs the newest.
 An array gets the pipeline only if its store is a `ZarrStore`, or a `WrapperStore` around one. For other stores, see [bug 3481](3481-own-zarr-store-loses-the-rules-for-shards.md).
 
-**What remains.** A write on a worker of `dask.distributed` goes on: [bug 3483](3483-interrupted-xarray-write-overwrites-later-one.md).
+**In other processes** a write goes on, but [replaces only the chunks that it began with](../zarr-versions.md): [bug 3483](3483-interrupted-xarray-write-overwrites-later-one.md).

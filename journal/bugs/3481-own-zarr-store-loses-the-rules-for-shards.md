@@ -22,5 +22,5 @@ All of this only sets context variables, which no other store reads.
 
 **Test.** Both cases showed the fault before the fix, and pass now, also with `--control`. The test file runs on two such stores too, with Zarr 3.1.1, 3.1.6 and 3.4.1, and checks that an array on another store keeps its pipeline.
 
-**Cost.** Seven more functions of Zarr are wrapped, five of them private. A write and a read of 400 tiny shards in memory took 0.97 s of CPU, against 0.95 s.
+**Cost.** Seven more functions of Zarr were wrapped, five of them private. Two went again with bug 3544. A write and a read of 400 tiny shards in memory took 0.97 s of CPU, against 0.95 s.
 A program's own store must call Holdfast's in the caller's context, as `await` and `asyncio.to_thread` do.

@@ -1,6 +1,6 @@
 # After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index
 
-Rank: 3. Status: open. Tests: `cases.zarr.last_row_of_format_2_is_unwritable`, `tests/science/test_zarr_operations.py`.
+Rank: 3. Status: fixed. Tests: `cases.zarr.last_row_of_format_2_is_unwritable`, `tests/science/test_zarr_operations.py`.
 
 **Found by** a model testing the fixes for Zarr, the recipes and guests.
 
@@ -17,4 +17,4 @@ In either format, `array.oindex[[4], :] = 2` raises it too. Both were so before 
 
 **Cost.** Only after a get has ended `Lost`: a second lookup for format 2, and a byte for each element of the chunk for a list.
 
-**Open** for its remainder, [bug 3544](3544-own-store-cannot-write-lost-chunk-by-index.md), which has the test.
+**Behind a program's own store** it was [bug 3544](3544-own-store-cannot-write-lost-chunk-by-index.md).

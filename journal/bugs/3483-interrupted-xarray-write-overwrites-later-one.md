@@ -1,6 +1,6 @@
 # After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write
 
-Rank: 1. Status: partly fixed. Tests: `cases.zarr.interrupted_xarray_write_overwrites_later_one`, `cases.zarr.interrupted_write_goes_on_at_dask_worker`, `tests/science/test_zarr_operations.py`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.interrupted_xarray_write_overwrites_later_one`, `cases.zarr.interrupted_write_goes_on_at_dask_worker`, `cases.zarr.late_task_is_ordered_by_its_own_start`, `tests/science/test_zarr_operations.py`.
 
 **Found by** a model testing the fixes for Zarr, the recipes and guests.
 
@@ -18,5 +18,13 @@ The fix of [bug 2921](2921-failed-write-overwrites-later-one.md) ends only the o
 
 **Cost.** `holdfast.zarr` wraps `dask.threaded.get_async`, once the program has loaded that (bug 3540). Once a run has raised, its other tasks' calls of a Zarr store of Holdfast's raise too.
 
-**What remains.** A task on a worker of `dask.distributed` goes on after its client has raised: 3,000 chunks in the second case, which is expected to fail. Dask's pool of processes, and an executor given as the scheduler, must do the same (read, not run).
-Such a task shares no context with the caller, and may be in another process. No fix was tried. It would need the end of a run to be a record in the job, which each put is checked against.
+**Second fix.** A task on a worker of `dask.distributed` shares no context with its client, and still stored 3,000 chunks over a later write, in the second case.
+Now [a write replaces only the version of each chunk that was there when it began](../zarr-versions.md), in any process. It raises `Conflict` at a chunk that was written since.
+
+**Proof for the rest.** Two orders remain in which the task's value is the last. In both it is the right answer.
+
+1. The task's write makes its first call after the later write has returned. The store then gets the very calls of a program that writes 2 and then means to write 1. That program must read 1, so no store may refuse them.
+   It is Dask that runs a task after its client has raised. The third case checks that such a write reports success and is read, and that one which began earlier raises and changes nothing.
+2. The chunk was absent when the task's write began, and the later write leaves it absent, as it has only fill values. Zarr asks the store to keep nothing for that chunk, so the task finds just what it began with.
+   The two calls overlap, both succeed, and the array is exactly that of the fill value first and the task's write second. No element that the task did not write changes.
+   `test_a_fill_value_over_an_absent_chunk_is_ordered_with_a_running_write` checks that, and that `write_empty_chunks` turns it into `Conflict`.

@@ -15,4 +15,4 @@ Two others never used Dask. `store.zarr` raised `ValueError` for a malformed `da
 
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 
-**Cost.** A run of Dask that begins before any such call is not covered, which adds to what is left of bug 3483.
+**Cost.** A run of Dask that begins before any such call is not stopped by an error. Its writes are like those of another process (bug 3483).

@@ -1,6 +1,6 @@
 # A domain that a table writes with two kinds of hyphen, accent or decimal counts as two
 
-Rank: 3. Status: open. Tests: `kademlia.TopologyFile.RefusesNamesThatReadTheSameInAnyScript`, `cases.topology.one_domain_in_two_unicode_spellings`, `cases.topology.table_that_reads_two_ways_is_accepted`.
+Rank: 1. Status: fixed. Tests: `kademlia.TopologyFile.ShowsBothNamesThatDifferOnlyInAnAccentHyphenOrDecimalMark`, `kademlia.TopologyFile.RefusesNamesThatReadTheSameInAnyScript`, `cases.topology.one_domain_in_two_unicode_spellings`, `cases.topology.table_that_reads_two_ways_is_accepted`.
 
 **Found by** a model that tried to break the fix of [bug 643](643-one-domain-in-two-spellings.md). No loss was shown: in jobs of 7, 10 and 17 nodes, every key kept a copy outside the split chassis.
 
@@ -17,6 +17,7 @@ and covers the capitals of Greek and Cyrillic, which were a lead. Their letters 
 
 **Cost.** A generated file of 110 KB. One table cannot have both `a1` and `α1`.
 
-**Limit.** The table ends at U+FFFF. `Sud` and `Süd` are two names, as racks may be lettered `A` and `Ä`.
+**Second fix.** `Sud` and `Süd` were still two names. [Accents no longer tell names apart](../ambiguous-tables.md), so such a table is refused, and the error shows both. So is one with racks `A` and `Ä`.
+The generated table has since given way to [utf8proc](../csv-tables.md#unicode).
 
-**Open,** for that limit. The file is letter for letter a right one, so no reader can refuse it without refusing sound tables. `holdfast plan --topology` shows the count of domains.
+**Proof for the rest.** Names with other letters, such as `Süd` and `Sued`, or `left` and `lfet`, are two names. A site with two such racks writes the same bytes, as in [bug 760](760-words-for-no-domain.md), which has the test.

@@ -1,11 +1,13 @@
 """xarray and Dask on a running job and on its snapshots, also while nodes fail."""
 
+import contextlib
 import itertools
 import pickle
 import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import distributed
@@ -120,6 +122,26 @@ def test_writers_of_regions_give_a_calm_runs_bits_through_a_death_and_a_pause(se
     for _ in range(6):
         calm = calm * 3 % 1
     assert got.tobytes() == calm.tobytes()
+
+
+def test_writers_of_one_chunk_hear_the_truth_through_a_death_and_a_pause(servers):
+    def write(writer):
+        array, written = zarr.open_array(servers.store.zarr("out")), []
+        for index in range(writer, array.size, 4):
+            if index == 100:
+                servers.nodes[1].kill()
+                servers.nodes[2].send_signal(signal.SIGSTOP)
+            if index == 200:
+                servers.nodes[2].send_signal(signal.SIGCONT)
+            with contextlib.suppress(holdfast.Conflict):
+                array[index] = 1
+                written.append(index)
+        return written
+
+    array = zarr.create_array(servers.store.zarr("out"), shape=(400,), chunks=(20,), dtype="i4")
+    with ThreadPoolExecutor(4) as pool:
+        written = sorted(itertools.chain(*pool.map(write, range(4))))
+    assert written and numpy.flatnonzero(array[:]).tolist() == written
 
 
 def test_the_manuals_example(rank, tmp_path, monkeypatch):

@@ -315,6 +315,12 @@ def rival(rank):
     return rank.confined("ou").zarr("t")
 
 
+def open_apart(store):
+    """With a pipeline that needs none of the fused one's threads, which may all be waiting."""
+    with zarr.config.set({"codec_pipeline.path": "zarr.core.codec_pipeline.BatchedCodecPipeline"}):
+        return zarr.open_array(store)
+
+
 WRITES = ("put", "put_if", "erase", "erase_if")
 
 
@@ -322,10 +328,10 @@ WRITES = ("put", "put_if", "erase", "erase_if")
 @pytest.mark.parametrize("part", [0, slice(2), slice(None)], ids=["element", "chunk", "array"])
 @pytest.mark.parametrize(("old", "mine", "later"), [(0, 1, 2), (7, 1, 2), (7, 0, 2), (7, 1, 0)])
 def test_a_write_keeps_a_later_one(store, rival, monkeypatch, layout, part, old, mine, later):
-    array = zarr.create_array(store, shape=(200,), dtype="i4", **layout)
+    array = zarr.create_array(store, shape=(80,), dtype="i4", **layout)
     array[:] = old
-    other = zarr.open_array(rival)
-    chunk = slice(198, 200) if part == slice(None) else slice(2)
+    other = open_apart(rival)
+    chunk = slice(78, 80) if part == slice(None) else slice(2)
     once_before(monkeypatch, WRITES, lambda: other.__setitem__(chunk, later))
     with pytest.raises(holdfast.Conflict, match="another writer changed the chunk"):
         array[part] = mine
@@ -337,7 +343,7 @@ def test_a_write_keeps_a_later_one(store, rival, monkeypatch, layout, part, old,
 @each_layout
 def test_writers_of_the_same_values_do_not_conflict(store, rival, monkeypatch, layout):
     array = zarr.create_array(store, data=numpy.full(4, 7), **layout)
-    other = zarr.open_array(rival)
+    other = open_apart(rival)
     once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., [1, 1, 0, 0]))
     array[:] = [1, 1, 0, 0]
     assert array[:].tolist() == [1, 1, 0, 0]
@@ -391,7 +397,7 @@ def test_a_fill_value_over_an_absent_chunk_is_ordered_with_a_running_write(
     """It stores nothing unless told to. The running write then comes second, and says so."""
     array = zarr.create_array(store, shape=(2,), chunks=(2,), dtype="i4")
     with zarr.config.set({"array.write_empty_chunks": writes_empty_chunks}):
-        other = zarr.open_array(rival)
+        other = open_apart(rival)
     once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., 0))
     with pytest.raises(holdfast.Conflict) if writes_empty_chunks else nullcontext():
         array[0] = 1
