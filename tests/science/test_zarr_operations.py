@@ -7,6 +7,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from functools import partial
 
 import dask.array
 import numpy
@@ -315,10 +316,17 @@ def rival(rank):
     return rank.confined("ou").zarr("t")
 
 
-def open_apart(store):
-    """With a pipeline that needs none of the fused one's threads, which may all be waiting."""
-    with zarr.config.set({"codec_pipeline.path": "zarr.core.codec_pipeline.BatchedCodecPipeline"}):
-        return zarr.open_array(store)
+def rivals_write(rival, layout, number, values):
+    """Of one chunk. It is encoded now, as all of Zarr's threads may be waiting later."""
+    stored = {}
+    array = zarr.create_array(MemoryStore(stored), shape=(2 * number + 2,), dtype="i4", **layout)
+    array[-2:] = values
+    key = array.metadata.encode_chunk_key((number,))
+    return (
+        partial(rival.set_sync, key, stored[key])
+        if key in stored
+        else partial(rival.delete_sync, key)
+    )
 
 
 WRITES = ("put", "put_if", "erase", "erase_if")
@@ -330,23 +338,22 @@ WRITES = ("put", "put_if", "erase", "erase_if")
 def test_a_write_keeps_a_later_one(store, rival, monkeypatch, layout, part, old, mine, later):
     array = zarr.create_array(store, shape=(80,), dtype="i4", **layout)
     array[:] = old
-    other = open_apart(rival)
-    chunk = slice(78, 80) if part == slice(None) else slice(2)
-    once_before(monkeypatch, WRITES, lambda: other.__setitem__(chunk, later))
+    number = 39 if part == slice(None) else 0
+    once_before(monkeypatch, WRITES, rivals_write(rival, layout, number, later))
     with pytest.raises(holdfast.Conflict, match="another writer changed the chunk"):
         array[part] = mine
-    assert array[chunk].tolist() == [later, later]
+    assert array[2 * number : 2 * number + 2].tolist() == [later, later]
     array[part] = mine
     assert (array[part] == mine).all()
 
 
 @each_layout
-def test_writers_of_the_same_values_do_not_conflict(store, rival, monkeypatch, layout):
-    array = zarr.create_array(store, data=numpy.full(4, 7), **layout)
-    other = open_apart(rival)
-    once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., [1, 1, 0, 0]))
-    array[:] = [1, 1, 0, 0]
-    assert array[:].tolist() == [1, 1, 0, 0]
+@pytest.mark.parametrize("value", [0, 1])
+def test_writers_of_the_same_values_do_not_conflict(store, rival, monkeypatch, layout, value):
+    array = zarr.create_array(store, data=numpy.full(4, 7, dtype="i4"), **layout)
+    once_before(monkeypatch, WRITES, rivals_write(rival, layout, 1, value))
+    array[:] = value
+    assert array[:].tolist() == [value] * 4
 
 
 def test_a_write_does_not_bring_back_what_came_and_went(rank, store, monkeypatch):
@@ -397,7 +404,7 @@ def test_a_fill_value_over_an_absent_chunk_is_ordered_with_a_running_write(
     """It stores nothing unless told to. The running write then comes second, and says so."""
     array = zarr.create_array(store, shape=(2,), chunks=(2,), dtype="i4")
     with zarr.config.set({"array.write_empty_chunks": writes_empty_chunks}):
-        other = open_apart(rival)
+        other = zarr.open_array(rival)
     once_before(monkeypatch, WRITES, lambda: other.__setitem__(..., 0))
     with pytest.raises(holdfast.Conflict) if writes_empty_chunks else nullcontext():
         array[0] = 1
@@ -462,6 +469,16 @@ def test_consolidating_drops_no_later_member(store, rival, monkeypatch, zarr_for
     with pytest.raises(holdfast.Conflict):
         zarr.consolidate_metadata(store)
     assert sorted(zarr.open_group(rival, use_consolidated=True)) == ["a", "b"]
+
+
+@each_format
+def test_a_group_may_change_after_another_store_has_consolidated_it(rank, zarr_format):
+    group = zarr.create_group(rank.zarr("out"), zarr_format=zarr_format)
+    group.create_group("a")
+    zarr.consolidate_metadata(rank.zarr("out"))
+    group.attrs["title"] = "depths"
+    group = zarr.open_group(rank.zarr("out"), use_consolidated=False)
+    assert (list(group), group.attrs["title"]) == (["a"], "depths")
 
 
 def test_a_pickled_array_knows_what_it_was_opened_with(rank):

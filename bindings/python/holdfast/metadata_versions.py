@@ -92,6 +92,10 @@ class MetadataVersions:
             return True  # The new document is not made from an old one.
         if direct and direct.digest == _digest(stored):
             return True
+        # To drop a group's copies of its members loses nothing, as readers then list the members.
+        drops_copies = not _field(new, "consolidated_metadata")
+        if direct and drops_copies and direct.digest == _digest(_unconsolidated(stored)):
+            return True
         if consolidated == _main_part(key, stored):
             return True
         # Writers may all store the same, but for a new shape: two appends would fill the same rows.
@@ -108,9 +112,16 @@ class MetadataVersions:
 
 def _parsed(text: bytes) -> Any:
     try:
-        return json.loads(text)
+        document = json.loads(text)
     except ValueError:
         return text.hex()
+    return document if _field(document, "consolidated_metadata") else _unconsolidated(document)
+
+
+def _unconsolidated(document: Any) -> Any:
+    if not isinstance(document, dict):
+        return document
+    return {name: each for name, each in document.items() if name != "consolidated_metadata"}
 
 
 def _digest(document: Any) -> bytes:
