@@ -7,7 +7,7 @@
 3. Zarr never repeats a call. So every call waits out a failover, and settles its own write.
 4. A store erases nothing outside its path, and keeps the prefix and the rights of its handle, also when pickled.
 
-Each call is one plain call, a scan or an `erase_prefix`, so there is no protocol of its own to interrupt. `tests/science` checks the rules on real processes, and runs
+Writes have since become [conditional](zarr-versions.md). Each call is one plain call, a scan or an `erase_prefix`, so there is no protocol of its own to interrupt. `tests/science` checks the rules on real processes, and runs
 Zarr's suite for stores on a rank and on an unpickled copy. It passed with Zarr 3.1.6 on Python 3.11 and Zarr 3.3.0 on Python 3.14.
 Dask's writers there change their regions six times over while one node dies and another is paused, and end with a calm run's bits.
 
