@@ -49,6 +49,7 @@ and uses `put_if` if that is the remembered one.
 | A document that the store has never read may be replaced | It was not made from an old one. Tools that copy stores do that |
 | A miss counts as a read, also in `exists` | Two makers of one group otherwise both succeed. We had assumed that Zarr always looks with a get, and the test in format 2 failed |
 | Reading `.zgroup` also reads `.zmetadata` | Format 2 consolidates without reading the last result. Two programs that took turns would otherwise conflict for ever |
+| A consolidation that meets another is done again | See the [second reading](#second-reading) |
 | A group may drop consolidated metadata that it has not seen | Readers then list its members, so nothing is lost |
 
 ## What it costs

@@ -6,7 +6,7 @@ import pickle
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 import dask.array
@@ -466,8 +466,7 @@ def test_consolidating_drops_no_later_member(store, rival, monkeypatch, zarr_for
 
     zarr.create_group(store, path="a", zarr_format=zarr_format)
     once_before(monkeypatch, WRITES, add_member)
-    with pytest.raises(holdfast.Conflict):
-        zarr.consolidate_metadata(store)
+    zarr.consolidate_metadata(store)
     assert sorted(zarr.open_group(rival, use_consolidated=True)) == ["a", "b"]
 
 
@@ -487,6 +486,7 @@ def test_a_pickled_array_knows_what_it_was_opened_with(rank):
     first.attrs["first"] = 1
     with pytest.raises(holdfast.Conflict):
         second.attrs["second"] = 2
+    pickle.loads(pickle.dumps(first)).attrs["third"] = 3
 
 
 def test_arrays_of_one_store_write_what_they_were_given(store):
@@ -495,6 +495,16 @@ def test_arrays_of_one_store_write_what_they_were_given(store):
     first.attrs["first"] = 1
     second.attrs["second"] = 2
     assert dict(zarr.open_array(store).attrs) == dict(second.attrs) == {"second": 2}
+
+
+def test_listing_a_group_opens_its_arrays_again(rank):
+    """The store cannot tell whether the program uses the array of the listing or the older one."""
+    group = zarr.create_group(rank.zarr("out"))
+    array = group.create_array("a", shape=(1,), dtype="i4")
+    zarr.open_array(rank.zarr("out"), path="a").attrs["first"] = 1
+    assert dict(dict(group.arrays())["a"].attrs) == {"first": 1}
+    array.attrs["second"] = 2
+    assert dict(group["a"].attrs) == dict(array.attrs) == {"second": 2}
 
 
 @each_format
@@ -513,3 +523,140 @@ def test_programs_that_take_turns_do_not_conflict(rank, zarr_format):
         depth.attrs["b"] = turn
         zarr.consolidate_metadata(store)
     assert xarray.open_zarr(stores[0]).depth.values.tolist() == [3, 4, 5]
+
+
+@each_format
+@pytest.mark.parametrize("path", ["", "a", "g"])
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_making_a_member_does_not_hide_a_change(rank, zarr_format, path, is_consolidated):
+    """Zarr reads the metadata of a new member's parents, but gives it to no group or array."""
+
+    def opened(**how):
+        root = zarr.open_group(rank.zarr("out"), **how)
+        return root[path] if path else root
+
+    root = zarr.create_group(rank.zarr("out"), zarr_format=zarr_format)
+    root.create_array("a", shape=(2,), dtype="i4")
+    root.create_group("g")
+    if is_consolidated:
+        zarr.consolidate_metadata(rank.zarr("out"))
+    outdated = opened()
+    opened().attrs["first"] = 1
+    if is_consolidated:
+        zarr.consolidate_metadata(rank.zarr("out"))
+    make = partial(zarr.create_group, outdated.store, zarr_format=zarr_format)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda number: make(path=f"g/{number}"), range(8)))
+    with pytest.raises(holdfast.Conflict):
+        outdated.attrs["second"] = 2
+    again = zarr.open_group(outdated.store, use_consolidated=False)
+    make(path="g/last")
+    (again[path] if path else again).attrs["second"] = 2
+    assert dict(opened(use_consolidated=False).attrs) == {"first": 1, "second": 2}
+
+
+@each_format
+def test_ranks_may_write_a_group_each_with_xarrays_defaults(rank, zarr_format):
+    def write(number):
+        how = {"store": rank.zarr("out"), "group": str(number), "zarr_format": zarr_format}
+        step.to_zarr(mode="a", **how)
+        step.to_zarr(append_dim="t", **how)
+
+    step = xarray.Dataset({"depth": ("t", [1])})
+    zarr.create_group(rank.zarr("out"), zarr_format=zarr_format)
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(write, range(6)))
+    root = zarr.open_group(rank.zarr("out"), use_consolidated=True)
+    assert [root[f"{number}/depth"].shape for number in range(6)] == [(2,)] * 6
+
+
+def test_a_group_may_change_after_another_store_has_consolidated_it_again(rank):
+    zarr.create_group(rank.zarr("out"), path="a")
+    zarr.consolidate_metadata(rank.zarr("out"))
+    group = zarr.open_group(rank.zarr("out"), use_consolidated=False)
+    zarr.create_group(rank.zarr("out"), path="b")
+    zarr.consolidate_metadata(rank.zarr("out"))
+    group.attrs["title"] = "depths"
+    group = zarr.open_group(rank.zarr("out"))
+    assert (sorted(group), group.attrs["title"]) == (["a", "b"], "depths")
+
+
+@each_format
+def test_two_makers_may_agree_on_a_new_shape_for_an_erased_array(rank, rival, zarr_format):
+    class Overtaken(WrapperStore):
+        async def set(self, key, value):
+            await rival.set(key, value)
+            await self._store.set(key, value)
+
+    store = rank.zarr("out")
+    zarr.create_array(store, shape=(1,), dtype="i4", zarr_format=zarr_format)
+    rank.erase_prefix("out/").wait()
+    zarr.create_array(Overtaken(store), shape=(2,), dtype="i4", zarr_format=zarr_format)
+    assert zarr.open_array(store).shape == (2,)
+
+
+def test_a_group_that_was_opened_as_it_was_made_may_change(rank):
+    """Format 2 makes a group with two puts."""
+    rank.put("out/.zgroup", b'{"zarr_format": 2}')
+    group = zarr.open_group(rank.zarr("out"))
+    rank.put("out/.zattrs", b"{}")
+    group.attrs["title"] = "depths"
+    assert zarr.open_group(rank.zarr("out")).attrs["title"] == "depths"
+
+
+@each_format
+def test_a_consolidated_group_may_change_after_it_has_made_a_member(rank, zarr_format):
+    zarr.create_group(rank.zarr("out"), path="g", zarr_format=zarr_format, attributes={"a": 1})
+    zarr.consolidate_metadata(rank.zarr("out"))
+    group = zarr.open_group(rank.zarr("out"))["g"]
+    group.create_group("member")
+    group.attrs["b"] = 2
+    assert dict(zarr.open_group(rank.zarr("out"), path="g").attrs) == {"a": 1, "b": 2}
+
+
+@each_format
+def test_a_refused_append_leaves_no_empty_row(rank, zarr_format):
+    """Format 2 puts the shape and the attributes apart."""
+    layout = {"chunks": (1,), "zarr_format": zarr_format}
+    array = zarr.create_array(rank.zarr("out"), data=numpy.ones(1), **layout)
+    zarr.open_array(rank.zarr("out")).attrs["units"] = "m"
+    with pytest.raises(holdfast.Conflict):
+        array.append([2])
+    zarr.open_array(rank.zarr("out")).append([2])
+    assert zarr.open_array(rank.zarr("out"))[:].tolist() == [1, 2]
+
+
+@each_layout
+@pytest.mark.parametrize("part", [slice(2, 3), slice(None)], ids=["chunk", "array"])
+@pytest.mark.parametrize("value", [0, 2])
+def test_an_outdated_shape_erases_no_appended_row(new_store, layout, part, value):
+    """Zarr does not get a last chunk if it writes all that its array has of it."""
+    array = zarr.create_array(new_store(), shape=(3,), dtype="i4", **layout)
+    array[:] = 7
+    array[part] = 1
+    zarr.open_array(new_store()).append([5])
+    with suppress(holdfast.Conflict):
+        array[part] = value
+        assert (array[part] == value).all()
+    array = zarr.open_array(new_store())
+    assert array[3] == 5
+    array[2:3] = value
+    assert array[2:].tolist() == [value, 5]
+
+
+@each_layout
+def test_a_store_with_a_cache_writes_parts_of_chunks(rank, layout):
+    class Cached(WrapperStore):
+        async def get(self, key, prototype, byte_range=None):
+            return await cache.get(key, prototype, byte_range)
+
+        async def set(self, key, value):
+            await self._store.set(key, value)
+            await cache.set(key, value)
+
+    cache = MemoryStore()
+    with zarr.config.set({"codec_pipeline.path": "zarr.core.codec_pipeline.BatchedCodecPipeline"}):
+        array = zarr.create_array(Cached(rank.zarr("out")), shape=(3,), dtype="i4", **layout)
+    for index in 0, 1, 2, 2:
+        array[index] += 1
+    assert zarr.open_array(rank.zarr("out"))[:].tolist() == [1, 1, 2]

@@ -85,7 +85,7 @@ def _is_marked(store: StoreCalls, key: str) -> bool:
 
 def metadata_above(store: StoreCalls, key: str) -> dict[str, Any]:
     """Of the chunk's array, in either format. Empty if there is none."""
-    found = [*filter(_describes_array, _along(store, key, "/zarr.json"))]
+    found = [*filter(_describes_array, _along(store, key, "/zarr.json")[-1:])]
     found = found or _along(store, key, "/.zarray")
     return dict(json.loads(found[-1])) if found else {}
 

@@ -11,8 +11,10 @@ from collections.abc import Iterable
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cached_property
+from typing import Any
 
 from ._native import Item
+from .absent_chunks import metadata_above
 from .calls import Buffer, Call
 from .errors import Conflict, Error, Lost
 from .store_calls import StoreCalls
@@ -35,6 +37,7 @@ class ChunkVersions:
         self._at_start: dict[tuple[object, str], int] = {}
         self._last_read: dict[tuple[object, str], int] = {}
         self._folders: dict[tuple[object, str], Future[None]] = {}
+        self._metadata: dict[tuple[object, str], dict[str, Any]] = {}
 
     @cached_property
     def _names(self) -> set[str]:
@@ -83,6 +86,21 @@ class ChunkVersions:
         if self.name_in(key) is not None:
             self._at_start.setdefault((source, key), version)
 
+    def unread_version(self, store: StoreCalls, source: object, key: str) -> int:
+        """Of a chunk that the write replaces without having got it. Otherwise 0."""
+        if (source, key) in self._last_read:
+            return 0
+        self.begin(store, source, key)
+        return self._at_start.get((source, key), 0)
+
+    def metadata_of(self, store: StoreCalls, source: object, key: str) -> dict[str, Any]:
+        """Of the chunk's array. Read after the versions, it covers every row that they have."""
+        folder = source, key.removesuffix(self.name_in(key) or "")
+        if folder not in self._metadata:
+            with suppress(Lost, ValueError):  # A program's own store may encode it.
+                self._metadata[folder] = metadata_above(store, key)
+        return self._metadata.get(folder, {})
+
     def replace(self, store: StoreCalls, source: object, key: str, value: Buffer | None) -> None:
         """Puts the value, or erases the key for None."""
         place = source, key
@@ -98,17 +116,17 @@ class ChunkVersions:
                     self._at_start[place] = written
                 return
         if not _is_value(item := store.get(key), value):
-            raise conflict_with(
-                item,
+            raise conflict_at(
+                0 if item is None else item.version,
                 f"another writer changed the chunk {key!r} after this write began, and the chunk "
                 "keeps that value; give each writer whole chunks or shards of its own, or repeat "
                 "the write",
             )
 
 
-def conflict_with(stored: Item | None, message: str) -> Conflict:
-    conflict = Conflict(message)
-    conflict.version = 0 if stored is None else stored.version
+def conflict_at(version: int, message: str, kind: type[Conflict] = Conflict) -> Conflict:
+    conflict = kind(message)
+    conflict.version = version
     return conflict
 
 
