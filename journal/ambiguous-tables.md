@@ -26,3 +26,15 @@ We saved five sample tables in 180 ways, as spreadsheets, editors and people do,
 151 gave the sample's plan, 27 were refused, and 2 had a domain's name changed on purpose and gave one more domain.
 
 Two kinds of table that were read are now refused: three or more unaligned columns between single blanks, and two domains whose names differ only in an accent.
+
+## Second reading
+
+A model that had not written the rule saved eight sample tables in 281 ways. `holdfast plan` gave the same verdicts as in release 3d83c52e. The proof of 760 stands.
+
+It also typed 36 tables in the forms of `sinfo`, Cray's tools, `column -t`, `printf`, pandas, R and spreadsheets. No table was read differently. Ten that the release read are now refused, each with the cause:
+
+- Seven have a single blank between cells that do not stand under their titles. Among them are `sinfo -o` with three plain fields, a `printf` whose host name overflows its column, and R's `write.table` with two columns of numbers.
+- One has rows with tabs under a header with single blanks, and its domains in the third column.
+- Two look aligned, with single blanks, but have Chinese titles or a decomposed accent, which are not one character wide.
+
+They stay refused, as the rule says. A second blank or commas mend each.

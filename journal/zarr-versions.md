@@ -71,3 +71,35 @@ The prototype, on other cores, took the first three rows from 0.58 to 0.59, 2.5 
 
 `Store.zarr` imports `zarr.py`, which with three of its modules imported `Store` for their annotations, so six modules formed a circle. They now name a protocol, `StoreCalls`, which mypy checks against `Store`.
 A base class would have done too, but would have split the documentation of `Store` over two classes. `users.imports` fails for any circle.
+
+## Second reading
+
+A model that had not written the rule ran 16 ordinary programs as four guests of three ranks, three times in each format, with release 3d83c52e and with the rule.
+They wrote regions, appended, made groups and arrays at once, and stored with Dask. It also read the code for calls that Zarr makes for other reasons than the rule assumed.
+
+| Found | Bug |
+|---|---|
+| Zarr reads a new member's parents, and the store took that for an opening. An outdated group then erased another program's attribute | [3800](bugs/3800-making-a-zarr-member-hides-a-change.md) |
+| Zarr pads an edge chunk by the shape that it was opened with, and so erased appended rows | [3801](bugs/3801-outdated-zarr-shape-erases-appended-rows.md) |
+| Parallel calls of `to_zarr` with xarray's defaults got `Conflict` as they consolidated | [3802](bugs/3802-parallel-to-zarr-gets-conflict.md) |
+| A refused append in format 2 left a row of fill values | [3803](bugs/3803-refused-zarr-append-leaves-a-gap.md) |
+| Dask pickles the store for each array, with all its digests. `to_zarr` of 400 variables took 4.3, 4.3 and 5.5 s of CPU, against 2.5, 2.4 and 2.4 s in the release | The pickled bytes are now kept until a change: 2.9, 2.9 and 3.3 s |
+
+| Option | Verdict |
+|---|---|
+| Wrap Zarr's check of the parents | Exact, but one more hook. `set_if_not_exists` already follows each such read |
+| Undo that read by putting back the earlier digests | Built, and failed its test. A root and its subgroup both change what is known of the subgroup, and are undone in any order. Each key now has a short list of entries, which lapse with their read |
+| Merge two consolidations in the store | Not built. It would repeat Zarr's rules for both formats, and the check for lost members. Zarr consolidates again instead |
+| Merge attributes that two writers changed | Not built. The store cannot tell `attrs.put`, which drops the others, from an update. So ranks that all set the same attributes one by one can still get `Conflict`, though the release lost nothing there |
+| Have Zarr get every edge chunk | Not built. A damaged chunk could then not be overwritten. The write reads the stored shape instead |
+
+What held:
+
+- Four guests wrote regions of shards, appended to an array each, and wrote elements of shared chunks, for 70 s. Three of nine nodes were killed, and three were paused for 5 s.
+  In two runs, 3,056 writes of regions and as many appends gave no error and no wrong read. The shared array had exactly the 2,841 writes that succeeded, and none of the 215 that got `Conflict`.
+- Writes, appends and regions on Dask's threads, its synchronous scheduler and `dask.distributed`, a write on its processes, and eight copies of one task gave no `Conflict`.
+- `under_faults/lab_run.py` kept its promises, with seed 1.
+- The case `interrupted_write_overwrites_later_one` shows the fault at each of its two stages if Ctrl-C does not end the operation.
+- The proof of 3483 stands. That of 3701 was too narrow, and now names listings too.
+
+Ranks that call `open_group` or `require_group` at once for a new group may get Zarr's `ContainsGroupError`, with the release as with the rule. Zarr looks twice before it makes one, and raises that itself.

@@ -350,7 +350,8 @@ def test_a_write_keeps_a_later_one(store, rival, monkeypatch, layout, part, old,
 @each_layout
 @pytest.mark.parametrize("value", [0, 1])
 def test_writers_of_the_same_values_do_not_conflict(store, rival, monkeypatch, layout, value):
-    array = zarr.create_array(store, data=numpy.full(4, 7, dtype="i4"), **layout)
+    array = zarr.create_array(store, shape=(4,), dtype="i4", **layout)
+    array[:] = 7
     once_before(monkeypatch, WRITES, rivals_write(rival, layout, 1, value))
     array[:] = value
     assert array[:].tolist() == [value] * 4
