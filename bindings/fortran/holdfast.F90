@@ -69,7 +69,7 @@ module holdfast
             holdfast_checkpoints_open, holdfast_checkpoints_put, holdfast_checkpoints_latest, &
             holdfast_checkpoints_resume_alone, holdfast_checkpoints_resume_all, &
             holdfast_checkpoints_resume_member, holdfast_checkpoints_resume_group, &
-            holdfast_checkpoints_ranks, &
+            holdfast_checkpoints_ranks, holdfast_checkpoints_steps, &
             holdfast_checkpoints_resume, holdfast_checkpoints_get, holdfast_checkpoints_free, &
             holdfast_ledger, holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &

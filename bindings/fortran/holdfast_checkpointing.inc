@@ -12,7 +12,7 @@ module holdfast_checkpointing
             holdfast_checkpoints_latest, holdfast_checkpoints_get, holdfast_checkpoints_free, &
             holdfast_checkpoints_resume_alone, holdfast_checkpoints_resume_all, &
             holdfast_checkpoints_resume_member, holdfast_checkpoints_resume_group, &
-            holdfast_checkpoints_ranks
+            holdfast_checkpoints_ranks, holdfast_checkpoints_steps
   public :: holdfast_checkpoints_put_fields, holdfast_checkpoints_put_file, &
             holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
             holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
@@ -44,6 +44,8 @@ module holdfast_checkpointing
     procedure :: field_names => holdfast_checkpoints_field_names
     procedure, private :: ranks32, ranks64
     generic :: ranks => ranks32, ranks64
+    procedure, private :: steps32, steps64
+    generic :: steps => steps32, steps64
 #define SECTION CHECKPOINT_METHODS
 #include "holdfast_kinds.inc"
   end type
@@ -53,6 +55,9 @@ module holdfast_checkpointing
 
   interface holdfast_checkpoints_ranks
     module procedure ranks32, ranks64
+  end interface
+  interface holdfast_checkpoints_steps
+    module procedure steps32, steps64
   end interface
 
   interface
@@ -76,37 +81,50 @@ module holdfast_checkpointing
       type(raw_array), intent(in) :: array
     end function
 
-    type(raw_result) function raw_checkpoints_resume(saved, life) &
-        bind(c, name="holdfast_checkpoints_resume")
+    type(raw_result) function raw_checkpoints_resume(saved, life, at_most) &
+        bind(c, name="holdfast_checkpoints_resume_at_most")
       import
       type(c_ptr), value :: saved
       integer(c_int64_t), value :: life
+      integer(c_int64_t), value :: at_most
     end function
 
-    type(raw_result) function raw_checkpoints_resume_alone(saved) &
-        bind(c, name="holdfast_checkpoints_resume_alone")
+    type(raw_result) function raw_checkpoints_resume_alone(saved, at_most) &
+        bind(c, name="holdfast_checkpoints_resume_alone_at_most")
       import
       type(c_ptr), value :: saved
+      integer(c_int64_t), value :: at_most
     end function
 
-    type(raw_result) function raw_checkpoints_resume_member(saved) &
-        bind(c, name="holdfast_checkpoints_resume_member")
+    type(raw_result) function raw_checkpoints_resume_member(saved, at_most) &
+        bind(c, name="holdfast_checkpoints_resume_member_at_most")
       import
       type(c_ptr), value :: saved
+      integer(c_int64_t), value :: at_most
     end function
 
-    type(raw_result) function raw_checkpoints_resume_all(saved, timeout) &
-        bind(c, name="holdfast_checkpoints_resume_all")
+    type(raw_result) function raw_checkpoints_resume_all(saved, timeout, at_most) &
+        bind(c, name="holdfast_checkpoints_resume_all_at_most")
       import
       type(c_ptr), value :: saved
       real(c_double), value :: timeout
+      integer(c_int64_t), value :: at_most
     end function
 
-    type(raw_result) function raw_checkpoints_resume_group(saved, group) &
-        bind(c, name="holdfast_checkpoints_resume_group")
+    type(raw_result) function raw_checkpoints_resume_group(saved, group, at_most) &
+        bind(c, name="holdfast_checkpoints_resume_group_at_most")
       import
       type(c_ptr), value :: saved
       type(raw_group), intent(in) :: group
+      integer(c_int64_t), value :: at_most
+    end function
+
+    type(raw_result) function raw_checkpoints_steps(saved, steps, capacity) &
+        bind(c, name="holdfast_checkpoints_steps")
+      import
+      type(c_ptr), value :: saved
+      integer(c_int64_t), intent(out) :: steps(*)
+      integer(c_size_t), value :: capacity
     end function
 
     type(raw_result) function raw_checkpoints_ranks(saved, ranks, capacity) &
@@ -298,38 +316,98 @@ contains
     call adopt(raw_checkpoints_wait(saved%raw, seconds(timeout)), outcome)
   end function
 
+  ! The step above which a resume discards all.
+  integer(c_int64_t) function step_limit(at_most, outcome)
+    class(*), intent(in), optional :: at_most
+    type(holdfast_result), intent(out) :: outcome
+    step_limit = huge(step_limit)
+    if (.not. present(at_most)) return
+    step_limit = whole(at_most)
+    if (step_limit /= no_number) return
+    outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., "at_most must be an integer")
+  end function
+
   ! For each resume, and for latest, the step is outcome%number; HOLDFAST_NOT_FOUND if none is whole.
-  type(holdfast_result) function holdfast_checkpoints_resume(saved, life) result(outcome)
+  type(holdfast_result) function holdfast_checkpoints_resume(saved, life, at_most) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     class(*), intent(in) :: life
-    call adopt(raw_checkpoints_resume(saved%raw, whole(life)), outcome)
+    class(*), intent(in), optional :: at_most
+    integer(c_int64_t) :: limit
+    limit = step_limit(at_most, outcome)
+    if (outcome%ok) call adopt(raw_checkpoints_resume(saved%raw, whole(life), limit), outcome)
   end function
 
-  type(holdfast_result) function holdfast_checkpoints_resume_alone(saved) result(outcome)
+  type(holdfast_result) function holdfast_checkpoints_resume_alone(saved, at_most) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
-    call adopt(raw_checkpoints_resume_alone(saved%raw), outcome)
+    class(*), intent(in), optional :: at_most
+    integer(c_int64_t) :: limit
+    limit = step_limit(at_most, outcome)
+    if (outcome%ok) call adopt(raw_checkpoints_resume_alone(saved%raw, limit), outcome)
   end function
 
-  type(holdfast_result) function holdfast_checkpoints_resume_member(saved) result(outcome)
+  type(holdfast_result) function holdfast_checkpoints_resume_member(saved, at_most) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
-    call adopt(raw_checkpoints_resume_member(saved%raw), outcome)
+    class(*), intent(in), optional :: at_most
+    integer(c_int64_t) :: limit
+    limit = step_limit(at_most, outcome)
+    if (outcome%ok) call adopt(raw_checkpoints_resume_member(saved%raw, limit), outcome)
   end function
 
-  type(holdfast_result) function holdfast_checkpoints_resume_all(saved, timeout) result(outcome)
+  type(holdfast_result) function holdfast_checkpoints_resume_all(saved, timeout, at_most) &
+      result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
-    class(*), intent(in), optional :: timeout
-    call adopt(raw_checkpoints_resume_all(saved%raw, seconds(timeout)), outcome)
+    class(*), intent(in), optional :: timeout, at_most
+    integer(c_int64_t) :: limit
+    limit = step_limit(at_most, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_resume_all(saved%raw, seconds(timeout), limit), outcome)
   end function
 
   ! The module holdfast_mpi has this for MPI.
   type(holdfast_result) function holdfast_checkpoints_resume_group(saved, rank, ranks, all_gather, &
-                                                                   context) result(outcome)
+                                                                   context, at_most) result(outcome)
     class(holdfast_checkpoints), intent(in) :: saved
     integer(c_int), intent(in) :: rank, ranks
     type(c_funptr), value :: all_gather
     type(c_ptr), value :: context
-    call adopt(raw_checkpoints_resume_group(saved%raw, raw_group(rank, ranks, all_gather, context)), &
-               outcome)
+    class(*), intent(in), optional :: at_most
+    integer(c_int64_t) :: limit
+    limit = step_limit(at_most, outcome)
+    if (.not. outcome%ok) return
+    call adopt(raw_checkpoints_resume_group(saved%raw, raw_group(rank, ranks, all_gather, context), &
+                                            limit), outcome)
+  end function
+
+  ! The whole steps, in rising order.
+  type(holdfast_result) function steps64(saved, steps) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer(c_int64_t), allocatable, intent(out) :: steps(:)
+    type(raw_result) :: listed
+    integer(c_size_t) :: capacity
+    capacity = 64
+    do
+      allocate (steps(capacity))
+      listed = raw_checkpoints_steps(saved%raw, steps, capacity)
+      if (listed%value%size <= capacity) exit
+      capacity = listed%value%size
+      deallocate (steps)
+    end do
+    steps = steps(:listed%value%size)
+    call adopt(listed, outcome)
+  end function
+
+  type(holdfast_result) function steps32(saved, steps) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    integer(c_int), allocatable, intent(out) :: steps(:)
+    integer(c_int64_t), allocatable :: wide(:)
+    outcome = steps64(saved, wide)
+    if (all(wide <= huge(0_c_int) .and. wide >= -huge(0_c_int))) then
+      steps = int(wide, c_int)
+    else
+      allocate (steps(0))
+      outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., &
+                                "a step does not fit 32 bits; give an array of integer(int64)")
+    end if
   end function
 
   ! Those that met in resume_all.

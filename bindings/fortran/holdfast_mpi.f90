@@ -46,22 +46,24 @@ contains
     outcome = store%open(own)
   end function
 
-  type(holdfast_result) function resume_from_type(saved, communicator) result(outcome)
+  type(holdfast_result) function resume_from_type(saved, communicator, at_most) result(outcome)
     use mpi_f08, only: MPI_Comm
     type(holdfast_checkpoints), intent(in) :: saved
     type(MPI_Comm), intent(in) :: communicator
-    outcome = resume_from_handle(saved, communicator%MPI_VAL)
+    class(*), intent(in), optional :: at_most
+    outcome = resume_from_handle(saved, communicator%MPI_VAL, at_most)
   end function
 
-  type(holdfast_result) function resume_from_handle(saved, communicator) result(outcome)
+  type(holdfast_result) function resume_from_handle(saved, communicator, at_most) result(outcome)
     use mpi
     type(holdfast_checkpoints), intent(in) :: saved
     integer(handle), intent(in), target :: communicator
+    class(*), intent(in), optional :: at_most
     integer(handle) :: rank, ranks, error
     call MPI_Comm_rank(communicator, rank, error)
     call MPI_Comm_size(communicator, ranks, error)
     outcome = saved%resume_group(int(rank, c_int), int(ranks, c_int), c_funloc(all_gather), &
-                                 c_loc(communicator))
+                                 c_loc(communicator), at_most)
   end function
 
   integer(c_int) function all_gather(context, mine, all, size) bind(c, name="")

@@ -63,28 +63,27 @@ struct Checkpoints {
     return checked(result).number;
   }
 
-  [[nodiscard]] std::optional<int64_t> resume(int64_t life) const {
-    return step_in(without_gil([&] { return holdfast_checkpoints_resume(raw.get(), life); }));
+  [[nodiscard]] std::optional<int64_t> resume(int64_t life, int64_t at_most) const {
+    return step_in(run(holdfast_checkpoints_resume_at_most, life, at_most));
   }
 
-  [[nodiscard]] std::optional<int64_t> resume_alone() const {
-    return step_in(without_gil([&] { return holdfast_checkpoints_resume_alone(raw.get()); }));
+  [[nodiscard]] std::optional<int64_t> resume_alone(int64_t at_most) const {
+    return step_in(run(holdfast_checkpoints_resume_alone_at_most, at_most));
   }
 
-  [[nodiscard]] std::optional<int64_t> resume_all(py::handle timeout) const {
-    const double limit = seconds_of(timeout);
-    return step_in(without_gil([&] { return holdfast_checkpoints_resume_all(raw.get(), limit); }));
+  [[nodiscard]] std::optional<int64_t> resume_all(py::handle timeout, int64_t at_most) const {
+    return step_in(run(holdfast_checkpoints_resume_all_at_most, seconds_of(timeout), at_most));
   }
 
-  [[nodiscard]] std::optional<int64_t> resume_member() const {
-    return step_in(without_gil([&] { return holdfast_checkpoints_resume_member(raw.get()); }));
+  [[nodiscard]] std::optional<int64_t> resume_member(int64_t at_most) const {
+    return step_in(run(holdfast_checkpoints_resume_member_at_most, at_most));
   }
 
-  [[nodiscard]] std::optional<int64_t> resume_group(int rank, int size, py::handle gather) const {
+  [[nodiscard]] std::optional<int64_t> resume_group(int rank, int size, py::handle gather,
+                                                    int64_t at_most) const {
     Communicator communicator{gather, size, nullptr};
     const holdfast_group group{rank, size, Communicator::all_gather, &communicator};
-    const holdfast_result result =
-        without_gil([&] { return holdfast_checkpoints_resume_group(raw.get(), &group); });
+    const holdfast_result result = run(holdfast_checkpoints_resume_group_at_most, &group, at_most);
     if (communicator.failure) std::rethrow_exception(communicator.failure);
     return step_in(result);
   }
@@ -127,6 +126,16 @@ struct Checkpoints {
 
   [[nodiscard]] std::optional<int64_t> latest() const {
     return step_in(without_gil([&] { return holdfast_checkpoints_latest(raw.get()); }));
+  }
+
+  [[nodiscard]] std::vector<int64_t> steps() const {
+    for (std::vector<int64_t> whole(64);;) {
+      const size_t count =
+          checked(run(holdfast_checkpoints_steps, whole.data(), whole.size())).size;
+      const bool has_all = count <= whole.size();
+      whole.resize(count);
+      if (has_all) return whole;
+    }
   }
 
   [[nodiscard]] py::object get(int64_t step, int64_t part, const Slices& slices,
@@ -185,6 +194,7 @@ void define_checkpoints(py::module_& module) {
       .def("resume_group", &Checkpoints::resume_group)
       .def("ranks", &Checkpoints::ranks)
       .def("latest", &Checkpoints::latest)
+      .def("steps", &Checkpoints::steps)
       .def("get", &Checkpoints::get);
 }
 

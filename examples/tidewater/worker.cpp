@@ -28,7 +28,7 @@ bool advance(holdfast::Store& store, const Ensemble& ensemble, Task task) {
   while (true) {
     const holdfast::Result saved = states_of(store, task.member).put(task.step + 1, 0, block);
     if (saved.status() == holdfast::Status::kConflict) continue;
-    // A step below the kept ones is refused.
+    // A step below the latest is refused.
     if (saved.status() == holdfast::Status::kInvalidArgument &&
         states_of(store, task.member, 0).latest().number() > task.step + 1) {
       return false;

@@ -56,18 +56,50 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume_group(holdfast_checkpoi
 HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints,
                                                          int64_t life);
 
+/* Each form of resume, for a model that goes back. It also discards all steps above `at_most`, in
+ * the one write that begins the life, so a kill leaves all of them or none. The answer is the
+ * highest step that is left, or NOT_FOUND if none is. INT64_MAX discards no whole step.
+ *
+ * Among all ranks or a group, the lowest `at_most` counts, and some may use the plain form. One
+ * rank's call discards at once, while the others may still be reading those steps. A rank
+ * that was down while the others met gets CONFLICT if they have saved a step above it since.
+ *
+ * The processes of a member or of a numbered life do not wait for each other, so all must give the
+ * same `at_most`. The first to call begins the life. A later call discards nothing, and is
+ * INVALID_ARGUMENT if it would have to. */
+HOLDFAST_API holdfast_result
+holdfast_checkpoints_resume_alone_at_most(holdfast_checkpoints* checkpoints, int64_t at_most);
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_all_at_most(
+    holdfast_checkpoints* checkpoints, double timeout, int64_t at_most);
+HOLDFAST_API holdfast_result
+holdfast_checkpoints_resume_member_at_most(holdfast_checkpoints* checkpoints, int64_t at_most);
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_group_at_most(
+    holdfast_checkpoints* checkpoints, const holdfast_group* group, int64_t at_most);
+HOLDFAST_API holdfast_result holdfast_checkpoints_resume_at_most(holdfast_checkpoints* checkpoints,
+                                                                 int64_t life, int64_t at_most);
+
 /* A whole step's parts are all of one life. So a handle of an earlier life gets CONFLICT, until it
- * has resumed too, and with several parts a put before any resume is refused. A step that is put
- * again is replaced once it has all its parts again. A writer that is ahead of the others waits,
- * and then gets FULL, rather than take the room that their parts need.
+ * has resumed too, and with several parts a put before any resume is refused.
  *
- * That room is judged from the last whole step, so other keys or far larger parts can still fill
- * the store. A model of one part need not resume: a handle's first put then replaces the last
- * writer, or gets CONFLICT if another has begun since it asked for the latest step.
+ * A step that is put again is replaced once it has all its parts again. A part's nth put of a step
+ * belongs to the step's nth save, so a second put waits until the first save is whole. If
+ * `retry_for` runs out first, it is UNAVAILABLE and stores nothing. A put that has failed does not
+ * count: the next takes its place, unless its step is whole by then.
  *
- * A step below the `keep` highest whole ones is INVALID_ARGUMENT. After an error, a put of the same
- * bytes is the repeat, unless that step is whole and the model has since put this part of another
- * step, or begun to save this one again.
+ * A writer that is ahead of the others waits, and then gets FULL, rather than take the room that
+ * their parts need. That room is judged from the last whole step, so other keys or far larger parts
+ * can still fill the store. A model of one part need not resume: a handle's first put then replaces
+ * the last writer, or gets CONFLICT if another has begun since it asked for the latest step.
+ *
+ * A step below the one that the life began from, or below the `keep` highest whole ones, is
+ * INVALID_ARGUMENT and discards nothing. To go back, resume with `at_most`.
+ *
+ * After an error, a put of the same bytes is the repeat, unless that step is whole and the handle
+ * has since put this part of another step, or the same thread has begun to save this step again.
+ *
+ * If the life ends during a put, that is OK if its step became whole, and CONFLICT if it did not.
+ * It is UNKNOWN if the step has gone since and left no trace of which. The repeat is then CONFLICT,
+ * which speaks only of the repeat.
  *
  * A part that is put again takes room for both saves meanwhile. Two gets on either side of a step's
  * replacement read different saves. */
@@ -123,6 +155,10 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_wait(holdfast_checkpoints* che
  * After `holdfast recover --reset-lost`, this and a resume read every part once, and discard the
  * steps that lack one. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints);
+/* OK with the number of whole steps as `size`. Writes the lowest `capacity` of them, in rising
+ * order. Like holdfast_checkpoints_latest, it passes over steps that have lost a part. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_steps(holdfast_checkpoints* checkpoints,
+                                                        int64_t* steps, size_t capacity);
 /* OK with the number of parts of a whole step as `number`, or NOT_FOUND. If that is not the
  * handle's own number, the gets refuse the step until this has been called. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_parts_of(holdfast_checkpoints* checkpoints,

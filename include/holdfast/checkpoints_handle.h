@@ -39,6 +39,11 @@ class Fields {
   detail::Handle<holdfast_fields> raw_;
 };
 
+// Makes a resume discard the steps above this one.
+struct AtMost {
+  std::int64_t step = INT64_MAX;
+};
+
 class Checkpoints {
  public:
   explicit Checkpoints(holdfast_checkpoints* raw) : raw_(raw, holdfast_checkpoints_free) {}
@@ -66,13 +71,30 @@ class Checkpoints {
     return Result(holdfast_checkpoints_wait(raw_.get(), timeout.count()));
   }
   // For these the step is number(); kNotFound if none is whole. mpi.h has resume_mpi.
-  Result resume_alone() { return Result(holdfast_checkpoints_resume_alone(raw_.get())); }
-  Result resume_all(Seconds timeout = kForever) {
-    return Result(holdfast_checkpoints_resume_all(raw_.get(), timeout.count()));
+  Result resume_alone(AtMost at_most = {}) {
+    return Result(holdfast_checkpoints_resume_alone_at_most(raw_.get(), at_most.step));
   }
-  Result resume_member() { return Result(holdfast_checkpoints_resume_member(raw_.get())); }
-  Result resume(std::int64_t life) { return Result(holdfast_checkpoints_resume(raw_.get(), life)); }
+  Result resume_all(Seconds timeout = kForever, AtMost at_most = {}) {
+    return Result(
+        holdfast_checkpoints_resume_all_at_most(raw_.get(), timeout.count(), at_most.step));
+  }
+  Result resume_member(AtMost at_most = {}) {
+    return Result(holdfast_checkpoints_resume_member_at_most(raw_.get(), at_most.step));
+  }
+  Result resume(std::int64_t life, AtMost at_most = {}) {
+    return Result(holdfast_checkpoints_resume_at_most(raw_.get(), life, at_most.step));
+  }
   Result latest() { return Result(holdfast_checkpoints_latest(raw_.get())); }
+  // The whole steps, in rising order.
+  Expected<std::vector<std::int64_t>> steps() {
+    for (std::vector<std::int64_t> steps(64);;) {
+      const holdfast_result got =
+          holdfast_checkpoints_steps(raw_.get(), steps.data(), steps.size());
+      const bool has_all = got.size <= steps.size();
+      steps.resize(got.size);
+      if (has_all) return {Result(got), std::move(steps)};
+    }
+  }
   template <class T>
   Expected<Array<T>> get(std::int64_t step, std::int64_t part, const Slices& slices = {},
                          Order order = Order::kAny) {

@@ -28,14 +28,21 @@ static inline holdfast_result holdfast_open_mpi(MPI_Comm communicator,
   return holdfast_open(&own, store);
 }
 
-/* Begins a life of the model whose writers are the processes of `communicator`. Collective. */
-static inline holdfast_result holdfast_checkpoints_resume_mpi(holdfast_checkpoints* checkpoints,
-                                                              MPI_Comm communicator) {
+/* Begins a life of the model whose writers are the processes of `communicator`, and discards the
+ * steps above the lowest `at_most` that any of them gives. Collective. */
+static inline holdfast_result holdfast_checkpoints_resume_mpi_at_most(
+    holdfast_checkpoints* checkpoints, MPI_Comm communicator, int64_t at_most) {
   holdfast_group group = {0, 0, holdfast_mpi_all_gather, NULL};
   MPI_Comm_rank(communicator, &group.rank);
   MPI_Comm_size(communicator, &group.size);
   group.context = &communicator;
-  return holdfast_checkpoints_resume_group(checkpoints, &group);
+  return holdfast_checkpoints_resume_group_at_most(checkpoints, &group, at_most);
+}
+
+/* The same, from the highest whole step. */
+static inline holdfast_result holdfast_checkpoints_resume_mpi(holdfast_checkpoints* checkpoints,
+                                                              MPI_Comm communicator) {
+  return holdfast_checkpoints_resume_mpi_at_most(checkpoints, communicator, INT64_MAX);
 }
 /* NOLINTEND(modernize-*) */
 
@@ -51,8 +58,9 @@ inline Expected<Store> open_mpi(MPI_Comm communicator, const Options& options = 
   return {std::move(result), Store(store)};
 }
 
-inline Result resume_mpi(Checkpoints& checkpoints, MPI_Comm communicator) {
-  return Result(holdfast_checkpoints_resume_mpi(checkpoints.raw(), communicator));
+inline Result resume_mpi(Checkpoints& checkpoints, MPI_Comm communicator, AtMost at_most = {}) {
+  return Result(
+      holdfast_checkpoints_resume_mpi_at_most(checkpoints.raw(), communicator, at_most.step));
 }
 
 }  // namespace holdfast

@@ -106,11 +106,11 @@ class Ensemble : Observer {
     const Instant opened = cluster_.now();
     const auto saved = surely([&] { return open_checkpoints(self); });
     if (self.process().member().incarnation.value > 0) ++life_;
-    join_life(*saved);
+    ModelLife joined = join_life(*saved);
     for (int cycle = 0; cycle < kCycles; ++cycle) {
       work_off_ledger(self, cycle);
       if (self.dice().chance(0.25)) use_array(self);
-      save(self, *saved, cycle, opened);
+      save(self, *saved, joined, cycle, opened);
       pass_barrier(self, cycle);
       if (self.dice().chance(0.3)) check_checkpoint(*saved);
     }
@@ -241,14 +241,14 @@ class Ensemble : Observer {
   }
 
   // Each restarted rank begins a life, which the others join once a put is refused.
-  void join_life(Checkpoints& saved) const {
+  ModelLife join_life(Checkpoints& saved) const {
     const int64_t life = life_;
     try {
-      surely([&] { return saved.resume(life); });
+      return surely([&] { return saved.resume(life); });
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
       require(life != life_, "checkpoint", "the newest life was refused");
-      join_life(saved);
+      return join_life(saved);
     }
   }
 
@@ -259,7 +259,7 @@ class Ensemble : Observer {
     });
   }
 
-  void save(Program& self, Checkpoints& saved, int step, Instant opened) {
+  void save(Program& self, Checkpoints& saved, ModelLife& joined, int step, Instant opened) {
     const uint64_t stamp = self.random();
     Part& part = parts_[stamp] = {opened, self.process().member().incarnation.value > 0};
     try {
@@ -269,15 +269,16 @@ class Ensemble : Observer {
       });
       part.saved = cluster_.now();
     } catch (const std::invalid_argument& refusal) {
-      if (!absl::StrContains(refusal.what(), "higher steps are whole")) throw;
-      require(surely([&] { return count_whole_above(saved, step); }) >= kKeptSteps, "checkpoint",
-              "a step that would be kept was refused");
+      if (!absl::StrContains(refusal.what(), "at_most")) throw;
+      require(joined.began_above(step) ||
+                  surely([&] { return count_whole_above(saved, step); }) >= kKeptSteps,
+              "checkpoint", "a step that would be kept was refused");
       ++counts_["checkpoint_too_old"];
     } catch (const CallFailed& failed) {
       if (failed.outcome.status != Status::kConflict) throw;
       require(life_ > 0, "checkpoint", "a healthy model was refused");
       ++counts_["checkpoint_refused"];
-      join_life(saved);
+      joined = join_life(saved);
     }
   }
 

@@ -25,6 +25,7 @@ struct ResumeNote {
   int64_t status = HOLDFAST_OK;
   uint64_t id = 0;  // First a hash of the name and the number of parts, and then the life.
   StepId base;
+  int64_t at_most = kHighestStep;
 };
 
 class ResumingGroup {
@@ -35,7 +36,8 @@ class ResumingGroup {
     }
   }
 
-  // Runs `work` in every process, and returns the first one's note. If any fails, all throw.
+  // Runs `work` in every process, and returns the first one's note with the lowest `at_most` of
+  // all. If any fails, all throw.
   ResumeNote share(absl::FunctionRef<ResumeNote()> work, bool must_agree) const {
     std::vector<ResumeNote> all(group_.size);
     ResumeNote own;
@@ -64,6 +66,7 @@ class ResumingGroup {
             "processes 0 and {} of the group resume checkpoints of different names or parts",
             rank));
       }
+      all[0].at_most = std::min(all[0].at_most, all[rank].at_most);
     }
     return all[0];
   }
@@ -86,17 +89,34 @@ holdfast_result holdfast_checkpoints_open(holdfast_store* store, const char* nam
 }
 
 holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints, int64_t life) {
-  return guarded([&] { return resumed_from(usable(checkpoints).checkpoints.resume(life).base); });
+  return holdfast_checkpoints_resume_at_most(checkpoints, life, kHighestStep);
+}
+
+holdfast_result holdfast_checkpoints_resume_at_most(holdfast_checkpoints* checkpoints, int64_t life,
+                                                    int64_t at_most) {
+  return guarded(
+      [&] { return resumed_from(usable(checkpoints).checkpoints.resume(life, at_most).base); });
 }
 
 holdfast_result holdfast_checkpoints_resume_alone(holdfast_checkpoints* checkpoints) {
-  return guarded([&] { return resumed_from(usable(checkpoints).checkpoints.resume_alone().base); });
+  return holdfast_checkpoints_resume_alone_at_most(checkpoints, kHighestStep);
+}
+
+holdfast_result holdfast_checkpoints_resume_alone_at_most(holdfast_checkpoints* checkpoints,
+                                                          int64_t at_most) {
+  return guarded(
+      [&] { return resumed_from(usable(checkpoints).checkpoints.resume_alone(at_most).base); });
 }
 
 holdfast_result holdfast_checkpoints_resume_all(holdfast_checkpoints* checkpoints, double timeout) {
+  return holdfast_checkpoints_resume_all_at_most(checkpoints, timeout, kHighestStep);
+}
+
+holdfast_result holdfast_checkpoints_resume_all_at_most(holdfast_checkpoints* checkpoints,
+                                                        double timeout, int64_t at_most) {
   return guarded([&] {
     const Time deadline = usable(checkpoints).session->client().now() + checked_timeout(timeout);
-    const std::optional<ModelLife> life = checkpoints->checkpoints.resume_all(deadline);
+    const std::optional<ModelLife> life = checkpoints->checkpoints.resume_all(deadline, at_most);
     return life ? resumed_from(life->base) : result_of(HOLDFAST_TIMEOUT);
   });
 }
@@ -110,6 +130,11 @@ holdfast_result holdfast_checkpoints_ranks(holdfast_checkpoints* checkpoints, in
 }
 
 holdfast_result holdfast_checkpoints_resume_member(holdfast_checkpoints* checkpoints) {
+  return holdfast_checkpoints_resume_member_at_most(checkpoints, kHighestStep);
+}
+
+holdfast_result holdfast_checkpoints_resume_member_at_most(holdfast_checkpoints* checkpoints,
+                                                           int64_t at_most) {
   return guarded([&] {
     const char* text = secure_getenv("HOLDFAST_LIFE");
     int64_t life = 0;
@@ -119,26 +144,33 @@ holdfast_result holdfast_checkpoints_resume_member(holdfast_checkpoints* checkpo
           "HOLDFAST_LIFE; "
           "elsewhere call resume_mpi(), resume_all() or resume_alone()");
     }
-    return resumed_from(usable(checkpoints).checkpoints.resume_once(life).base);
+    return resumed_from(usable(checkpoints).checkpoints.resume_once(life, at_most).base);
   });
 }
 
-// The first exchange is also a barrier, so the last life goes on saving until this one can run.
 holdfast_result holdfast_checkpoints_resume_group(holdfast_checkpoints* checkpoints,
                                                   const holdfast_group* group) {
+  return holdfast_checkpoints_resume_group_at_most(checkpoints, group, kHighestStep);
+}
+
+// The first exchange is also a barrier, so the last life goes on saving until this one can run.
+holdfast_result holdfast_checkpoints_resume_group_at_most(holdfast_checkpoints* checkpoints,
+                                                          const holdfast_group* group,
+                                                          int64_t at_most) {
   return guarded([&] {
     const ResumingGroup processes(required(group, "the group"));
     const auto describe = [&] {
       const Checkpoints& saved = usable(checkpoints).checkpoints;
       saved.check_may_write();
-      return ResumeNote{.id = hash_of(saved.series().name()) + saved.series().parts()};
+      return ResumeNote{.id = hash_of(saved.series().name()) + saved.series().parts(),
+                        .at_most = at_most};
     };
+    const int64_t lowest = processes.share(describe, /*must_agree=*/true).at_most;
     const auto begin = [&] {
       if (group->rank != 0) return ResumeNote{};
-      const ModelLife life = checkpoints->checkpoints.begin_private_life();
+      const ModelLife life = checkpoints->checkpoints.begin_private_life(lowest);
       return ResumeNote{.id = life.id, .base = life.base};
     };
-    processes.share(describe, /*must_agree=*/true);
     const ResumeNote life = processes.share(begin, /*must_agree=*/false);
     checkpoints->checkpoints.join(life.id);
     return resumed_from(life.base);
@@ -147,6 +179,16 @@ holdfast_result holdfast_checkpoints_resume_group(holdfast_checkpoints* checkpoi
 
 holdfast_result holdfast_checkpoints_latest(holdfast_checkpoints* checkpoints) {
   return guarded([&] { return found_step(usable(checkpoints).checkpoints.latest()); });
+}
+
+holdfast_result holdfast_checkpoints_steps(holdfast_checkpoints* checkpoints, int64_t* steps,
+                                           size_t capacity) {
+  return guarded([&] {
+    const std::span<int64_t> room = required(steps, capacity, "the array of steps");
+    const std::vector<int64_t> whole = usable(checkpoints).checkpoints.steps();
+    std::copy_n(whole.begin(), std::min(whole.size(), room.size()), room.begin());
+    return result_with_size(whole.size());
+  });
 }
 
 holdfast_result holdfast_checkpoints_parts_of(holdfast_checkpoints* checkpoints, int64_t step) {

@@ -12,7 +12,7 @@ void PutQueue::add(Place place, ArrayShape shape, PartBuffer& elements,
                    absl::FunctionRef<void()> start_worker) {
   // Allocated first, so that nothing fails once a worker has been started.
   std::list<Put> added;
-  added.push_back({place, saved_.writer_for(place.part), std::move(shape)});
+  added.push_back({place, saved_.writer_for(place.step, place.part), std::move(shape)});
   std::multiset<Place> its_place{place};
   const std::scoped_lock lock(mutex_);
   if (puts_.empty()) start_worker();
@@ -31,6 +31,9 @@ void PutQueue::work(absl::FunctionRef<void()> after_each) {
     bool was_refused = false;
     try {
       put_patiently(put);
+    } catch (const PutInDoubt& doubt) {
+      cause = std::make_exception_ptr(CallFailed({Status::kUnknown}, doubt.what()));
+      was_refused = true;
     } catch (const CallFailed& failed) {
       cause = std::current_exception();
       was_refused = failed.outcome.status == Status::kConflict;
@@ -64,13 +67,20 @@ void PutQueue::work(absl::FunctionRef<void()> after_each) {
 // The model has moved on, and could not repeat the put, so this waits out a failover for it.
 void PutQueue::put_patiently(const Put& put) {
   Client& client = saved_.series().client();
+  bool may_be_saved = false;
   for (Time deadline = kNever;; client.sleep(kHeartbeatPeriod)) {
     try {
       return saved_.put(*put.writer, put.place.step, put.place.part, put.shape,
                         put.elements.data());
+    } catch (const PutInDoubt&) {
+      throw;
     } catch (const CallFailed& failed) {
       deadline = std::min(deadline, client.now() + kPatienceOfQueuedPuts);
-      if (!ran_out_of_time(failed.outcome) || client.now() >= deadline) throw;
+      may_be_saved |= failed.outcome.status == Status::kUnknown;
+      if (ran_out_of_time(failed.outcome) && client.now() < deadline) continue;
+      // The program sees one put, so the last try must not deny what an earlier one did.
+      if (may_be_saved && failed.outcome.status != Status::kConflict) throw_after_write(failed);
+      throw;
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "recipes/checkpoint_series.h"
 
@@ -15,7 +16,8 @@ namespace holdfast::core {
 // of the same record, so no save gets parts of two lives.
 //
 // A handle claims a part before it first puts it. It is then the part's only writer in this life,
-// and so knows without asking whether a save has the part.
+// and so knows without asking whether a save has the part. A part's nth put of a step belongs to
+// that step's nth save, so a put waits while the unfinished save has its part.
 class CheckpointWriter {
  public:
   // With `is_alone`, no other handle can join the life, and parts need no claims.
@@ -36,6 +38,8 @@ class CheckpointWriter {
     const char* elements = nullptr;
     StepId key;  // Where the array may have been stored.
     bool is_stored = false;
+    StepId save;            // In which it may have been counted.
+    bool is_saved = false;  // That save is known to have become whole.
 
     [[nodiscard]] SecretHash hash() const;
   };
@@ -44,11 +48,14 @@ class CheckpointWriter {
     StepId key;
     std::optional<SecretHash> hash;  // Of the array, if it is known to be stored.
     uint64_t new_puts = 0;           // Of its part, by then.
+    StepId save;                     // These two are as in Put.
+    bool is_saved = false;
   };
   // The parts that this handle has stored for an unfinished save.
   struct OwnParts {
     Version listed_at = 0;  // A version of the record that has the save.
     std::set<uint32_t> parts;
+    std::set<std::thread::id> threads;  // That have put them.
   };
 
   std::shared_ptr<CallMutex> mutex_for(Place place);
@@ -56,14 +63,17 @@ class CheckpointWriter {
   void save(Put& put);
   [[nodiscard]] Record read() const;
   void check_life(const CheckpointRecord& state) const;
-  void check_would_be_kept(const CheckpointRecord& state, int64_t step) const;
+  [[noreturn]] void throw_in_doubt(Status status, const Put& put) const;
   Record claim(uint32_t part);
-  bool finish_failed_put(const Put& put);
+  bool finish_failed_put(Put& put);
+  bool has_thread_put_to(const SavedStep* save);
+  bool follows_failed_put(const Put& put);
+  void await_other_parts(Record& record, const Put& put, const std::set<uint64_t>& own) const;
   SavedStep find_or_begin_save(Record& record, const Put& put, const std::set<uint64_t>& own);
   bool is_ahead(const CheckpointRecord& state, uint32_t part, const std::set<uint64_t>& own);
   void store(Put& put, StepId key);
   void store_again(Record& record, Put& put);
-  void finish(Record& record, const SavedStep& save, const Put& put, bool is_again);
+  void finish(Record& record, const SavedStep& save, Put& put, bool is_again);
   void make_whole(Record& record, StepId id, uint64_t bytes);
   [[nodiscard]] bool make_room(uint32_t part) const;
   [[nodiscard]] SavedStep new_save(int64_t step) const;
@@ -85,6 +95,15 @@ class CheckpointWriter {
   std::map<Place, std::weak_ptr<CallMutex>> under_way_;
 };
 
+// The life is over, and the record no longer shows whether the put's step became whole first. It is
+// kUnknown. For a repeat it is kConflict, or a writer that repeats its put would never resume.
+struct PutInDoubt : CallFailed {
+  using CallFailed::CallFailed;
+};
+
+// Throws std::invalid_argument for a step from which the model would never resume.
+void check_not_too_low(const CheckpointSeries& series, const CheckpointRecord& state, uint32_t keep,
+                       int64_t step);
 // Throws the Conflict of a put.
 [[noreturn]] void refuse_part(const CheckpointSeries& series, std::string_view cause);
 

@@ -90,6 +90,24 @@ TEST_F(Ensemble, RanksSaveFieldsInTheBackgroundWhileTheyChangeThem) {
   });
 }
 
+TEST_F(Ensemble, RanksGoBackPastABadStep) {
+  on_all_ranks([&](Store& store) {
+    Checkpoints saved = store.checkpoints("model", store.size(), 100).value();
+    EXPECT_EQ(saved.resume_all().status(), Status::kNotFound);
+    const std::array part{store.rank()};
+    for (int step = 1; step <= 70; ++step) saved.put(step, store.rank(), ArrayView(part)).check();
+    EXPECT_TRUE(store.barrier("saved"));
+    EXPECT_EQ(saved.steps()->size(), 70);
+    EXPECT_TRUE(store.barrier("listed"));
+    EXPECT_EQ(saved.resume_all(kForever, AtMost{3}).number(), 3);
+    EXPECT_EQ(saved.put(2, store.rank(), ArrayView(part)).status(), Status::kInvalidArgument);
+    EXPECT_TRUE(store.barrier("refused"));
+    EXPECT_EQ(saved.resume(1, AtMost{2}).number(), 2);
+    EXPECT_THAT(saved.steps().value(), ElementsAre(1, 2));
+  });
+  EXPECT_EQ(stores_[0].checkpoints("model", 4)->resume_alone(AtMost{1}).number(), 1);
+}
+
 TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   std::atomic<int> finished = 0;
   on_all_ranks([&](Store& store) {

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "recipes/checkpoint_queue.h"
+#include "tests/recipes/each_call.h"
 #include "tests/recipes/model_process.h"
 
 namespace holdfast::core {
@@ -15,43 +15,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::ThrowsMessage;
-using PartFault = FakeProcess::Fault;
-
-constexpr std::array kPartFaults{PartFault::kUnavailable, PartFault::kUnknownButDone,
-                                 PartFault::kUnknownAndNotDone};
-
-// Runs `trial` again and again. Each time, its `disturb` makes something happen one plain call
-// later.
-class EachCall {
- public:
-  static void run(const std::function<void(EachCall&)>& trial) {
-    EachCall each;
-    do {
-      SCOPED_TRACE(fmt::format("at call {}", ++each.nth_));
-      each.calls_ = 0;
-      trial(each);
-    } while (each.calls_ >= each.nth_ && !testing::Test::HasFailure());
-    EXPECT_GT(each.nth_, 2);
-  }
-  void disturb(ModelProcess& model, std::function<PartFault()> happen) {
-    model.process.at([this](const Call&) { return ++calls_ == nth_; }, std::move(happen));
-  }
-  void pause(ModelProcess& model, const std::function<void()>& meanwhile) {
-    disturb(model, [meanwhile] {
-      meanwhile();
-      return PartFault::kNone;
-    });
-  }
-  void kill(ModelProcess& model) {
-    model.process.before_call = [this](const Call&) {
-      return ++calls_ >= nth_ ? PartFault::kUnavailable : PartFault::kNone;
-    };
-  }
-
- private:
-  int nth_ = 0;
-  int calls_ = 0;
-};
 
 // The fields "first" and "last" have one byte, and "middle" has `size`. All are `mark`.
 Status put_marked(ModelProcess& model, int64_t step, char mark, size_t size) {
@@ -165,24 +128,6 @@ TEST(PartFieldTable, ManyFieldsAreReadInSlicesAndInEitherOrder) {
   EXPECT_THAT([&] { model.get(1, 0); },
               ThrowsMessage<std::invalid_argument>(HasSubstr("get_field")));
 }
-
-// The test is the worker, and so decides when each put runs.
-struct QueuingModel : ModelProcess {
-  using ModelProcess::ModelProcess;
-
-  void start(int64_t step, int64_t part, Provenance origin) {
-    PartBuffer copy;
-    copy.append({reinterpret_cast<const char*>(&origin), sizeof origin});
-    queue.add({step, part}, {"i8", false, {2}}, copy, [&] { ++workers; });
-  }
-  Status report() {
-    const std::optional<PutQueue::Failed> failed = queue.take_failure();
-    return failed ? status_of([&] { std::rethrow_exception(failed->cause); }) : Status::kOk;
-  }
-
-  PutQueue queue{saved()};
-  int workers = 0;
-};
 
 TEST(QueuedPuts, RideOutAFailureOfAnyCall) {
   for (const PartFault fault : kPartFaults) {

@@ -1,7 +1,7 @@
 ! A guest of test_checkpoints.py. It reads the fields that Python has saved, and saves its own.
 program fortran_checkpoints
   use, intrinsic :: iso_c_binding, only: c_null_char
-  use, intrinsic :: iso_fortran_env, only: real64
+  use, intrinsic :: iso_fortran_env, only: int64, real64
   use holdfast
   implicit none
   type(holdfast_store) :: store
@@ -43,5 +43,37 @@ program fortran_checkpoints
   call fields%add("time", time)
   call holdfast_check(saved%put_fields(3, 0, fields))
   call saved%free()
+  call go_back()
   call holdfast_check(store%close())
+
+contains
+
+  subroutine go_back()
+    integer, allocatable :: steps(:)
+    integer(int64), allocatable :: wide(:)
+    integer :: step
+    call holdfast_check(store%checkpoints("long", 1, saved, keep=100))
+    call holdfast_check(saved%steps(steps))
+    if (size(steps) /= 0) error stop "steps of a new model"
+    do step = 1, 70
+      call holdfast_check(saved%put(step, 0, time))
+    end do
+    call holdfast_check(saved%put(2_int64**40, 0, time))
+    got = saved%steps(steps)
+    if (index(got%message, "int64") == 0) error stop "a step beyond 32 bits"
+    call holdfast_check(holdfast_checkpoints_steps(saved, wide))
+    if (size(wide) /= 71 .or. wide(71) /= 2_int64**40) error stop "steps of 64 bits"
+    got = saved%resume_alone(at_most=2.5)
+    if (index(got%message, "at_most") == 0) error stop "at_most of another type"
+    got = saved%resume(1, at_most=5_int64)
+    if (got%number /= 5) error stop "resume with at_most"
+    got = saved%put(4, 0, time)
+    if (index(got%message, "at_most") == 0) error stop "a put below the resumed step"
+    got = saved%resume_alone(at_most=3)
+    call holdfast_check(saved%steps(steps))
+    if (got%number /= 3 .or. size(steps) /= 3) error stop "resume_alone with at_most"
+    if (any(steps /= [1, 2, 3])) error stop "the steps that are left"
+    call saved%free()
+  end subroutine
+
 end program

@@ -126,6 +126,29 @@ old, new = store.checkpoints("model"), store.checkpoints("model")
 old.resume_alone(), new.resume_alone(), old.start_put(4, 0, [1])"""
         self.assertIn("background put", shell(sys.executable, "-c", unheard, code=1))
 
+    def test_each_form_of_resume_goes_back(self):
+        store = self.open(retry_for=60)
+        saved = store.checkpoints("model", keep=100)
+        for step in range(-1, 70):
+            saved.put(step, 0, [step])
+        self.assertEqual(saved.steps(), list(range(-1, 70)))
+        for bad in 2.5, "3", 1 << 70:
+            with self.assertRaisesRegex(holdfast.InvalidArgument, "at_most"):
+                saved.resume_alone(at_most=bad)
+        self.assertEqual(saved.resume_alone(at_most=numpy.int32(60)), 60)
+        self.assertRaisesRegex(holdfast.InvalidArgument, "at_most", saved.put, 59, 0, [0])
+        self.assertEqual(saved.resume_all(at_most=50), 50)
+        self.assertEqual(saved.resume(1, at_most=40), 40)
+        member = "import holdfast; holdfast.attach(retry_for=60).checkpoints('model')"
+        settings = {"HOLDFAST_DIR": self.scratch, "HOLDFAST_LIFE": 2}
+        shell(sys.executable, "-c", f"{member}.resume_member(at_most=1)", env=settings)
+        store.snapshot(self.scratch / "saved").wait()
+        for source in store, holdfast.open_snapshot(self.scratch / "saved"):
+            self.assertEqual(source.checkpoints("model", keep=0).steps(), [-1, 0, 1])
+        self.assertEqual(saved.resume_alone(at_most=0), 0)
+        self.assertIsNone(saved.resume_alone(at_most=-2))
+        self.assertEqual(saved.steps(), [])
+
     def test_fortran_reads_and_writes_the_same_fields(self):
         saved, grid = self.open(retry_for=60).checkpoints("model"), numpy.arange(12.0).reshape(3, 4)
         saved.put_fields(1, 0, {"grid": grid, "time": 2.5, "note": b"a\0b"})

@@ -34,9 +34,70 @@ int main() {
     if (life == 2) std::printf("resumed from %d\n", static_cast<int>(step));
     saved.put(step + 1, store.rank(), holdfast::ArrayView(part)).check();
   }
+  const holdfast::AtMost at_most{store.rank() == 4 ? 2 : 3};
+  const auto step = holdfast::resume_mpi(saved, MPI_COMM_WORLD, at_most).number();
+  if (saved.steps().value() == std::vector{step}) std::printf("back at %d\n", int(step));
   store.close().check();
   MPI_Finalize();
 }
+"""
+# In each of these, one process finds its part of step 3 bad, and another its part of step 2.
+GOES_BACK_IN_C = r"""
+#include <holdfast/ensemble.h>
+#include <holdfast/mpi.h>
+#include <stdio.h>
+int main(void) {
+  holdfast_store* store;
+  holdfast_checkpoints* saved;
+  holdfast_fields* fields;
+  int rank;
+  int64_t steps[2];
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  holdfast_open_mpi(MPI_COMM_WORLD, NULL, &store);
+  holdfast_checkpoints_open(store, "model", 5, 6, 3, &saved);
+  holdfast_checkpoints_resume_mpi(saved, MPI_COMM_WORLD);
+  holdfast_fields_create(&fields);
+  for (int step = 1; step <= 3; ++step) {
+    holdfast_fields_add_bytes(fields, "h", 1, "wet", 3);
+    holdfast_checkpoints_put_fields(saved, step, rank, fields);
+  }
+  MPI_Barrier(MPI_COMM_WORLD);
+  const size_t before = holdfast_checkpoints_steps(saved, steps, 2).size;
+  const holdfast_result got = rank == 2 || rank == 4
+      ? holdfast_checkpoints_resume_mpi_at_most(saved, MPI_COMM_WORLD, 4 / rank)
+      : holdfast_checkpoints_resume_mpi(saved, MPI_COMM_WORLD);
+  const size_t after = holdfast_checkpoints_steps(saved, NULL, 0).size;
+  if (before == 3 && steps[0] == 1 && steps[1] == 2) {
+    printf("step %d of %d\n", (int)got.number, (int)after);
+  }
+  holdfast_close(store, 60);
+  MPI_Finalize();
+}
+"""
+GOES_BACK_IN_FORTRAN = """
+use mpi_f08
+use holdfast
+use holdfast_mpi
+type(holdfast_store) :: store
+type(holdfast_checkpoints) :: saved
+type(holdfast_result) :: got
+integer, allocatable :: steps(:)
+integer :: rank, step
+call MPI_Init()
+call MPI_Comm_rank(MPI_COMM_WORLD, rank)
+call holdfast_check(holdfast_open_mpi(store, MPI_COMM_WORLD))
+call holdfast_check(store%checkpoints("model", 6, saved, keep=3))
+got = saved%resume_all(at_most=0)
+do step = 1, 3
+  call holdfast_check(saved%put(step, rank, step))
+end do
+got = holdfast_resume_mpi(saved, MPI_COMM_WORLD, at_most=5 - min(rank, 4))
+call holdfast_check(saved%steps(steps))
+print "(a, i0, a, i0)", "step ", got%number, " of ", size(steps)
+call holdfast_check(store%close())
+call MPI_Finalize()
+end
 """
 RESUMES_IN_PYTHON = """
 import holdfast
@@ -54,6 +115,7 @@ with holdfast.open(comm=MPI.COMM_WORLD) as store:
         if store.rank % 2 == half:
             saved.put(8, store.rank, [half])
         print(f"resumed from {saved.resume_mpi(MPI.COMM_WORLD)}")
+    print(f"back at {saved.resume_mpi(MPI.COMM_WORLD, at_most=6 if store.rank == 4 else None)}")
 """
 # Rank 3 dies with the launcher's daemon for its node. The others go on once the launcher has gone.
 LOSES_A_NODE = """
@@ -137,11 +199,21 @@ class Mpi(Test):
         (self.scratch / "resumes.cpp").write_text(RESUMES_IN_CPP)
         output = self.build_and_launch("mpicxx", "mpich", "-std=c++20", "resumes.cpp")
         self.assertEqual(output.count("resumed from 2"), 6, output)
+        self.assertEqual(output.count("back at 2"), 6, output)
+
+    def test_c_and_fortran_go_back_to_the_lowest_step_that_any_process_gives(self):
+        (self.scratch / "back.c").write_text(GOES_BACK_IN_C)
+        (self.scratch / "back.f90").write_text(GOES_BACK_IN_FORTRAN)
+        fortran = [SOURCE / "bindings/fortran/holdfast_mpi.f90", "back.f90", "-lholdfast_fortran"]
+        for compiler, sources in ("mpicc", ["back.c"]), ("mpif90", fortran):
+            output = self.build_and_launch(compiler, "mpich", *sources)
+            self.assertEqual(output.count("step 1 of 1"), 6, output)
 
     def test_python_resumes_checkpoints_in_all_processes_or_in_none(self):
         output = self.launch("openmpi", "/usr/bin/python3", "-c", RESUMES_IN_PYTHON)
         texts = ("keep 0", "process 4 of the group", "different names", "resumed from 7")
         self.assertEqual([output.count(text) for text in texts], [1, 5, 6, 12], output)
+        self.assertEqual(output.count("back at None"), 6, output)
 
     def test_one_bad_setting_fails_every_rank(self):
         (self.scratch / "bad.cpp").write_text(BAD_SETTING)

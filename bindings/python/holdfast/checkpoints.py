@@ -18,13 +18,15 @@ TYPE_OF_BYTES = "V1[bytes]"
 # While its step is replaced, `get_fields` goes on for at least these, and for `retry_for`.
 LEAST_TRIES, LEAST_SECONDS = 4, 5
 FIRST_BATCH = 32
+HIGHEST_STEP = 2**63 - 1
 
 
 class Checkpoints:
     """The saved steps of one model, from `store.checkpoints`. Keep it while the model runs.
 
     Each form of resume joins a life of the model, ends all earlier ones, and gives the step to go
-    on from, or None.
+    on from, or None. With `at_most` it first discards all steps above that one, for good. In
+    `resume_all` and `resume_mpi` the lowest `at_most` counts; elsewhere all give the same.
     """
 
     def __init__(
@@ -34,35 +36,37 @@ class Checkpoints:
         self._saved = saved
         self._retry_for = retry_for
 
-    def resume_alone(self) -> int | None:
+    def resume_alone(self, *, at_most: int | None = None) -> int | None:
         """Resumes as the only writer."""
-        return self._saved.resume_alone()
+        return self._saved.resume_alone(_limit(at_most))
 
-    def resume_all(self, timeout: float | None = None) -> int | None:
+    def resume_all(self, timeout: float | None = None, *, at_most: int | None = None) -> int | None:
         """Resumes with every rank that is up and has not closed, and waits for them."""
-        return self._saved.resume_all(timeout)
+        return self._saved.resume_all(timeout, _limit(at_most))
 
     def ranks(self) -> list[int]:
         """The ranks that met in `resume_all`. All of them get the same list."""
         return self._saved.ranks()
 
-    def resume_member(self) -> int | None:
+    def resume_member(self, *, at_most: int | None = None) -> int | None:
         """Resumes with the other processes of this start of a member, under `holdfast launch`."""
-        return self._saved.resume_member()
+        return self._saved.resume_member(_limit(at_most))
 
-    def resume_mpi(self, comm: Any) -> int | None:
+    def resume_mpi(self, comm: Any, *, at_most: int | None = None) -> int | None:
         """Resumes with the processes of a communicator of mpi4py. Collective."""
         if not hasattr(comm, "Allgather"):
             raise InvalidArgument(f"comm is {comm!r}; give a communicator of mpi4py")
-        return self._saved.resume_group(comm.Get_rank(), comm.Get_size(), comm.Allgather)
+        return self._saved.resume_group(
+            comm.Get_rank(), comm.Get_size(), comm.Allgather, _limit(at_most)
+        )
 
-    def resume(self, life: int) -> int | None:
+    def resume(self, life: int, *, at_most: int | None = None) -> int | None:
         """Resumes in a life that a launcher of your own has numbered.
 
         All processes of one start give the same number, and get the same step. Each later start in
         the job gives a higher one. Raises Conflict if that life is over.
         """
-        return self._saved.resume(whole_number(life, "life"))
+        return self._saved.resume(whole_number(life, "life"), _limit(at_most))
 
     def put(self, step: int, part: int, array: Array) -> None:
         """Saves one part. Raises Conflict if the model was restarted without this process."""
@@ -106,6 +110,10 @@ class Checkpoints:
     def latest(self) -> int | None:
         """The highest step that has all its parts, all from one run of the model."""
         return self._saved.latest()
+
+    def steps(self) -> list[int]:
+        """All steps that are whole and still kept, in rising order."""
+        return self._saved.steps()
 
     def get(
         self,
@@ -178,6 +186,10 @@ class Checkpoints:
     def get_file(self, step: int, part: int, path: Path, name: str = "file") -> bool:
         """Replaces a file with a field, all at once. False unless the step is whole and kept."""
         return self._saved.get_file(*_place(step, part), encoded(path), _field_name(name))
+
+
+def _limit(at_most: int | None) -> int:
+    return HIGHEST_STEP if at_most is None else whole_number(at_most, "at_most")
 
 
 def _place(step: int, part: int) -> tuple[int, int]:

@@ -1,5 +1,5 @@
 """A part that is put again before its step is whole is acknowledged, and get gives the older
-value for good.
+value for good. Such a put must fail and store nothing, and its repeat belongs to the next save.
 """
 
 from job import CONTROL, run, together
@@ -12,14 +12,15 @@ def put(value):
 
 
 def scenario(job):
-    ranks = job.ranks(3)
+    ranks = job.ranks(3, retry_for=5)
     together(
         ranks,
         "saved = store.checkpoints('model', store.size); saved.resume_all()",
     )
-    if not CONTROL:
-        ranks[0].must(put(10))
-    for rank in ranks:
+    ranks[0].must(put(20))
+    if not CONTROL and (early := ranks[0](put(30))) != "Unavailable":
+        return f"a second put of a part of an unfinished step ends {early or 'OK'}"
+    for rank in ranks[1:]:
         rank.must(put(20))
     first = ranks[1](READ)
     for rank in reversed(ranks):
