@@ -10,3 +10,5 @@ code, and passes now.
 **Fix.** The later part takes the place of the earlier.
 
 **Cost, limits and options.** At first the earlier part was dropped before the later was stored, which was [bug 687](687-failed-put-drops-saved-part.md).
+
+**Since** the fix of [bug 2333](2333-two-saves-of-a-step-are-mixed.md), such a put is not acknowledged until the first save is whole, and then belongs to the next.

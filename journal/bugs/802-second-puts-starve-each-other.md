@@ -10,3 +10,5 @@ Rank: 2. Status: fixed. Tests: `cases.checkpoints.second_puts_starve_a_large_par
 The record's format is the same.
 
 **Cost.** About 25 bytes of the record for each second put that is under way, or that failed and was not repeated.
+
+**Since** the fix of [bug 2333](2333-two-saves-of-a-step-are-mixed.md), a second put waits for the first save to be whole, and ends `Unavailable` if it is not.

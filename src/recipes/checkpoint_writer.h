@@ -56,6 +56,7 @@ class CheckpointWriter {
     Version listed_at = 0;  // A version of the record that has the save.
     std::set<uint32_t> parts;
     std::set<std::thread::id> threads;  // That have put them.
+    uint32_t closings = 0;  // How often one found all parts counted, and so may have made it whole.
   };
 
   std::shared_ptr<CallMutex> mutex_for(Place place);
@@ -63,6 +64,7 @@ class CheckpointWriter {
   void save(Put& put);
   [[nodiscard]] Record read() const;
   void check_life(const CheckpointRecord& state) const;
+  void check_would_be_kept(const CheckpointRecord& state, int64_t step) const;
   [[noreturn]] void throw_in_doubt(Status status, const Put& put) const;
   Record claim(uint32_t part);
   bool finish_failed_put(Put& put);
@@ -75,6 +77,7 @@ class CheckpointWriter {
   void store_again(Record& record, Put& put);
   void finish(Record& record, const SavedStep& save, Put& put, bool is_again);
   void make_whole(Record& record, StepId id, uint64_t bytes);
+  bool may_other_put_have_closed(const SavedStep& save, uint32_t own_closings);
   [[nodiscard]] bool make_room(uint32_t part) const;
   [[nodiscard]] SavedStep new_save(int64_t step) const;
   std::set<uint64_t> saves_with(uint32_t part);
@@ -101,9 +104,9 @@ struct PutInDoubt : CallFailed {
   using CallFailed::CallFailed;
 };
 
-// Throws std::invalid_argument for a step from which the model would never resume.
-void check_not_too_low(const CheckpointSeries& series, const CheckpointRecord& state, uint32_t keep,
-                       int64_t step);
+// Throws std::invalid_argument for a put that goes back, as the next resume would pass over it.
+void check_not_below_base(const CheckpointSeries& series, const CheckpointRecord& state,
+                          int64_t step);
 // Throws the Conflict of a put.
 [[noreturn]] void refuse_part(const CheckpointSeries& series, std::string_view cause);
 

@@ -122,6 +122,7 @@ class Play {
     bool has_looked = false;
     bool is_refused = false;
     int64_t base = 0;
+    int64_t polled = 0;  // The latest step, when it last asked after a put.
     size_t puts = 0;
     int limit = 0;  // Steps beyond the cast's.
   };
@@ -215,11 +216,17 @@ class Play {
     Status status = Status::kUnknown;
     while (status == Status::kUnknown || status == Status::kUnavailable) {
       if (dead_.contains(role.actor)) return;
-      status = actors_[role.actor].put(step, part, {role.life, role.base});
+      try {
+        status = actors_[role.actor].put(step, part, {role.life, role.base});
+      } catch (const std::invalid_argument&) {
+        require(may_resume() && step < role.polled, "a step is refused that does not go back");
+        status = Status::kConflict;
+      }
     }
     actors_[role.actor].process.before_call = nullptr;
     if (++role.puts % role.parts.size() == 0 && cast_.writers_poll && status == Status::kOk) {
-      read(role, actors_[role.actor].latest(), *cast_.writers_poll);
+      role.polled = actors_[role.actor].latest();
+      read(role, role.polled, *cast_.writers_poll);
     }
     actors_busy_.erase(role.actor);
     role.is_refused = status == Status::kConflict;

@@ -187,5 +187,20 @@ TEST(EndedLives, APutWhoseSaveIsForgottenIsNeverOk) {
   EXPECT_THAT(model.job.keys_with("part/"), IsEmpty());
 }
 
+TEST(EndedLives, AWriterOfAllPartsKnowsThatAnErasedSaveWasNotWhole) {
+  for (const uint32_t parts : {2, 3}) {
+    FakeJob job;
+    ModelProcess model(job, parts);
+    model.saved().resume_alone();
+    model.put(1, 0, {1});
+    model.process.at([](const Call& call) { return call.op == Op::kPut; },
+                     [&] {
+                       job.table.erase(job.keys_with("steps").at(0));
+                       return PartFault::kNone;
+                     });
+    EXPECT_EQ(model.put(1, 1, {1}), Status::kConflict);
+  }
+}
+
 }  // namespace
 }  // namespace holdfast::core

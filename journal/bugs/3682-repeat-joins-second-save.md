@@ -1,0 +1,14 @@
+# The repeat of a failed put joined a faster writer's second save of the step
+
+Rank: 1. Status: fixed. Tests: `recipes.SecondSave.NeverGetsTheRepeatOfAPutOfTheFirst`.
+
+**Found by** reading, during the fix of [bug 2333](2333-two-saves-of-a-step-are-mixed.md).
+
+**How it showed.** A slow writer's put made a step whole, and ended `Unknown`. A fast writer began the second save. The slow one repeated its put, as the manual allows, and
+the step then had the fast writer's second state with the slow one's first.
+
+**Cause.** The same bytes counted for a second save if any writer had begun one.
+
+**Fix.** They count for it only if the repeating thread has itself put a part of it, or its handle has put that part of another step.
+
+**Cost.** A writer that ignores the error, and whose next put is an unchanged part of a second save, makes the very calls of a repeat. It is taken for one, so the second save lacks that part, and readers keep the first.

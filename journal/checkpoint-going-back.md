@@ -1,0 +1,51 @@
+# How a model goes back past a bad checkpoint
+
+## The problem
+
+A resume gives the highest whole step. A model that found NaN in step 3 could read step 1 and save a new step 2, but its next start got step 3 again
+([bug 3680](bugs/3680-model-resumes-from-its-bad-step.md)). No call listed the steps, and none discarded one.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, so there are no figures.
+
+| Option | Fault |
+|---|---|
+| A put of a lower step discards the higher ones | A typing error, or a late duplicate as in Tidewater, destroys acknowledged steps |
+| A resume gives the step that was saved last | The same late duplicate sends the model back. Threads may also finish steps out of order |
+| A call `discard(step)` | A writer of the old life can make a later step whole just after it, and a kill between it and the resume leaves a half-done state |
+| Refuse every put below the highest whole step | A life may save a kept step again, which `later_save_is_taken_for_a_repeat` relies on |
+| **`at_most` in the resume; a put below the resumed step is refused** | Programs that went back by a put must change |
+
+The write that begins a life already drops unfinished saves and fences old writers. It now drops the higher steps too, so a kill leaves all of them or none.
+It needs no more room, so it works in a full store. Whoever comes next erases the keys.
+
+If no step is at or below `at_most`, all go and the model starts afresh. An error there would leave a model whose only step is bad no way back, and
+the repeat of a resume must give what its first try gave.
+
+## Processes that disagree
+
+Often one process alone sees the NaN.
+
+| Form | Rule | Why |
+|---|---|---|
+| A group or MPI | The lowest `at_most` counts | It travels in the exchange that was there |
+| All ranks | The lowest counts | A rank that must go further begins another life, which the waiting ranks join at their next check, within 5 s |
+| A numbered life | The first call decides. A later one that would have to discard is refused | Earlier callers have been given their step, and nothing makes them wait |
+
+A late process of a numbered life may find higher steps that this very life has saved, and must be let in. A caller that reuses an old life's number to go back finds the same, and must be refused.
+Storing `at_most` would tell them apart, but would change every record's format. So a life that began with `at_most` has a `Kind` of its own, and all other records stay as they were, byte for byte.
+A release up to 3d83c52e cannot read a record whose present life is of that kind.
+
+## Wrong guesses
+
+**That the rule for all ranks was done once the lowest counted.** A rank that is paused in `resume_all` is left out, and on waking begins the next life by itself. With `at_most` it
+discarded what the others had saved since going back. With `keep=2` that could be every step. The first mend set a flag once the rank had joined a life. That missed a rank that is cut off
+between its write and the answer, or while it erases keys. Now the call notes, at its first look, the lives whose steps it may discard, and keeps that for its repeats. A higher step of any other life makes it `Conflict`.
+
+**That a model of one part, which need not resume, resumes from the step that is newest at its first put.** `CheckpointLives.TwoLivesNeverMix` failed at once: a successor asks `latest`, the old
+writer saves two more steps, and the successor's put was refused though it had followed the manual. It resumes from the step that `latest` gave it.
+
+## The check
+
+`recipes.GoingBack` puts a kill, a failure or a pause at each plain call. `kill_while_going_back_leaves_bad_step` kills real guests and ranks.
