@@ -1,6 +1,6 @@
 # A step that every writer saved twice could stay a mix of both saves
 
-Rank: 1. Status: fixed. Tests: `cases.checkpoints.two_saves_of_a_step_are_mixed`, `recipes.SecondSave.ItsPutStoresNothingUntilTheFirstIsWhole`, `recipes.SavedModel.PutsOfOneStepThatOverlapEachStoreOnce`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.two_saves_of_a_step_are_mixed`, `cases.checkpoints.pauses_mix_two_saves_of_a_step`, `recipes.SecondSave.ItsPutStoresNothingUntilTheFirstIsWhole`, `recipes.SavedModel.PutsOfOneStepThatOverlapEachStoreOnce`.
 
 **Found by** a model testing the clients and connectors.
 
