@@ -17,6 +17,8 @@ Serving the first mixed the second's saves ([bug 2333](bugs/2333-two-saves-of-a-
 
 The first two were in releases, the last is built, and the others were weighed by reading. The last one's fault is an error that names its cause. A first put makes no more calls than before.
 
+In `pauses_mix_two_saves_of_a_step`, 3d83c52e gave 2,436 mixed reads among 1,096 steps (one run, with `latest` in place of `steps`). With the wait there were none among 1,646.
+
 The prototype of the wait had two gaps:
 
 - It knew only the parts stored under a save's own key. A part that had replaced a failed put could be replaced again. One function now says whether a save has a part.
