@@ -131,6 +131,7 @@ class LedgerPages {
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks,
                                bool& has_made_header);
   static Header make_header(Client& client, const std::string& name, uint64_t tasks);
+  static void check_never_retired(const Crew& crew, const std::string& name);
   static std::vector<uint64_t> sizes_of_pages_left(Client& client, const std::string& name,
                                                    uint64_t tasks);
   static std::string seal_key(const std::string& name, uint64_t id, uint64_t number);

@@ -77,6 +77,11 @@ bool is_storable(const Item& item) {
          item.value.size() <= kMaxValueBytes;
 }
 
+bool is_possible(const ResetRanges& reset) {
+  return !reset.ranges.empty() && std::ranges::is_sorted(reset.ranges) &&
+         reset.ranges.back().value < reset.job_size;
+}
+
 template <class Record>
 void write_record(const fs::path& path, const Record& record) {
   SnapshotFileWriter file(path);
@@ -125,6 +130,8 @@ void SnapshotFileWriter::add(const StoreOwner& owner) { add_frame(owner); }
 void SnapshotFileWriter::add(const std::vector<Member>& leavers) { add_frame(leavers); }
 
 void SnapshotFileWriter::add(uint64_t last_reset) { add_frame(last_reset); }
+
+void SnapshotFileWriter::add(const std::vector<ResetRanges>& reset) { add_frame(reset); }
 
 SnapshotPart SnapshotFileWriter::finish() {
   file_.sync_and_close();
@@ -207,6 +214,18 @@ uint64_t read_last_reset(const fs::path& directory, const SnapshotManifest& mani
 
 void write_last_reset(const fs::path& directory, uint64_t last_reset) {
   write_record(directory / kResetName, last_reset);
+}
+
+std::vector<ResetRanges> read_reset_ranges(const fs::path& directory) {
+  using List = std::vector<ResetRanges>;
+  const fs::path path = directory / kResetRangesName;
+  List reset = record_if_present<List>(path).value_or(List{});
+  if (!std::ranges::all_of(reset, is_possible)) refuse(path, "it lists an impossible range");
+  return reset;
+}
+
+void write_reset_ranges(const fs::path& directory, const std::vector<ResetRanges>& reset) {
+  write_record(directory / kResetRangesName, reset);
 }
 
 void read_part(const fs::path& directory, const SnapshotPart& part,

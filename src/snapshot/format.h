@@ -22,6 +22,7 @@ inline constexpr std::string_view kTenantName = "tenant";
 inline constexpr std::string_view kOwnerName = "owner";
 inline constexpr std::string_view kLeaversName = "leavers";
 inline constexpr std::string_view kResetName = "reset";
+inline constexpr std::string_view kResetRangesName = "reset-ranges";
 
 // One range's file.
 struct SnapshotPart {
@@ -59,6 +60,7 @@ class SnapshotFileWriter {
   void add(const StoreOwner& owner);
   void add(const std::vector<Member>& leavers);
   void add(uint64_t last_reset);
+  void add(const std::vector<ResetRanges>& reset);
   void sync_if_due() { file_.sync_if_due(); }
   SnapshotPart finish();  // Syncs and closes the file.
 
@@ -94,6 +96,11 @@ void write_leavers(const std::filesystem::path& directory, const std::vector<Mem
 // Resets::last of the job that saved it. If that is unknown, a value that no reset has.
 uint64_t read_last_reset(const std::filesystem::path& directory, const SnapshotManifest& manifest);
 void write_last_reset(const std::filesystem::path& directory, uint64_t last_reset);
+
+// None if its data has had no reset, or if an earlier release saved it.
+std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory);
+void write_reset_ranges(const std::filesystem::path& directory,
+                        const std::vector<ResetRanges>& reset);
 
 // Hands over the items a page at a time, each checked first. Only the end of the file shows whether
 // it is the one that the manifest lists, so the items count for nothing if this throws.

@@ -34,6 +34,7 @@ class Restore {
   // For RankConfig: new versions are above all that the saved job had given out.
   [[nodiscard]] Generation first_generation() const { return manifest_.generation.next(); }
   [[nodiscard]] uint64_t last_reset() const { return last_reset_; }
+  [[nodiscard]] const std::vector<ResetRanges>& reset_ranges() const { return reset_ranges_; }
   // For RankConfig: the same for every copy of one snapshot, and for no other. Never 0.
   [[nodiscard]] uint64_t snapshot_id() const;
   void expect(uint64_t id);  // Makes it a problem if this is another snapshot.
@@ -51,6 +52,7 @@ class Restore {
   std::string path_;
   SnapshotManifest manifest_;
   uint64_t last_reset_ = 0;
+  std::vector<ResetRanges> reset_ranges_;
   std::string problem_;
   bool is_unreadable_ = false;
 };

@@ -38,6 +38,14 @@ struct Lineage {
   HOLDFAST_FIELDS(launch, batch_job, newest_at_launch, ancestors)
 };
 
+// The ranges that jobs of one size have reset. The size says which keys those are. It is stored.
+struct ResetRanges {
+  uint32_t job_size = 0;
+  std::vector<RangeId> ranges;  // Sorted.
+  bool operator==(const ResetRanges&) const = default;
+  HOLDFAST_FIELDS(job_size, ranges)
+};
+
 // The snapshot that a job was launched from.
 struct RestoreSource {
   // For any but the first, it takes the place of the one that the ranks name.
@@ -45,9 +53,10 @@ struct RestoreSource {
   uint64_t id = 0;   // 0 for none.
   std::string path;  // As rank 0 sees it.
   Reason reason = Reason::kNamed;
-  uint64_t last_reset = 0;         // Resets::last of the job that saved it.
-  Generation first_generation{1};  // Of this job. View::launch sets it.
-  HOLDFAST_FIELDS(id, path, reason, last_reset, first_generation)
+  uint64_t last_reset = 0;                // Resets::last of the job that saved it.
+  Generation first_generation{1};         // Of this job. View::launch sets it.
+  std::vector<ResetRanges> reset_ranges;  // By the job that saved it, and by those before.
+  HOLDFAST_FIELDS(id, path, reason, last_reset, first_generation, reset_ranges)
 };
 
 // The store that saves itself in a series, and where to ask whether it still runs. It is stored.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "wire/view_image.h"
 
@@ -32,5 +33,9 @@ struct Resets {
     last = youngest > job || block_resets > 0 ? losses : source.last_reset;
   }
 };
+
+// Those of this job, with those of the jobs that it was restored from.
+std::vector<ResetRanges> all_reset_ranges(std::span<const RangeState> ranges,
+                                          const RestoreSource& source);
 
 }  // namespace holdfast::core
