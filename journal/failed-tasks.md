@@ -93,7 +93,7 @@ Each cell has the runs, of ten, in which within 40 s data was lost, and in which
 
 Until its first crash, a ledger of bad tasks looks just like a sound one. So any rule that lets a sound ledger run in more ranks at once than the store can lose lets a bad one do so too, and all may then crash together.
 A slow start does not help, as the first tasks may be sound. Only the last row is safe. It idles three ranks in four for ever, and a program whose ranks each claim a task and then meet would hang.
-The middle row saved no data in these runs, and would stop sound ensembles after scattered failures until repair is done. Neither was kept, so bug 1120 is open.
+The middle row saved no data in these runs, and would stop sound ensembles after scattered failures until repair is done. Neither was kept, and [bug 1120](bugs/1120-bad-task-takes-the-store.md) is closed by this argument.
 
 ## Left
 

@@ -117,7 +117,8 @@ typedef struct holdfast_claim {
  * A guest's tasks are taken over only after their lease, or once it closes, leaves or exits. After
  * `holdfast recover --reset-lost`, tasks whose record or result is gone are handed out and finished
  * once more. If the reset took all 17 copies of the ledger's own key, its handles are LOST, and
- * opening it begins it afresh. If opening is LOST too, give it a new name.
+ * opening it begins it afresh. If opening is LOST too, give it a new name. That is so if resets
+ * took all 9 keys that would show that the name was retired, also for a name that was never used.
  *
  * Once a ledger is erased, its handles' claims and reads are LOST, and its claims finish nothing. A
  * new ledger may then take the name. */
@@ -166,7 +167,7 @@ HOLDFAST_API holdfast_result holdfast_ledger_retry_failed(holdfast_ledger* ledge
 /* Erases the tasks and their results. Once it is OK, none is ever claimed or finished again.
  *
  * It needs room for up to 1,025 small keys, which stay. The progress and the failed tasks can still
- * be read. */
+ * be read. It is OK for a ledger that has been erased, and LOST if a reset may have taken it. */
 HOLDFAST_API holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger);
 HOLDFAST_API void holdfast_ledger_free(holdfast_ledger* ledger);
 

@@ -1,6 +1,6 @@
 # After a reset, a retired ledger lost its count or ran again
 
-Rank: 1. Status: open. Tests: `cases.coordination.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`, `cases.coordination.retired_ledger_runs_again_if_all_keys_are_reset`.
+Rank: 1. Status: fixed. Tests: `cases.coordination.retired_ledger_runs_again_after_reset`, `recipes.TaskLedger.AnyOneKeyThatAResetSparesKeepsItRetired`, `recipes.TaskLedger.ACountThatTheFirstReleaseKeptOnlyInTheHeaderIsLostWithIt`, `cases.coordination.retired_ledger_runs_again_if_all_keys_are_reset`, `cases.coordination.restore_forgets_which_ledgers_were_reset`.
 
 **Found by** a model testing the clients, from a lead.
 
@@ -11,11 +11,14 @@ Rank: 1. Status: open. Tests: `cases.coordination.retired_ledger_runs_again_afte
 **Fix.** `retire` writes at least 8 seals, and those 8 keep a copy of the final header. After a reset, any one of the 9 keys keeps the ledger retired, with its count. A `retire` that meets a reset
 begins again, and repeating it restores the lost keys. If only seals of an earlier release are left, which have no count, `progress` is `Lost`.
 
-**Limit.** If a reset takes all 9 keys, nothing tells the name from a new one, so no rule can refuse it without refusing new ledgers. Keys are spread by their hash: if an eighth of
-the ranges is lost, the chance is 8^-9, under 1 in 10^8, by calculation.
+**Second fix.** If resets took all 9 keys, the name read as new: 59 of 1,000 ledgers ran again after 11 of 12 nodes were lost. Now a name is free only if one of its 9 keys is absent from a range
+that was never reset. Otherwise opening it is `Lost`. Snapshots carry the list of those ranges. See [ledgers-after-a-reset](../ledgers-after-a-reset.md).
 
 **Cost.** A small retired ledger leaves 9 keys, not 2. In a job that has had a reset, opening a ledger and `progress` read 8 more keys.
+If a share f of the ranges was reset, a share f^9 of new names is refused.
 
-**Test.** Both unit tests fail with the fix undone.
+**Test.** Both unit tests fail with the first fix undone. The last two cases fail at 3d83c52e.
 
-**Open,** for that limit, which is likely once most nodes are lost.
+**What earlier releases did not record.** Their snapshots do not list the ranges that they reset, and e3f1ec6 retired a small ledger with 2 keys, not 9.
+A name that has lost all its keys in either way leaves a store that is, key for key, one in which the name was never used. To refuse it is to refuse new names on no evidence: in the first case all of them, for good.
+Such data is restored as it is. Repeating `retire` gives a ledger of e3f1ec6 its 9 keys.
