@@ -3,6 +3,7 @@
 The module took all arrays as `type(*)`, and read gfortran's descriptor to refuse those whose elements were in doubt. That left a wrong answer
 ([bug 232](bugs/232-fortran-transposed-component.md)) and two needless refusals ([22](bugs/022-fortran-empty-array.md), [230](bugs/230-fortran-refuses-array-from-intrinsic.md)).
 Two searches found no declaration that needs no such reading. [Typed procedures](#typed-procedures) then ended the wrong answer. The refusals remain.
+Two more wrong answers ended when it stopped taking [bare arrays of strings, and derived types](#strings-and-derived-types).
 
 ## What each declaration is given
 
@@ -68,3 +69,37 @@ relies on both taking the same descriptor. It was tried with gfortran 12.2, 15.3
 | Source | Eight short procedures, included once for each of 19 kinds |
 | A matrix of a derived type | `put(key, reshape(cells, [size(cells)]))` stores the same bytes |
 | A batch of a derived type | `put_many(keys, transfer(cells, [0_int8]))` does |
+
+## Strings and derived types
+
+For `names(2:3)` of a `character(:)` array the binding took `names(1:2)` ([bug 935](bugs/935-fortran-deferred-length-section.md)), and for an allocatable component it stored an address
+([bug 3721](bugs/3721-fortran-stores-addresses-of-components.md)). Both said OK, and only a comment warned of them. Now the binding takes only what the compiler describes rightly.
+We looked for ways to keep the sound cases compiling as they were.
+
+| For strings | Result, with gfortran 16.2 unless it says otherwise |
+|---|---|
+| `contiguous`, `keys(*)`, `bind(c)` or `class(*)` | Each gets `names(1)`. With 12.2, the first two crashed |
+| `character(*), pointer, intent(in)` | The compiler refuses a `character(:)` array, which is just what is wanted. But the language then also rules out constructors, and every array that is not a `target` |
+| `character(:), allocatable` beside the function | Not built. It would take only whole arrays of deferred length, and double the procedures for batches |
+| **An elemental function, `holdfast_strings`** | Right for 15 kinds of array and section, with 12.2 too. The exception was a pointer component, whose length 12.2 already gets wrong in the program's own `len` |
+
+A single string, also `names(2)`, arrives rightly and needs no change.
+
+| For derived types | Result |
+|---|---|
+| Ask gfortran's table of the type whether it has allocatable components | Not built. It says nothing of pointers, and an array of `type(*)` has no table |
+| Refuse a value in which some word is an address of this process | Not built. An integer or padding may look like one, so sound programs would fail at random |
+| **Refuse them all** | The caller vouches for a type by passing its bytes |
+
+A generic name cannot hold a procedure for `type(*)` and one for `holdfast_string` of the same rank. So the puts of one dimension became typed, as those of two were. `get_many` did too, which ended
+[bug 937](bugs/937-fortran-batch-of-strings-crashes-compiler.md). Those calls refuse a derived type while compiling, and the others when they run. Bare strings as values still compile, so that the error can name the function.
+
+To see what else this breaks, 78 pairs of a call and an argument of numbers were run before and after, with both compilers: components, parts of complex numbers, pointers, associate names and results of functions.
+One changed. A vector of `class(*)` with elements of 8 bytes, which had passed by luck, no longer compiles in a put.
+
+| Cost | Measured |
+|---|---|
+| 100 `get_many` of 10,000 keys, in one rank on busy cores | 1.15, 1.36 and 1.16 s of processor time before; 1.19, 1.19 and 1.57 s after |
+| Under `-Ofast`, the function's result is on the stack | 24 bytes a string. A million overflowed 8 MiB, but not when they were assigned to an allocatable array first |
+| So is that of `transfer` | 32 MB overflowed it. A pointer from `c_f_pointer` copies nothing |
+| `[holdfast_strings(table)]` | gfortran 12.2 leaks each string, 43 MB in 5,000 calls of 100. We had meant to offer one dimension only, and added the second for this reason. The plain call leaks nothing |

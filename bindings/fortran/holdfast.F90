@@ -1,14 +1,20 @@
 ! Holdfast for Fortran 2018. holdfast/holdfast.h is the contract of each call.
 !
 ! Each call is both a function, holdfast_put(store, ...), and a method, store%put(...). A key is a
-! string without its trailing blanks. A value is a scalar, string or array of any plain type, and
-! is stored as it lies in memory. A matrix or a batch that is put must be of an intrinsic type.
-! Times are in seconds, as reals or integers of any kind.
+! string without its trailing blanks. A value is a number, a logical, a string or an array, and is
+! stored as it lies in memory. Times are in seconds, as reals or integers of any kind.
 !
-! - A value has up to 7 dimensions, and may be a section. A derived type must have no pointer or
-!   allocatable component. For a matrix of one, put reshape(cells, [size(cells)]); in put_many, pass
-!   transfer(cells, [0_int8]).
-! - get and wait return the value as a string, and get_into fills an array.
+! - A value has up to 7 dimensions, and may be a section.
+! - An array of strings passes through holdfast_strings, as keys and as values of one or two
+!   dimensions: put_many(holdfast_strings(names), values). A bare one is refused, as gfortran takes
+!   names(2:3) of a character(:) array for names(1:2). Strings come back in the results.
+!   Under -Ofast the function's result lies on the stack, with 24 bytes for each string. Assign a
+!   very long one to an allocatable array of type(holdfast_string) first.
+! - A derived type is refused, as nothing says whether it holds addresses. Put its components. If
+!   none is a pointer or allocatable, you may put transfer(cell, [0_int8]), and read it back with
+!   cell = transfer(outcome%value, cell). That copies, and under -Ofast onto the stack. So view a
+!   large array as integer(int8) instead, with c_f_pointer(c_loc(cells), bytes, [byte_count]).
+! - get and wait return the value as a string, and get_into fills an array of numbers or a scalar.
 ! - put_many(keys, values) and get_many(keys, into) give key i the i-th equal part, such as
 !   values(:, i).
 ! - put_array takes integers, reals and complex numbers. get_array(key, a, start=[11, 1]) fills a
@@ -21,18 +27,15 @@
 !
 ! gfortran does not describe these arrays clearly, so they may be INVALID_ARGUMENT:
 ! - One that an assignment from cshift, pack, reshape or the like has allocated. Allocate it first.
-! - A polymorphic array with elements larger than its declared type. Copy it to one of their type.
+! - An array of class(*). Pass it within a select type.
 ! - A pointer to components, such as p => cells%depth. Pass cells%depth.
 ! - An assumed-size y(*). Pass y(:n).
 ! - The transpose of a part, such as z%re. Copy it to an array.
 ! - An empty expression or z(1:-1), except in put, put_if and get_into. Assign it to an allocatable
 !   array.
 !
-! These are faults of the compiler:
-! - gfortran 12 to 16 take names(2:3) of a character(:) array for names(1:2). Give the strings a
-!   fixed length.
-! - gfortran 12 crashes on put_array(key, z%im). Pass aimag(z).
-! - gfortran 15 and 16 crash on get_many into strings. Leave `into` out.
+! gfortran 12 crashes while it compiles put_array(key, z%im). Pass aimag(z).
+#include "holdfast_elements.inc"
 #include "holdfast_fields.inc"
 #include "holdfast_checkpointing.inc"
 
@@ -41,6 +44,7 @@ module holdfast
   use holdfast_raw_ensemble
   use holdfast_numbers
   use holdfast_handles
+  use holdfast_elements
   use holdfast_logs
   use holdfast_ensemble
   use holdfast_field_sets
@@ -49,7 +53,7 @@ module holdfast
   private
   public :: holdfast_result, holdfast_task, holdfast_cursor, holdfast_check, holdfast_task_done, &
             holdfast_task_wait, holdfast_task_results, holdfast_task_free, holdfast_cursor_next, &
-            holdfast_cursor_free
+            holdfast_cursor_free, holdfast_string, holdfast_strings
   public :: HOLDFAST_OK, HOLDFAST_NOT_FOUND, HOLDFAST_TIMEOUT, HOLDFAST_CONFLICT, &
             HOLDFAST_UNAVAILABLE, HOLDFAST_UNKNOWN, HOLDFAST_CANCELLED, HOLDFAST_FULL, &
             HOLDFAST_INVALID_ARGUMENT, HOLDFAST_CLOSED, HOLDFAST_FAILED, HOLDFAST_LOST, &
@@ -101,7 +105,7 @@ module holdfast
     procedure :: open => holdfast_open, attach => holdfast_attach, close => holdfast_close, &
       leave => holdfast_leave, get => holdfast_get, &
       erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
-      wait => holdfast_wait, settle => holdfast_settle, get_many => holdfast_get_many, &
+      wait => holdfast_wait, settle => holdfast_settle, &
       start_get_many => holdfast_start_get_many, scan => holdfast_scan, &
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
@@ -113,10 +117,17 @@ module holdfast
     procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
     generic :: down_ranks => down_ranks32, down_ranks64
     generic :: barrier => barrier32, barrier64
-    procedure, private :: put0, put1, put3, put4, put5, put6, put7
-    generic :: put => put0, put1, put3, put4, put5, put6, put7
-    procedure, private :: put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
-    generic :: put_if => put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
+    procedure, private :: put0, put3, put4, put5, put6, put7, put_strings1, put_strings2
+    generic :: put => put0, put3, put4, put5, put6, put7, put_strings1, put_strings2
+    procedure, private :: put_if0, put_if3, put_if4, put_if5, put_if6, put_if7, &
+      put_strings_if1, put_strings_if2
+    generic :: put_if => put_if0, put_if3, put_if4, put_if5, put_if6, put_if7, &
+      put_strings_if1, put_strings_if2
+    procedure, private :: get_values, put_many_strings1, put_many_strings2, &
+      start_put_many_strings1, start_put_many_strings2
+    generic :: get_many => get_values
+    generic :: put_many => put_many_strings1, put_many_strings2
+    generic :: start_put_many => start_put_many_strings1, start_put_many_strings2
     procedure, private :: get_into0, get_into1, get_into2, get_into3, &
       get_into4, get_into5, get_into6, get_into7
     generic :: get_into => get_into0, get_into1, get_into2, get_into3, &
@@ -136,10 +147,20 @@ module holdfast
     module procedure barrier32, barrier64
   end interface
   interface holdfast_put
-    module procedure put0, put1, put3, put4, put5, put6, put7
+    module procedure put0, put3, put4, put5, put6, put7, put_strings1, put_strings2
   end interface
   interface holdfast_put_if
-    module procedure put_if0, put_if1, put_if3, put_if4, put_if5, put_if6, put_if7
+    module procedure put_if0, put_if3, put_if4, put_if5, put_if6, put_if7, &
+      put_strings_if1, put_strings_if2
+  end interface
+  interface holdfast_get_many
+    module procedure get_values
+  end interface
+  interface holdfast_put_many
+    module procedure put_many_strings1, put_many_strings2
+  end interface
+  interface holdfast_start_put_many
+    module procedure start_put_many_strings1, start_put_many_strings2
   end interface
   interface holdfast_get_into
     module procedure get_into0, get_into1, get_into2, get_into3, &
@@ -275,6 +296,7 @@ contains
   end function
 
   ! One assumed-rank argument would do, but gfortran 12 then loses the length of a string.
+#define CHECK call check_scalar
 #define PACKED(value, fill) scalar_bytes(value)
 #define DROP(value, bytes)
 #define UNPACK(value, bytes, changed)
@@ -284,15 +306,15 @@ contains
 #define GET_INTO get_into0
 #define RANGE_INTO range_into0
 #include "holdfast_values.inc"
+#undef CHECK
 #undef PACKED
 #undef DROP
 #undef UNPACK
+#define CHECK call check_array
 #define PACKED pack_shaped
 #define DROP call drop_bytes
 #define UNPACK call unpack_bytes
 #define ANY_VALUE type(*), dimension(:)
-#define PUT put1
-#define PUT_IF put_if1
 #define GET_INTO get_into1
 #define RANGE_INTO range_into1
 #include "holdfast_values.inc"
@@ -330,6 +352,13 @@ contains
 #define GET_INTO get_into7
 #define RANGE_INTO range_into7
 #include "holdfast_values.inc"
+
+#define SHAPE (:)
+#define SHAPED(name) name/**/1
+#include "holdfast_strings.inc"
+#define SHAPE (:, :)
+#define SHAPED(name) name/**/2
+#include "holdfast_strings.inc"
 
   type(holdfast_result) function holdfast_erase(store, key) result(outcome)
     class(holdfast_store), intent(in) :: store
@@ -387,30 +416,39 @@ contains
     call adopt(raw_run(store%raw, raw_call(op_settle, ticket=ticket)), outcome)
   end function
 
-  ! A result for each key. With `into`, key i is read into its i-th equal part, such as into(:, i).
-  function holdfast_get_many(store, keys, into) result(outcomes)
+  ! get_many: a result for each key, with its value.
+  function get_values(store, keys) result(outcomes)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
-    type(*), intent(inout), target, optional :: into(..)
+    type(holdfast_string), intent(in), target :: keys(:)
     type(holdfast_result), allocatable :: outcomes(:)
-    type(raw_bytes) :: packed
-    if (present(into)) then
-      packed = array_bytes(into)
-      call run_all(store, calls_on(op_get_into, keys, packed), outcomes)
-      call unpack_bytes(into, packed, packed%size)
-    else
-      call run_all(store, calls_on(op_get, keys, raw_bytes()), outcomes)
-    end if
+    call run_all(store, calls_on(op_get, keys, raw_bytes()), outcomes)
   end function
+
+  ! With `into`, key i is read into its i-th equal part, such as into(:, i).
+  subroutine get_many(store, keys, into, declared, outcomes)
+    class(holdfast_store), intent(in) :: store
+    type(holdfast_string), intent(in), target :: keys(:)
+    type(*), intent(inout), target :: into(..)
+    type(declared_type), intent(in) :: declared
+    type(holdfast_result), allocatable, intent(out) :: outcomes(:)
+    type(raw_bytes) :: packed
+    call refuse_all(into, declared, size(keys), outcomes)
+    if (allocated(outcomes)) return
+    packed = array_bytes(into, declared)
+    call run_all(store, calls_on(op_get_into, keys, packed), outcomes)
+    call unpack_bytes(into, packed, packed%size)
+  end subroutine
 
   ! A result for each key. Key i gets the i-th equal part of `values`, such as values(:, i).
   subroutine put_many(store, keys, values, declared, outcomes)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     type(*), intent(in), target :: values(..)
     type(declared_type), intent(in) :: declared
     type(holdfast_result), allocatable, intent(out) :: outcomes(:)
     type(raw_bytes) :: packed
+    call refuse_all(values, declared, size(keys), outcomes)
+    if (allocated(outcomes)) return
     packed = array_bytes(values, declared)
     call run_all(store, calls_on(op_put, keys, packed), outcomes)
     call drop_bytes(values, packed)
@@ -419,18 +457,20 @@ contains
   ! The non-blocking forms. Take the results with task%results, then free the task.
   type(holdfast_result) function holdfast_start_get_many(store, keys, task) result(outcome)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     type(holdfast_task), intent(out) :: task
     call start_all(store, calls_on(op_get, keys, raw_bytes()), task, outcome)
   end function
 
   type(holdfast_result) function start_put_many(store, keys, values, declared, task) result(outcome)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     type(*), intent(in), target :: values(..)
     type(declared_type), intent(in) :: declared
     type(holdfast_task), intent(out) :: task
     type(raw_bytes) :: packed
+    call check_array(values, outcome, declared)
+    if (.not. outcome%ok) return
     packed = array_bytes(values, declared)
     call start_all(store, calls_on(op_put, keys, packed), task, outcome)
     call drop_bytes(values, packed)
@@ -577,7 +617,7 @@ contains
 
   function calls_on(op, keys, values) result(calls)
     integer(c_int), intent(in) :: op
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     type(raw_bytes), intent(in) :: values
     type(raw_call), allocatable :: calls(:)
     type(raw_bytes) :: part
@@ -585,11 +625,36 @@ contains
     allocate (calls(size(keys)))
     do i = 1, size(keys)
       part = part_of(values, i, size(keys))
-      calls(i) = raw_call(op, trimmed(keys(i)))
+      calls(i) = raw_call(op, key_in(keys(i)))
       if (op == op_put) calls(i)%value = part
       if (op == op_get_into) calls(i)%buffer = part
     end do
   end function
+
+  ! The calls point into `text`.
+  function puts_of_strings(keys, values, count, text) result(calls)
+    type(holdfast_string), intent(in), target :: keys(:)
+    integer, intent(in) :: count
+    type(holdfast_string), intent(in) :: values(count)
+    type(holdfast_string), intent(out), target :: text
+    type(raw_call), allocatable :: calls(:)
+    type(raw_bytes), allocatable :: parts(:)
+    allocate (parts(size(keys)))
+    call join(values, count, text, parts)
+    calls = calls_on(op_put, keys, raw_bytes())
+    calls%value = parts
+  end function
+
+  ! Allocates `outcomes` only if a batch cannot take such values.
+  subroutine refuse_all(values, declared, count, outcomes)
+    type(*), intent(in) :: values(..)
+    type(declared_type), intent(in) :: declared
+    integer, intent(in) :: count
+    type(holdfast_result), allocatable, intent(out) :: outcomes(:)
+    type(holdfast_result) :: outcome
+    call check_array(values, outcome, declared)
+    if (.not. outcome%ok) allocate (outcomes(count), source=outcome)
+  end subroutine
 
   subroutine run_all(store, calls, outcomes)
     class(holdfast_store), intent(in) :: store

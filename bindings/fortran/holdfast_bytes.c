@@ -4,6 +4,7 @@
  * caller's compiler, which under -Ofast packs on the stack, and overflows it. */
 #define _DEFAULT_SOURCE /* NOLINT(bugprone-reserved-identifier): for madvise. */
 #include <ISO_Fortran_binding.h>
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -98,8 +99,8 @@ const void* holdfast_fortran_own_descriptor_(const void* descriptor) { return de
 
 /* gfortran derives the strides of `object` from a spacing of the elements, which it leaves unset in
  * an array that `a = cshift(...)` has allocated. This derives them from the element's size instead.
- * That is wrong for a polymorphic array and for a pointer to components, whose spacing is larger,
- * and nothing tells these from an unset spacing. So it returns 0 if the spacing may be real. */
+ * That is wrong for a pointer to components, whose spacing is larger, and nothing tells that from
+ * an unset spacing. So it returns 0 if the spacing may be real. */
 static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
 #ifdef CFI_type_kind_shift /* gfortran, since version 8. */
   const struct {
@@ -115,13 +116,32 @@ static int settle_strides(CFI_cdesc_t* object, const void* descriptor) {
   for (int axis = 0; axis < object->rank; ++axis) {
     object->dim[axis].sm = own->axes[axis].stride * (ptrdiff_t)object->elem_len;
   }
-  /* An array of class(*) passes for one of pointers, and its elements may be smaller. */
-  const size_t least = object->type == CFI_type_cptr ? 1 : object->elem_len;
-  return own->span == object->elem_len || own->span < least || own->span > UINT32_MAX;
+  return own->span <= object->elem_len || own->span > UINT32_MAX;
 #else
   (void)object;
   (void)descriptor;
   return 1;
+#endif
+}
+
+bool holdfast_fortran_has_strings(const CFI_cdesc_t* object) {
+#ifdef CFI_type_kind_shift
+  return (object->type & CFI_type_mask) == CFI_type_Character;
+#else
+  return object->type == CFI_type_char;
+#endif
+}
+
+/* Logicals count too. */
+bool holdfast_fortran_has_numbers(const CFI_cdesc_t* object) {
+#ifdef CFI_type_kind_shift
+  const int type = object->type & CFI_type_mask;
+  return type == CFI_type_Integer || type == CFI_type_Logical || type == CFI_type_Real ||
+         type == CFI_type_Complex;
+#else
+  const CFI_type_t type = object->type;
+  return type != CFI_type_char && type != CFI_type_struct && type != CFI_type_cptr &&
+         type != CFI_type_other;
 #endif
 }
 

@@ -47,6 +47,9 @@
 #define ELEMENT integer(16)
 #define TYPED(name) name/**/_i16
 #include "holdfast_typed.inc"
+#define ELEMENT logical(16)
+#define TYPED(name) name/**/_l16
+#include "holdfast_typed.inc"
 #endif
 #ifdef __GFC_REAL_10__
 #define ELEMENT real(10)

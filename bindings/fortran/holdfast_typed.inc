@@ -11,13 +11,19 @@
 #define FIELD_METHODS 8
 #define FIELD_INTERFACES 9
 #define FIELD_PROCEDURES 10
+#define TYPE_GUARDS 11
 #define DECLARED(values) declared_type(kind(values), storage_size(values, c_size_t)/8)
 
-#if SECTION == STORE_METHODS
-    procedure, private :: TYPED(holdfast_matrix_put), TYPED(holdfast_matrix_put_if), &
+#if SECTION == TYPE_GUARDS
+    type is (ELEMENT)
+
+#elif SECTION == STORE_METHODS
+    procedure, private :: TYPED(holdfast_vector_put), TYPED(holdfast_vector_put_if), &
+      TYPED(holdfast_matrix_put), TYPED(holdfast_matrix_put_if), TYPED(get_many), &
       TYPED(put_many), TYPED(start_put_many), TYPED(put_array), TYPED(get_array)
-    generic :: put => TYPED(holdfast_matrix_put)
-    generic :: put_if => TYPED(holdfast_matrix_put_if)
+    generic :: put => TYPED(holdfast_vector_put), TYPED(holdfast_matrix_put)
+    generic :: put_if => TYPED(holdfast_vector_put_if), TYPED(holdfast_matrix_put_if)
+    generic :: get_many => TYPED(get_many)
     generic :: put_many => TYPED(put_many)
     generic :: start_put_many => TYPED(start_put_many)
     generic :: put_array => TYPED(put_array)
@@ -25,6 +31,12 @@
 
 #elif SECTION == STORE_INTERFACES
   interface holdfast_put
+    type(holdfast_result) function TYPED(holdfast_vector_put)(store, key, value)
+      import
+      class(holdfast_store), intent(in) :: store
+      character(*), intent(in), target :: key
+      ELEMENT, intent(in), target :: value(:)
+    end function
     type(holdfast_result) function TYPED(holdfast_matrix_put)(store, key, value)
       import
       class(holdfast_store), intent(in) :: store
@@ -33,6 +45,13 @@
     end function
   end interface
   interface holdfast_put_if
+    type(holdfast_result) function TYPED(holdfast_vector_put_if)(store, key, value, version)
+      import
+      class(holdfast_store), intent(in) :: store
+      character(*), intent(in), target :: key
+      ELEMENT, intent(in), target :: value(:)
+      integer(c_int64_t), intent(in) :: version
+    end function
     type(holdfast_result) function TYPED(holdfast_matrix_put_if)(store, key, value, version)
       import
       class(holdfast_store), intent(in) :: store
@@ -40,6 +59,9 @@
       ELEMENT, intent(in), target :: value(:, :)
       integer(c_int64_t), intent(in) :: version
     end function
+  end interface
+  interface holdfast_get_many
+    module procedure TYPED(get_many)
   end interface
   interface holdfast_put_many
     module procedure TYPED(put_many)
@@ -55,9 +77,17 @@
   end interface
 
 #elif SECTION == STORE_PROCEDURES
+  function TYPED(get_many)(store, keys, into) result(outcomes)
+    class(holdfast_store), intent(in) :: store
+    type(holdfast_string), intent(in), target :: keys(:)
+    ELEMENT, intent(inout), target :: into(..)
+    type(holdfast_result), allocatable :: outcomes(:)
+    call get_many(store, keys, into, DECLARED(into), outcomes)
+  end function
+
   function TYPED(put_many)(store, keys, values) result(outcomes)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     ELEMENT, intent(in), target :: values(..)
     type(holdfast_result), allocatable :: outcomes(:)
     call put_many(store, keys, values, DECLARED(values), outcomes)
@@ -65,7 +95,7 @@
 
   type(holdfast_result) function TYPED(start_put_many)(store, keys, values, task) result(outcome)
     class(holdfast_store), intent(in) :: store
-    character(*), intent(in), target :: keys(:)
+    type(holdfast_string), intent(in), target :: keys(:)
     ELEMENT, intent(in), target :: values(..)
     type(holdfast_task), intent(out) :: task
     outcome = start_put_many(store, keys, values, DECLARED(values), task)
@@ -87,12 +117,30 @@
   end function
 
 #elif SECTION == MATRIX_PROCEDURES
+type(holdfast_result) function TYPED(holdfast_vector_put)(store, key, value) result(outcome)
+  use holdfast_matrices
+  class(store_handle), intent(in) :: store
+  character(*), intent(in), target :: key
+  ELEMENT, intent(in), target :: value(..)
+  outcome = put_typed(store, op_put, key, value, DECLARED(value), 0_c_int64_t)
+end function
+
 type(holdfast_result) function TYPED(holdfast_matrix_put)(store, key, value) result(outcome)
   use holdfast_matrices
   class(store_handle), intent(in) :: store
   character(*), intent(in), target :: key
   ELEMENT, intent(in), target :: value(..)
-  outcome = put_matrix(store, op_put, key, value, DECLARED(value), 0_c_int64_t)
+  outcome = put_typed(store, op_put, key, value, DECLARED(value), 0_c_int64_t)
+end function
+
+type(holdfast_result) function TYPED(holdfast_vector_put_if)(store, key, value, version) &
+    result(outcome)
+  use holdfast_matrices
+  class(store_handle), intent(in) :: store
+  character(*), intent(in), target :: key
+  ELEMENT, intent(in), target :: value(..)
+  integer(c_int64_t), intent(in) :: version
+  outcome = put_typed(store, op_put_if, key, value, DECLARED(value), version)
 end function
 
 type(holdfast_result) function TYPED(holdfast_matrix_put_if)(store, key, value, version) &
@@ -102,7 +150,7 @@ type(holdfast_result) function TYPED(holdfast_matrix_put_if)(store, key, value, 
   character(*), intent(in), target :: key
   ELEMENT, intent(in), target :: value(..)
   integer(c_int64_t), intent(in) :: version
-  outcome = put_matrix(store, op_put_if, key, value, DECLARED(value), version)
+  outcome = put_typed(store, op_put_if, key, value, DECLARED(value), version)
 end function
 
 #elif SECTION == CHECKPOINT_METHODS

@@ -1,5 +1,5 @@
 ! The calls that take a value, for one rank of value. holdfast.F90 includes this once for each.
-! The puts of a matrix are in holdfast_matrices.F90.
+! The puts of one and two dimensions are in holdfast_matrices.F90.
 
 #ifdef PUT
   type(holdfast_result) function PUT(store, key, value) result(outcome)
@@ -7,6 +7,8 @@
     character(*), intent(in), target :: key
     ANY_VALUE, intent(in), target :: value
     type(raw_bytes) :: bytes
+    CHECK(value, outcome)
+    if (.not. outcome%ok) return
     bytes = PACKED(value, filled)
     call adopt(raw_run(store%raw, raw_call(op_put, trimmed(key), bytes)), outcome)
     DROP(value, bytes)
@@ -18,6 +20,8 @@
     ANY_VALUE, intent(in), target :: value
     integer(c_int64_t), intent(in) :: version
     type(raw_bytes) :: bytes
+    CHECK(value, outcome)
+    if (.not. outcome%ok) return
     bytes = PACKED(value, filled)
     call adopt(raw_run(store%raw, raw_call(op_put_if, trimmed(key), bytes, version=version)), &
                outcome)
@@ -31,6 +35,8 @@
     character(*), intent(in), target :: key
     ANY_VALUE, intent(inout), target :: buffer
     type(raw_bytes) :: bytes
+    CHECK(buffer, outcome)
+    if (.not. outcome%ok) return
     bytes = PACKED(buffer, unfilled)
     call adopt(raw_run(store%raw, raw_call(op_get_into, trimmed(key), buffer=bytes)), outcome)
     UNPACK(buffer, bytes, merge(outcome%size, 0_c_size_t, outcome%ok))
@@ -43,6 +49,8 @@
     class(*), intent(in) :: offset
     ANY_VALUE, intent(inout), target :: buffer
     type(raw_call) :: one
+    CHECK(buffer, outcome)
+    if (.not. outcome%ok) return
     one = raw_call(op_get_range_into, trimmed(key), amount=whole(offset))
     one%buffer = PACKED(buffer, unfilled)
     call adopt(raw_run(store%raw, one), outcome)

@@ -17,3 +17,5 @@ gfortran 12 keeps the declared size there too.
 **Test.** The case fails on e3f1ec6. It now accepts a refusal, if the same calls on a plain copy bring every element back.
 
 **Cost.** A pointer to components of a derived type, which worked, is refused too. [Bug 133](133-fortran-array-from-intrinsic.md) extends the rule to all types.
+
+**Since then** every derived type is refused ([bug 3721](3721-fortran-stores-addresses-of-components.md)).

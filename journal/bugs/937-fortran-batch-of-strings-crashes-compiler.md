@@ -1,6 +1,6 @@
 # gfortran 15 crashes while it compiles a `put_many` of strings
 
-Rank: 3. Status: partly fixed. Tests: `cases.languages.fortran_batch_of_strings_crashes_compiler`.
+Rank: 3. Status: fixed. Tests: `cases.languages.fortran_batch_of_strings_crashes_compiler`.
 
 **Found** by a model that was fixing the bindings. gfortran 15.3 stops with "gfc_validate_kind(): Got bad kind", also for `get_many` into strings. gfortran 12.2 compiles both, so the case shows nothing there.
 
@@ -10,4 +10,5 @@ Rank: 3. Status: partly fixed. Tests: `cases.languages.fortran_batch_of_strings_
 
 **Fix.** `put_many` now has a procedure for each intrinsic type, and compiles with 15.3 and 16.2.
 
-**Left.** `get_many` into strings, as it still takes derived types. Leave `into` out.
+`get_many` followed once it no longer took derived types ([bug 3721](3721-fortran-stores-addresses-of-components.md)). The case passes with 16.2.
+A bare array of strings now compiles, and is refused with its reason ([bug 935](935-fortran-deferred-length-section.md)).

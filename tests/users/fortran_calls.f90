@@ -1,6 +1,7 @@
 ! Every call of the Fortran module, made by rank 0 of a job. Its argument is a new snapshot's path.
 program fortran_calls
-  use, intrinsic :: iso_fortran_env, only: int16, int64, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int16, int64, real64
+  use, intrinsic :: iso_c_binding, only: c_f_pointer, c_loc
   use holdfast
   implicit none
   type(holdfast_store) :: store
@@ -14,7 +15,9 @@ program fortran_calls
     call arrays()
     call sections()
     call odd_sizes()
-    call polymorphic_arrays()
+    call components()
+    call derived_types()
+    call arrays_of_strings()
     call versions()
     call batches()
     call whole_store()
@@ -41,7 +44,7 @@ contains
     r = store%get_into("wide", back)
     call expect(r%size == 12 .and. back == wide, "wide string")
     several = wide
-    call holdfast_check(store%put("wide", several))
+    call holdfast_check(store%put("wide", holdfast_strings(several)))
     r = store%get("wide")
     call expect(r%size == 24, "wide strings")
     do last = 4, 0, -1
@@ -60,58 +63,129 @@ contains
     call expect(r%ok .and. r%version > 0, "the version of an erase")
   end subroutine
 
-  subroutine polymorphic_arrays()
+  subroutine expect_refusal(outcome, words, what)
+    type(holdfast_result), intent(in) :: outcome
+    character(*), intent(in) :: words, what
+    call expect(outcome%status == HOLDFAST_INVALID_ARGUMENT, what)
+    call expect(index(outcome%message, words) > 0, what//": "//outcome%message)
+  end subroutine
+
+  subroutine components()
     type :: cell
-      real(real64) :: height = 1
+      real(real64) :: height = 1, depth = 2
     end type
-    type, extends(cell) :: wet_cell
-      real(real64) :: depth = 2
-    end type
-    type(cell) :: plain(4)
-    type(wet_cell) :: copy(4), grid(3, 3)
-    type(wet_cell), allocatable :: part(:, :)
+    type(cell) :: grid(3, 3), cube(2, 2, 2)
+    type(cell), allocatable :: part(:, :)
     complex(real64) :: waves(3, 3) = (1, 2)
     integer :: rows, columns
-    class(cell), allocatable :: wet(:), dry(:)
-    class(*), allocatable :: anything(:)
-    type(holdfast_result), allocatable :: several(:)
-    allocate (wet(4), source=wet_cell())
-    allocate (dry(4), source=cell())
-    allocate (anything(4), source=1_int16)
-    call holdfast_check(store%put("cells", plain(::2)))
-    call holdfast_check(store%put("cells", dry))
     do rows = 1, 3
       do columns = 1, 3
         call holdfast_check(store%put("cells", grid(:rows, :columns)%depth))
         call holdfast_check(store%put("cells", waves(rows:1:-2, columns:1:-1)))
         call holdfast_check(store%put("cells", waves(rows::columns + 3, :)))
-        call holdfast_check(store%get_into("cells", grid(rows::columns + 9, :)))
+        call holdfast_check(store%get_into("cells", waves(rows::columns + 9, :)))
         call holdfast_check(store%put("cells", transpose(waves(:rows, :columns))))
         allocate (part(rows, columns))
-        call holdfast_check(store%put("cells", [part]))
+        call holdfast_check(store%put("cells", transfer(part, [0_int8])))
         r = store%put("cells", transpose(part%depth))
         call expect(logical(.not. r%ok), "a transposed component")
         deallocate (part)
       end do
     end do
-    r = store%put("cells", wet)
-    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "extended elements")
-    r = store%put("cells", wet(::2))
-    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a section of them")
-    r = store%get_into("cells", wet)
-    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a get into them")
-    r = store%put("cells", anything)
-    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "elements of any type")
-    several = store%get_many(["a", "b"], wet)
-    call expect(all(several%status == HOLDFAST_INVALID_ARGUMENT), "many extended elements")
-    select type (wet)
-    type is (wet_cell)
-      copy = wet
-    end select
-    call holdfast_check(store%put("cells", copy))
-    r = store%get("cells")
-    call expect(r%size == 64, "elements of a known type")
+    call holdfast_check(store%put("cells", cube%depth))
+    call holdfast_check(store%get_into("cells", cube%height))
+    call expect(logical(all(cube%height == 2)), "components in three dimensions")
     call holdfast_check(store%erase("cells"))
+  end subroutine
+
+  ! Puts of one or two dimensions, and batches, do not compile.
+  subroutine derived_types()
+    type :: cell
+      real(real64) :: height = 1
+    end type
+    type, extends(cell) :: wet_cell
+      real(real64), pointer :: depth => null()
+    end type
+    type(wet_cell) :: one, row(2), grid(2, 2), cube(2, 2, 2)
+    class(cell), allocatable :: wet(:), wet_cube(:, :, :)
+    class(*), allocatable :: anything(:), thing
+    character(*), parameter :: why = "derived type"
+    allocate (wet(4), wet_cube(1, 2, 2), source=one)
+    allocate (anything(4), source=1_int16)
+    allocate (thing, source=one)
+    call holdfast_check(store%put("cells", 7.0_real64))
+    call expect_refusal(store%put("cells", one), why, "a scalar")
+    call expect_refusal(store%put("cells", thing), why, "a polymorphic scalar")
+    call expect_refusal(store%put("cells", cube), why, "three dimensions")
+    call expect_refusal(store%put("cells", wet_cube), why, "extended elements")
+    call expect_refusal(store%put_if("new", one, 0_int64), why, "put_if")
+    call expect_refusal(store%put_if("new", cube, 0_int64), why, "put_if of an array")
+    call expect_refusal(store%get_into("cells", one), why, "a get into a scalar")
+    call expect_refusal(store%get_into("cells", row), why, "a get into a vector")
+    call expect_refusal(store%get_into("cells", grid), why, "a get into a matrix")
+    call expect_refusal(store%get_into("cells", wet), why, "a get into extended elements")
+    call expect_refusal(store%get_into("cells", anything), why, "a get into any type")
+    call expect_refusal(store%get_range_into("cells", 0, one), why, "a range into a scalar")
+    call expect_refusal(store%get_range_into("cells", 0, cube), why, "a range into an array")
+    call expect(one%height == 1 .and. all(cube%height == 1), "a refused get changes nothing")
+    call holdfast_check(store%get_into("cells", one%height))
+    call expect(logical(one%height == 7), "a refused put changes nothing")
+    deallocate (thing)
+    allocate (thing, source=3_int16)
+    call holdfast_check(store%put("cells", thing))
+    call holdfast_check(store%erase("cells"))
+  end subroutine
+
+  subroutine arrays_of_strings()
+    character(*), parameter :: why = "holdfast_strings"
+    character(2) :: names(2) = ["ab", "cd"], table(2, 2), cube(1, 1, 2) = "xx"
+    character(1, kind=4) :: wide(2) = 4_"w"
+    type(holdfast_string) :: keys(2), uneven(4), unset(2)
+    type(holdfast_result), allocatable :: each(:)
+    type(holdfast_task) :: task
+    keys = holdfast_strings(["text/1 ", "text/22"])
+    table = reshape(["a1", "a2", "b1", "b2"], [2, 2])
+    uneven(1:2) = holdfast_strings("abc")
+    uneven(3) = holdfast_strings("")
+    uneven(4) = holdfast_strings("d ")
+    call holdfast_check(store%put_if("text/1", holdfast_strings(table), 0_int64))
+    r = store%put_if("text/1", holdfast_strings(names), 0_int64)
+    call expect(r%status == HOLDFAST_CONFLICT, "put_if of strings")
+    r = store%get("text/1")
+    call expect(logical(r%value == "a1a2b1b2"), "a table of strings")
+    each = store%put_many(keys, holdfast_strings(table))
+    each = store%get_many(keys)
+    call expect(logical(each(1)%value == "a1a2" .and. each(2)%value == "b1b2"), "its columns")
+    each = store%put_many(keys, uneven)
+    call expect(logical(all(each%ok)), "strings of several lengths")
+
+    each = store%put_many(keys, uneven(:3))
+    call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "three strings for two keys")
+    each = store%put_many(keys, unset)
+    call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "values that were never set")
+    each = store%get_many(unset)
+    call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "keys that were never set")
+    each = store%put_many(keys(:0), uneven(:0))
+    call expect(size(each) == 0, "no keys")
+    call expect_refusal(store%put("text/1", names), why, "bare strings")
+    call expect_refusal(store%put("text/1", wide), why, "bare wide strings")
+    call expect_refusal(store%put("text/1", table), why, "a bare table")
+    call expect_refusal(store%put("text/1", cube), why, "bare strings in three dimensions")
+    call expect_refusal(store%put_if("new", names, 0_int64), why, "put_if of bare strings")
+    call expect_refusal(store%get_into("text/1", table), why, "a get into strings")
+    call expect_refusal(store%get_range_into("text/1", 0, names), why, "a range into strings")
+    call expect_refusal(store%start_put_many(keys, names, task), why, "a start with bare strings")
+    each = store%put_many(keys, names)
+    call expect_refusal(each(2), why, "a batch of bare strings")
+    each = store%get_many(keys, table)
+    call expect_refusal(each(2), why, "a batch into strings")
+    r = store%put_array("text/1", names)
+    call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "put_array of strings")
+
+    each = store%get_many(keys)
+    call expect(each(1)%value == "abcabc" .and. each(2)%value == "d" .and. each(2)%size == 2, &
+                "each key has its own strings, and no refused call changed them")
+    call erase_all("text/")
   end subroutine
 
   subroutine of_unknown_size(values, from_zero)
@@ -135,13 +209,13 @@ contains
     call holdfast_check(store%put("names", trim(padded)))
     r = store%get("names")
     call expect(r%size == 9, "trimmed string")
-    call holdfast_check(store%put("names", [r%value(1:2), padded(3:4)]))
+    call holdfast_check(store%put("names", holdfast_strings([r%value(1:2), padded(3:4)])))
     r = store%get("names")
     call expect(r%value == "hell", "array constructor")
-    call holdfast_check(store%put("names", names(:) (2:3)))
+    call holdfast_check(store%put("names", holdfast_strings(names(:) (2:3))))
     r = store%get("names")
     call expect(r%value == "bcef", "substrings")
-    call holdfast_check(store%put("names", names))
+    call holdfast_check(store%put("names", holdfast_strings(names)))
     r = store%get("names")
     call expect(r%value == "abcdef", "array of strings")
     call holdfast_check(store%put("empty", ""))
@@ -160,7 +234,8 @@ contains
     end type
     real(real64) :: grid(4, 5), copy(4, 5), row(5)
     real(real64), allocatable :: large(:, :, :), back(:, :, :)
-    type(particle) :: particles(2)
+    type(particle), target :: particles(2)
+    integer(int8), pointer :: bytes(:)
     integer(int16) :: small
     integer :: i
     grid = reshape([(i, i=1, 20)], shape(grid))
@@ -181,11 +256,14 @@ contains
     call holdfast_check(store%put("small", 7_int16))
     r = store%get_into("small", small)
     call expect(small == 7 .and. r%size == 2, "scalar")
-    call holdfast_check(store%put("particles", [particle(1, 2), particle(3, 4)]))
-    r = store%get_into("particles", particles)
+    call holdfast_check(store%put("particles", &
+                                  transfer([particle(1, 2), particle(3, 4)], [0_int8])))
+    call c_f_pointer(c_loc(particles), bytes, [size(particles)*storage_size(particles)/8])
+    r = store%get_into("particles", bytes)
     call expect(r%size == 32 .and. particles(2)%id == 4, "derived type")
-    call holdfast_check(store%put("particles", particle(5, 6)))
-    r = store%get_into("particles", particles(1))
+    call holdfast_check(store%put("particles", transfer(particle(5, 6), [0_int8])))
+    r = store%get("particles")
+    particles(1) = transfer(r%value, particles(1))
     call expect(r%size == 16 .and. particles(1)%id == 6, "scalar of a derived type")
     call holdfast_check(store%put("particles", particles%id))
     r = store%get("particles")
@@ -219,8 +297,8 @@ contains
     r = saved%put("3", 0, field(1, 1, :))
     call expect(r%status == HOLDFAST_INVALID_ARGUMENT, "a step that is no number")
     call saved%free()
-    each = store%put_many(["inner/1", "inner/2"], field(1:n, 1:n, 1:n))
-    each = store%get_many(["inner/1", "inner/2"], back(1:n, 1:n, 1:n))
+    each = store%put_many(holdfast_strings(["inner/1", "inner/2"]), field(1:n, 1:n, 1:n))
+    each = store%get_many(holdfast_strings(["inner/1", "inner/2"]), back(1:n, 1:n, 1:n))
     call expect_interior(field, back, "put_many and get_many")
     call holdfast_check(store%put("inner/plain", field(1:3, 1, 1)))
     call holdfast_check(store%get_into("inner/plain", back(1:2, 1:n, 1)))
@@ -280,21 +358,22 @@ contains
     integer :: values(2, 3) = reshape([1, 2, 3, 4, 5, 6], [2, 3]), back(2, 3)
     type(holdfast_result), allocatable :: each(:)
     type(holdfast_task) :: task
-    each = store%put_many(keys, values)
+    each = store%put_many(holdfast_strings(keys), values)
     call expect(size(each) == 3 .and. all(each%ok), "put_many")
-    each = store%get_many(keys, into=back)
+    each = store%get_many(holdfast_strings(keys), into=back)
     call expect(all(each%ok) .and. all(back == values), "get_many into")
-    each = store%put_many(keys, [1, 2, 3, 4])
+    each = store%put_many(holdfast_strings(keys), [1, 2, 3, 4])
     call expect(all(each%status == HOLDFAST_INVALID_ARGUMENT), "uneven parts")
-    call holdfast_check(store%start_put_many(keys, ["a", "b", "c"], task))
+    call holdfast_check(store%start_put_many(holdfast_strings(keys), &
+                                             holdfast_strings(["a", "b", "c"]), task))
     call holdfast_check(task%results(each))
     call expect(logical(task%done() .and. all(each%ok)), "start_put_many")
     call task%free()
-    call holdfast_check(store%start_get_many(keys, task))
+    call holdfast_check(store%start_get_many(holdfast_strings(keys), task))
     call holdfast_check(task%results(each))
     call task%free()
     call expect(each(3)%value == "c", "start_get_many")
-    each = store%get_many(keys)
+    each = store%get_many(holdfast_strings(keys))
     call expect(each(2)%value == "b", "get_many")
   end subroutine
 

@@ -3,8 +3,6 @@
 With --control the values are integers.
 """
 
-# Expected to fail in some runs: bug 937.
-
 import subprocess
 import tempfile
 from pathlib import Path
@@ -17,8 +15,8 @@ program batch
   type(holdfast_store) :: store
   type(holdfast_result), allocatable :: results(:)
   ELEMENT :: values(2)
-  results = store%put_many(["a", "b"], values)
-  results = store%get_many(["a", "b"], values)
+  results = store%put_many(holdfast_strings(["a", "b"]), values)
+  results = store%get_many(holdfast_strings(["a", "b"]), values)
 end program
 """.replace("ELEMENT", "integer" if CONTROL else "character(1)")
 with tempfile.TemporaryDirectory() as folder:

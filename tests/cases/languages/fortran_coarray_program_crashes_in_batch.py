@@ -14,8 +14,8 @@ program batch
   type(holdfast_store) :: store
   type(holdfast_result), allocatable :: results(:)
   call holdfast_check(store%open())
-  results = store%put_many(["x", "y", "z"], [1., 2., 3.])
-  results = store%get_many(["x", "y", "z"])
+  results = store%put_many(holdfast_strings(["x", "y", "z"]), [1., 2., 3.])
+  results = store%get_many(holdfast_strings(["x", "y", "z"]))
   print *, results%size
   call holdfast_check(store%close())
 end program

@@ -1,5 +1,5 @@
 """Fortran stores only the declared type's part of a class(t) array; put and get_into both say
-OK.
+OK. Only a put of three or more dimensions compiles.
 """
 
 import sys
@@ -17,12 +17,12 @@ program cells
   type, extends(cell) :: wet_cell
     real(8) :: depth = 0
   end type
-  {declared}, allocatable :: saved(:), loaded(:)
-  class(cell), allocatable :: seen(:)
+  {declared}, allocatable :: saved(:, :, :), loaded(:, :, :)
+  class(cell), allocatable :: seen(:, :, :)
   type(holdfast_store) :: store
   type(holdfast_result) :: r
-  allocate (saved(4), source=wet_cell(1, 2))
-  allocate (loaded(4), source=wet_cell(0, 0))
+  allocate (saved(4, 1, 1), source=wet_cell(1, 2))
+  allocate (loaded(4, 1, 1), source=wet_cell(0, 0))
   r = store%open(); call r%check()
   r = store%put("cells", saved)
   if (r%status == HOLDFAST_INVALID_ARGUMENT) r = as_wet("put", saved)
@@ -39,14 +39,14 @@ program cells
 contains
   type(holdfast_result) function as_wet(call, values)  ! What the refusal says to do.
     character(*), intent(in) :: call
-    class(cell), intent(inout) :: values(:)
-    type(wet_cell) :: plain(4)
+    class(cell), intent(inout) :: values(:, :, :)
+    type(wet_cell) :: plain(4, 1, 1)
     select type (values)
     type is (wet_cell)
       plain = values
-      if (call == "put") as_wet = store%put("cells", plain)
-      if (call /= "put") as_wet = store%get_into("cells", plain)
-      values = plain
+      if (call == "put") as_wet = store%put("cells", transfer(plain, [0_1]))
+      if (call /= "put") as_wet = store%get("cells")
+      if (call /= "put") values = reshape(transfer(as_wet%value, plain), shape(plain))
     end select
   end function
 end program

@@ -1,5 +1,5 @@
-"""Fortran refuses a plain allocatable array of a derived type once `a = pack(...)` or `a =
-reshape(...)` has made it.
+"""Fortran refuses the bytes of a plain allocatable array of a derived type once `a = pack(...)` or
+`a = reshape(...)` has made it.
 """
 
 import sys
@@ -27,7 +27,7 @@ contains
     type(particle), allocatable :: alive(:)
     type(holdfast_result) :: r, back
     {"allocate (alive(count(all%v > 0))); alive(:)" if control else "alive"} = pack(all, all%v > 0)
-    r = store%put("alive", alive)
+    r = store%put("alive", transfer(alive, [0_1]))
     back = store%get("alive")
     if (r%ok) print *, "stored", back%size, any(transfer(back%value, [0d0]) /= [2.5d0, 2d0, 6.5d0, 6d0])
     if (.not. r%ok) print *, "refused: ", r%message

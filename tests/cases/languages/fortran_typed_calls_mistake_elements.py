@@ -15,7 +15,7 @@ TRANSPOSED = (
 PUTS = (
     "r = store%put('k', {})",
     "r = store%put_if('new', {}, 0_8)",
-    "each = store%put_many(['k'], {}); r = each(1)",
+    "each = store%put_many(holdfast_strings(['k']), {}); r = each(1)",
     "r = store%put_array('k', {})",
     "r = saved%put(1, 0, {})",
 )
