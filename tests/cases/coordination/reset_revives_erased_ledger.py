@@ -1,5 +1,6 @@
 """All ranks work through a ledger and retire it, and one then erases its prefix. A reset comes later,
 and the next ledger of that name is retired from the start, so its loop runs no task.
+Opening a name may be Lost, if the reset took the places of all its keys.
 
 In the control the erasure waits until all ranks have retired the ledger.
 """
@@ -29,7 +30,10 @@ def scenario(job):
     lose_and_reset(job, ranks, job.holders("key"))
     guest = job.guest()
     ran = [guest(f"{OPEN % member}; {WORK}") for member in range(MEMBERS)]
-    short = [count for count in ran if count != TASKS]
+    refused = [member for member in range(MEMBERS) if guest(OPEN % member) == "Lost"]
+    if len(refused) > 1:
+        return f"{len(refused)} names are Lost, where 0.2% should be"
+    short = [count for member, count in enumerate(ran) if count != TASKS and member not in refused]
     return short and f"the loops of {len(short)} new ledgers ended after {set(short)} tasks"
 
 

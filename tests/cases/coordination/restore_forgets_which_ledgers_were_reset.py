@@ -1,6 +1,6 @@
 """A retired ledger whose keys a reset took hands its tasks out again in a restored job.
 
-Eleven of twelve nodes are lost, and then all but one of a restored job's eight. Each restored job
+Eleven of twelve nodes are lost, and then all but one of a restored job's seven. Each restored job
 must find those names Lost that were so before, and no others unless it has had a reset itself.
 In the control two nodes are lost each time.
 """
@@ -11,8 +11,8 @@ from job import CONTROL, run
 from losing import lose_and_reset
 from retired_ledgers import reopen, retire_all
 
-# Its size, and whether it has a reset.
-LATER_JOBS = (5, False), (8, True), (12, False)
+# Its size, and whether it has a reset. Sizes with a common factor would tend to lose the same keys.
+LATER_JOBS = (5, False), (7, True), (12, False)
 
 
 def scenario(job):
@@ -32,7 +32,8 @@ def scenario(job):
         again, lost = reopen(ranks[0])
         if again:
             return f"a restored job of {size} ranks ran {again} retired ledgers again"
-        if not (set(lost) >= set(lost_before) if has_reset else lost == lost_before):
+        has_lost_more = has_reset and not CONTROL
+        if not (set(lost) > set(lost_before) if has_lost_more else lost == lost_before):
             return f"{len(lost_before)} names were Lost, and then {len(lost)} with {size} ranks"
         lost_before = lost
     assert bool(lost_before) != CONTROL, lost_before
