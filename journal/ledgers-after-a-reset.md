@@ -30,3 +30,14 @@ A damaged list fails the restore, since passing over it would bring the bug back
 
 `retire` took a missing header for an erased ledger, and succeeded without writing a seal ([bug 3720](bugs/3720-retire-after-reset-retires-nothing.md)). The rule above does not catch that: one of the 8 seals' ranges is usually whole, and rightly has no seal.
 So 15 of 2,000 ledgers ran again. `retire` now asks the same question of the header's range.
+
+## Snapshots of earlier releases
+
+When 3d83c52e did the reset and saved the snapshot, the same 59 ledgers ran again in a job restored from it, as that snapshot has no list. We looked for a way to derive one.
+
+| Option | Why not |
+|---|---|
+| Count every range as reset | No new ledger could ever be opened in that data or its descendants |
+| Count a range as reset if it has no key from before the first reset | So does a range that is empty, or whose keys were all rewritten, which ends as the row above. It also misses a range that lost only its older keys, and a reset in a job of another size |
+
+So such a snapshot is restored as it is, and the manual says which names not to open.

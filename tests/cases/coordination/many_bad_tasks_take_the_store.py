@@ -13,13 +13,16 @@ from job import BUILD, CONTROL, run, together
 SIZE = 8
 BAD = [0] if CONTROL else list(range(SIZE))
 CLAIM = f"ledger = store.ledger('cycle', {2 * SIZE}, lease=2); task = next(ledger)"
+# The ranks meet in a folder, as the first crashes would fail a barrier for the last rank.
 PROGRAM = f"""
-import os, holdfast
+import os, sys, time, holdfast
 with holdfast.open() as store:
     store.put("key", b"acknowledged")
     ledger = store.ledger("cycle", {SIZE})
     task = next(ledger)
-    store.barrier("claimed")
+    os.makedirs(os.path.join(sys.argv[1], str(store.rank)))
+    while len(os.listdir(sys.argv[1])) < {SIZE}:
+        time.sleep(0.01)
     os.kill(os.getpid(), 9) if task.index in {BAD} else task.finish()
 """
 
@@ -53,7 +56,7 @@ def in_ranks(job):
 
 def under_run(job):
     command = "run", "--nodes", str(SIZE), "--", "env", f"PYTHONPATH={BUILD}/python"
-    code, said = job.tool(*command, sys.executable, "-c", PROGRAM)
+    code, said = job.tool(*command, sys.executable, "-c", PROGRAM, f"{job.root}/claimed")
     print("`holdfast run` exited with", code)
     return not CONTROL and code != 128 + 9 and f"`holdfast run` exited with {code}: {said}"
 
