@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "base/user_name.h"
 #include "flow/timing.h"
 #include "membership/view/restoring.h"
 #include "snapshot/retrier.h"
@@ -17,6 +18,22 @@ namespace {
 constexpr Duration kLongestHandOver = std::chrono::seconds(30);
 constexpr size_t kBatchItems = size_t{1} << 14;
 constexpr size_t kBatchBytes = size_t{4} << 20;
+// Below every version that a store gives out, so such an item takes the place of no saved one.
+constexpr Version kVersionOfAddedKey = 1;
+
+// e3f1ec6 retired a ledger with empty seals, and a small one with only the first. After a reset
+// LedgerPages takes the absence of any of the first eight for proof that it was never retired.
+void add_seals_of_old_ledgers(std::vector<Item>& items) {
+  constexpr int kSeals = 8;
+  const std::string first = std::string(kHiddenMark) + "retired/0";
+  for (size_t index = 0, saved = items.size(); index < saved; ++index) {
+    if (items[index].value.size() != 0 || !items[index].key.ends_with(first)) continue;
+    const std::string stem = items[index].key.substr(0, items[index].key.size() - 1);
+    for (int seal = 1; seal < kSeals; ++seal) {
+      items.push_back({stem + std::to_string(seal), kVersionOfAddedKey, {}});
+    }
+  }
+}
 
 // Small items of one range travel as one write, which is then one entry of its log.
 std::vector<Call> calls_for(std::vector<Item>&& items, const Layout& layout) {
@@ -32,7 +49,8 @@ std::vector<Call> calls_for(std::vector<Item>&& items, const Layout& layout) {
   std::map<RangeId, Parcel> parcels;
   for (Item& item : items) {
     const size_t bytes = encoded_size(item);
-    if (bytes > kMostParcelBytes / 4) {
+    // A parcel is stored whatever its keys hold.
+    if (bytes > kMostParcelBytes / 4 || item.version == kVersionOfAddedKey) {
       calls.push_back({Op::kRestore, std::move(item.key), std::move(item.value), item.version});
       continue;
     }
@@ -258,6 +276,7 @@ void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& r
          index += layout.size()) {
       read_part(path_, manifest_.parts[index], [&](std::vector<Item>&& items) {
         std::erase_if(items, is_of_other_share);
+        add_seals_of_old_ledgers(items);
         loader.load(std::move(items));
       });
     }
