@@ -16,7 +16,7 @@
 !   large array as integer(int8) instead, with c_f_pointer(c_loc(cells), bytes, [byte_count]).
 ! - get and wait return the value as a string, and get_into fills an array of numbers or a scalar.
 ! - put_many(keys, values) and get_many(keys, into) give key i the i-th equal part, such as
-!   values(:, i).
+!   values(:, i). To read without `into`, leave it out; it may not be an absent optional argument.
 ! - put_array takes integers, reals and complex numbers. get_array(key, a, start=[11, 1]) fills a
 !   from that corner, and array_shape(key, extents) gives the shape.
 ! - Versions, amounts and tickets are integer(int64). Counts, steps and parts may be of any kind.

@@ -66,7 +66,8 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
  *
  * The processes of a member or of a numbered life do not wait for each other, so all must give the
  * same `at_most`. The first to call begins the life. A later call discards nothing, and is
- * INVALID_ARGUMENT if it would have to. */
+ * INVALID_ARGUMENT if it would have to. But a handle may still join a life that began with
+ * `at_most` and has saved higher steps of its own. To go back once more, begin a new life. */
 HOLDFAST_API holdfast_result
 holdfast_checkpoints_resume_alone_at_most(holdfast_checkpoints* checkpoints, int64_t at_most);
 HOLDFAST_API holdfast_result holdfast_checkpoints_resume_all_at_most(

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <set>
+#include <span>
 
 #include "recipes/checkpoints.h"
 #include "sim/ensemble/program_checks.h"
@@ -13,13 +14,15 @@ namespace holdfast::sim {
 namespace {
 
 // A model that starts again and again under faults: as guests that number their lives, or as all
-// ranks, which meet in resume_all.
+// ranks, which meet in resume_all. If it `goes_back`, half of its starts give `at_most`.
 class ModelLives {
  public:
-  ModelLives(uint64_t seed, std::map<std::string_view, uint64_t>& counts, bool are_guests)
+  ModelLives(uint64_t seed, std::map<std::string_view, uint64_t>& counts, bool are_guests,
+             bool goes_back)
       : dice_(~seed),
         counts_(counts),
         are_guests_(are_guests),
+        goes_back_(goes_back),
         cluster_({.sites = uniform_sites(kNodes, 1, 1),
                   .copies = 4,
                   .model = {.latency = dice_.magnitude(20us, 2ms)}},
@@ -57,7 +60,15 @@ class ModelLives {
     size_t processes = 0;
     uint32_t finished = 0;
     std::optional<int64_t> base;
+    int64_t at_most = kHighestStep;
   };
+  // A resume has said that it discarded the higher steps of the lives with these stamps.
+  struct Cut {
+    int64_t at_most = kHighestStep;
+    std::set<uint64_t> stamps;
+  };
+
+  static uint64_t life_of(uint64_t stamp) { return stamp % (uint64_t{1} << 32); }
 
   [[nodiscard]] uint32_t parts() const { return processes_ * parts_each_; }
 
@@ -92,6 +103,9 @@ class ModelLives {
 
   const Life& start_life() {
     Life& life = lives_.emplace_back(Life{lives_.size() + 1, processes_});
+    if (goes_back_ && dice_.chance(0.5)) {
+      life.at_most = last_put_ - static_cast<int64_t>(dice_.below(4));
+    }
     for (uint32_t number = 0; are_guests_ && number < processes_; ++number) {
       auto rank = static_cast<uint32_t>(dice_.below(kNodes));
       if (!cluster_.process({rank}).live()) rank = 0;
@@ -107,8 +121,11 @@ class ModelLives {
   void work(Program& self, Life& life, uint32_t number) {
     const auto saved = open(self);
     try {
+      Cut cut{life.at_most, stamps_};
+      std::erase_if(cut.stamps, [&](uint64_t stamp) { return life_of(stamp) >= life.number; });
       const ModelLife joined =
-          surely([&] { return saved->resume(static_cast<int64_t>(life.number)); });
+          surely([&] { return saved->resume(static_cast<int64_t>(life.number), cut.at_most); });
+      note(cut, joined);
       ++counts_["life_named"];
       save_steps(self, *saved, life, joined, number);
     } catch (const CallFailed& failed) {
@@ -118,14 +135,18 @@ class ModelLives {
     }
   }
 
-  // Only rank 0 is told of a new start. The others follow once their life has ended.
+  // Only rank 0 is told of a new start, and goes back. The others follow once their life has ended.
   void work_as_rank(Program& self) {
     const auto saved = open(self);
     const Rank rank = self.process().rank();
     while (!is_over_) {
       Life* asked = &lives_.back();
+      const Cut cut{rank.value == 0 ? std::exchange(asked->at_most, kHighestStep) : kHighestStep,
+                    stamps_};
       try {
-        const ModelLife joined = surely([&] { return saved->resume_all(kNever).value(); });
+        const ModelLife joined =
+            surely([&] { return saved->resume_all(kNever, cut.at_most).value(); });
+        note(cut, joined);
         const std::vector<Rank> ranks = saved->ranks();
         auto& [life, met] =
             meetings_.try_emplace(joined.id, Life{lives_.size(), ranks.size()}, ranks)
@@ -146,12 +167,20 @@ class ModelLives {
     }
   }
 
+  void note(const Cut& cut, const ModelLife& joined) {
+    if (cut.at_most == kHighestStep) return;
+    require(!joined.began_above(cut.at_most), "lives", "one begins above its at_most");
+    cuts_.push_back(cut);
+    ++counts_["life_went_back"];
+  }
+
   void save_steps(Program& self, Checkpoints& saved, Life& life, const ModelLife& joined,
-                  size_t place) const {
+                  size_t place) {
     const int64_t base = joined.base.number;
     require(std::exchange(life.base, base).value_or(base) == base, "lives",
             "one is given two steps");
     const uint64_t stamp = life.number + (joined.id << 32);
+    stamps_.insert(stamp);
     for (int64_t step = base + 1; step <= base + kStepsOfALife; ++step) {
       self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(1ms, 500ms)));
       for (size_t part = place; part < parts(); part += life.processes) {
@@ -160,6 +189,7 @@ class ModelLives {
                     reinterpret_cast<const char*>(&stamp));
         });
       }
+      last_put_ = step;
     }
     ++life.finished;
   }
@@ -172,6 +202,7 @@ class ModelLives {
   // Returns the life that saved the latest step, or 0. Part 0 is read again last, which shows if
   // the step was replaced meanwhile. Its version alone does not, as each save has keys of its own.
   uint64_t read_latest(Checkpoints& saved) {
+    const size_t earlier_cuts = cuts_.size();
     const std::optional<int64_t> step = surely([&] { return saved.latest(); });
     std::vector<Stamped> found;
     for (uint32_t part = 0; step && part <= parts(); ++part) {
@@ -182,13 +213,18 @@ class ModelLives {
     for (const Stamped& part : found) {
       require(part.stamp == found.front().stamp, "lives", fmt::format("step {} is mixed", *step));
     }
+    for (const Cut& cut : std::span(cuts_).first(earlier_cuts)) {
+      require(*step <= cut.at_most || !cut.stamps.contains(found.front().stamp), "lives",
+              fmt::format("step {} was discarded, and is read", *step));
+    }
     ++counts_["life_step_read"];
-    return found.front().stamp % (uint64_t{1} << 32);
+    return life_of(found.front().stamp);
   }
 
   Dice dice_;
   std::map<std::string_view, uint64_t>& counts_;
   const bool are_guests_;
+  const bool goes_back_;
   const uint32_t processes_ = dice_.between(1, 3);
   const uint32_t parts_each_ = dice_.chance(0.2) ? 13 : dice_.between(1, 2);
   harness::History history_;
@@ -196,6 +232,9 @@ class ModelLives {
   Injector faults_;
   uint32_t deaths_ = 0;
   bool is_over_ = false;
+  int64_t last_put_ = 0;
+  std::set<uint64_t> stamps_;
+  std::vector<Cut> cuts_;
   std::set<uint32_t> started_;
   std::list<Life> lives_;
   std::map<uint64_t, std::pair<Life, std::vector<Rank>>> meetings_;  // By the life's ID.
@@ -206,7 +245,10 @@ class ModelLives {
 }  // namespace
 
 void try_model_lives(uint64_t seed, std::map<std::string_view, uint64_t>& counts) {
-  for (const bool are_guests : {false, true}) ModelLives(seed, counts, are_guests).run();
+  for (const bool are_guests : {false, true}) {
+    ModelLives(seed, counts, are_guests, /*goes_back=*/false).run();
+  }
+  ModelLives(seed, counts, /*are_guests=*/seed % 2 == 0, /*goes_back=*/true).run();
 }
 
 }  // namespace holdfast::sim

@@ -133,6 +133,29 @@ TEST(GoingBack, OnlyTheFirstProcessOfANumberedLifeDiscards) {
   EXPECT_THAT(first.lives_in(3), ElementsAre(2, 2));
 }
 
+TEST(GoingBack, ARunningModelGoesBackByAResumeAndNotByAPut) {
+  ThreeSteps model;
+  model.save(model.old, 2, 7);
+  EXPECT_THAT(model.steps(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(model.old.lives_in(3), ElementsAre(1, 1));
+  EXPECT_EQ(model.old.resume(2, 1), 1);
+  model.save(model.old, 2, 2);
+  EXPECT_EQ(model.start().resume(3), 2);
+  EXPECT_THAT(model.old.lives_in(2), ElementsAre(2, 2));
+}
+
+// It passes for a late process of that life, so its resume discards nothing.
+TEST(GoingBack, AStartThatReusesALifeThatWentBackCanSaveNothing) {
+  ThreeSteps model;
+  ModelProcess& first = model.start();
+  ASSERT_EQ(first.resume(2, 2), 2);
+  for (const int64_t step : {3, 4}) model.save(first, step, 2);
+  ModelProcess& again = model.start();
+  EXPECT_EQ(again.resume(2, 2), 2);
+  for (const uint32_t part : {0, 1}) EXPECT_EQ(again.put(3, part, {3}), Status::kConflict);
+  EXPECT_THAT(model.steps(), ElementsAre(2, 3, 4));
+}
+
 // Each rank gives up at once, and then repeats its call. Returns their steps.
 std::vector<int64_t> meet_at_most(FakeJob& job, const std::vector<ModelProcess*>& ranks,
                                   const std::vector<int64_t>& limits) {

@@ -80,6 +80,23 @@ TEST(SecondSave, NeverGetsTheRepeatOfAPutOfTheFirst) {
   }
 }
 
+// The slow writer's calls are those of the test above, but it ignores the error, and means its next
+// put for the second save. Readers keep the first save until it has put that part once more.
+TEST(SecondSave, LacksAnUnchangedPartWhoseFailedPutWasNotRepeated) {
+  TwoWriters model;
+  model.fast.put(1, 0, {1});
+  model.slow.process.at(
+      [](const Call& call) { return call.op == Op::kPutIf && call.key.ends_with("steps"); },
+      [] { return PartFault::kUnknownButDone; });
+  ASSERT_EQ(model.slow.put(1, 1, {1}), Status::kUnknown);
+  ASSERT_EQ(model.fast.put(1, 0, {2}), Status::kOk);
+  EXPECT_EQ(model.slow.put(1, 1, {1}), Status::kOk);
+  EXPECT_THAT(model.reader.lives_in(1), ElementsAre(1, 1));
+  EXPECT_EQ(model.fast.put(1, 0, {3}), Status::kUnavailable);
+  EXPECT_EQ(model.slow.put(1, 1, {1}), Status::kOk);
+  EXPECT_THAT(model.reader.lives_in(1), ElementsAre(2, 1));
+}
+
 // A new life, which saves `steps` of its own. Returns the step that it resumed from.
 int64_t succeed(FakeJob& job, uint32_t parts, int steps) {
   ModelProcess next(job, parts);

@@ -31,7 +31,7 @@ TEST_F(Ensemble, ItsCallsKeepTheirPromisesThroughFaults) {
   for (const char* path :
        {"finish_lost", "ledger_retired", "barrier_without_a_rank", "array_in_chunks",
         "death_in_upload", "checkpoint_refused", "checkpoint_too_old", "checkpoint_read",
-        "life_named", "life_of_all_ranks", "life_refused", "life_step_read"}) {
+        "life_named", "life_of_all_ranks", "life_refused", "life_step_read", "life_went_back"}) {
     EXPECT_GT(counts[path], 0) << path;
   }
 }

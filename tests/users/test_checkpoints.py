@@ -132,7 +132,7 @@ old.resume_alone(), new.resume_alone(), old.start_put(4, 0, [1])"""
         for step in range(-1, 70):
             saved.put(step, 0, [step])
         self.assertEqual(saved.steps(), list(range(-1, 70)))
-        for bad in 2.5, "3", 1 << 70:
+        for bad in 2.5, "3", 1 << 70, False, numpy.False_:
             with self.assertRaisesRegex(holdfast.InvalidArgument, "at_most"):
                 saved.resume_alone(at_most=bad)
         self.assertEqual(saved.resume_alone(at_most=numpy.int32(60)), 60)

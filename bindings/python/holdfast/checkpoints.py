@@ -189,6 +189,9 @@ class Checkpoints:
 
 
 def _limit(at_most: int | None) -> int:
+    # As step 0, the False of `is_bad and step` would discard every step. NumPy's has a dtype.
+    if isinstance(at_most, bool) or getattr(at_most, "dtype", None) == "bool":
+        raise InvalidArgument(f"at_most is {at_most!r}; give a step, or None to discard nothing")
     return HIGHEST_STEP if at_most is None else whole_number(at_most, "at_most")
 
 
