@@ -44,3 +44,12 @@ Absence from the list of given-up saves is no proof that it was whole, as the li
 
 The repeat of an `Unknown` put cannot be `Unknown` for ever, or a writer that follows the manual would never resume. It is OK with evidence, and otherwise `Conflict`, with a message that the step may have been saved first.
 A background put is one put to its program, so it reports `Unknown` there.
+
+## Second reading
+
+`AnUnchangedPartOfASecondSaveIsNoRepeatOfAFailedPut` had demanded that a put count for a second save which another writer began. A model compared that half with bug 3682's test: the calls and bytes are the same, and the demands opposite.
+The old rule also served that program only if the other writer came first. So the change stands. But the dropped half had left no test. One now shows that readers keep a whole first save, that a faster writer's third put is `Unavailable`,
+and that one more put completes the second save. The manual now says to repeat a failed put before saving its step again.
+
+A loop that saves all parts again after one put has failed also worked at 3d83c52e. By reading, it now waits at its first part, and ends `Unavailable`. Taking equal bytes for a repeat would serve it,
+but would drop an unchanged part of a faster writer's second save after an OK. So the manual says to repeat only the failed put.

@@ -103,3 +103,17 @@ One changed. A vector of `class(*)` with elements of 8 bytes, which had passed b
 | Under `-Ofast`, the function's result is on the stack | 24 bytes a string. A million overflowed 8 MiB, but not when they were assigned to an allocatable array first |
 | So is that of `transfer` | 32 MB overflowed it. A pointer from `c_f_pointer` copies nothing |
 | `[holdfast_strings(table)]` | gfortran 12.2 leaks each string, 43 MB in 5,000 calls of 100. We had meant to offer one dimension only, and added the second for this reason. The plain call leaks nothing |
+
+### Second reading
+
+A model looked for refused forms that could be kept safely, and found none.
+
+| Form that worked at 3d83c52e | Why it stays refused |
+|---|---|
+| Arrays of strings of a fixed length, `character(1)` too | By the table above, a section of a `character(:)` array has the same descriptor |
+| `bind(c)` and `sequence` types | No procedure can take just those, and a descriptor says only that the type is derived |
+| An absent optional argument as the `into` of `get_many` | Procedures of one generic name cannot differ only in an optional argument, and one for `type(*)` brings back bug 937 |
+
+The compiler does not object to the last. With 12.2, an absent or unallocated array of a given rank gives an error, and an absent one of assumed rank crashes.
+
+Checkpoints, their fields and `put_array` refuse `names(2:3)` too. `at_most` was right as an absent optional argument, a component and a positional one, under `-O0` and `-Ofast`.

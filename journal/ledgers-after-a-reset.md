@@ -41,3 +41,13 @@ When 3d83c52e did the reset and saved the snapshot, the same 59 ledgers ran agai
 | Count a range as reset if it has no key from before the first reset | So does a range that is empty, or whose keys were all rewritten, which ends as the row above. It also misses a range that lost only its older keys, and a reset in a job of another size |
 
 So such a snapshot is restored as it is, and the manual says which names not to open.
+
+## Second reading
+
+A model tried to refute the proofs.
+
+- **Ledgers of e3f1ec6: refuted.** A store that has lost both their keys is indeed like one that never had them. But the store sees them first, in the restore, and can add the other seals ([bug 3780](bugs/3780-old-retired-ledger-runs-again.md)).
+  Adding them when the ledger is opened would miss those that nobody opens, and a sweep after the restore could come after a reset. Asking only 2 keys in all such data would refuse a quarter of new names once half of the ranges were reset.
+  The sample was restored and saved twice, and 3d83c52e restored the result. Seals that a repeated `retire` had written kept their versions in 3 restores of 3.
+- **Snapshots with no list: it stands.** The keys were gone before this release saw the data.
+- **[Bug 1120](bugs/1120-bad-task-takes-the-store.md): it stands.** Its test kills all ranks, so 6 of 8 were killed too, in one run. The survivors' reads of 200 keys, `progress` and the claims were `Unavailable`, and `finish` was `Unknown`.

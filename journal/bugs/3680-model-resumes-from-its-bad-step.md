@@ -1,6 +1,6 @@
 # A model that went back past a bad checkpoint was later resumed from it
 
-Rank: 1. Status: fixed. Tests: `cases.checkpoints.model_that_went_back_resumes_from_its_bad_step`, `cases.checkpoints.kill_while_going_back_leaves_bad_step`, `recipes.GoingBack.APutBelowTheResumedStepChangesNothing`.
+Rank: 1. Status: fixed. Tests: `cases.checkpoints.model_that_went_back_resumes_from_its_bad_step`, `cases.checkpoints.kill_while_going_back_leaves_bad_step`, `cases.checkpoints.going_back_under_faults_leaves_bad_step`, `recipes.GoingBack.APutBelowTheResumedStepChangesNothing`, `recipes.GoingBack.ARunningModelGoesBackByAResumeAndNotByAPut`.
 
 **Found by** a model testing checkpoints.
 
@@ -12,3 +12,7 @@ Rank: 1. Status: fixed. Tests: `cases.checkpoints.model_that_went_back_resumes_f
 [The journal](../checkpoint-going-back.md) has the options.
 
 **Cost.** A program that resumed and then put a lower step must give `at_most`.
+
+**A put alone does not go back.** A running model may save step 2 again after step 3, and the next resume gives 3. No store could give 2 instead: a program that corrects an older step,
+or repeats a failed put of it, makes the same calls, and would lose its acknowledged step 3. Nor may the put be refused, as `later_save_is_taken_for_a_repeat` holds the store to its promise that a kept step can be saved again.
+So a running model says which it means, by a resume with `at_most`.

@@ -19,6 +19,7 @@ If a share f of the ranges was reset, a share f^9 of new names is refused.
 
 **Test.** Both unit tests fail with the first fix undone. The last two cases fail at 3d83c52e.
 
-**What earlier releases did not record.** Their snapshots do not list the ranges that they reset, and e3f1ec6 retired a small ledger with 2 keys, not 9.
-A name that has lost all its keys in either way leaves a store that is, key for key, one in which the name was never used. To refuse it is to refuse new names on no evidence: in the first case all of them, for good.
-Such data is restored as it is. Repeating `retire` gives a ledger of e3f1ec6 its 9 keys.
+**Closed by proof:** a snapshot of an earlier release does not list the ranges that its job had reset. If that reset took all of a name's keys, the snapshot is, key for key, one in which the name was never used.
+To refuse that name is to refuse every new name in that data, for good. So such data is restored as it is.
+
+That e3f1ec6 retired a small ledger with 2 keys, not 9, was [bug 3780](3780-old-retired-ledger-runs-again.md).
