@@ -49,3 +49,20 @@ writer saves two more steps, and the successor's put was refused though it had f
 ## The check
 
 `recipes.GoingBack` puts a kill, a failure or a pause at each plain call. `kill_while_going_back_leaves_bad_step` kills real guests and ranks.
+
+## Second reading
+
+| What a model tried | Result |
+|---|---|
+| `going_back_under_faults_leaves_bad_step`: numbered lives, members and groups, while the old life saves and processes are killed or paused | No fault in 2 runs of 18 rounds |
+| `sim ensemble`, whose models now also go back, as guests or as all ranks | No fault in 600 simulated seeds, with 2,040 resumes that gave `at_most` |
+| Both, with a resume that discards only the next step | Both fail |
+| Going back in a handle that has five background puts of bad steps under way | No bad step in 60 tries |
+| One of four running ranks goes back, and the others learn of it by `Conflict` | All got the same step, 11 times of 11 |
+| Values of other types | `True` was taken for step 1 ([bug 3781](bugs/3781-false-as-at-most-discards-all.md)) |
+
+Three things were weighed and left:
+
+- A running model that only puts a lower step is still resumed from the highest. [Bug 3680](bugs/3680-model-resumes-from-its-bad-step.md) says why, and the manual now warns of it.
+- An `at_most` below every kept step discards all. Each of those is a step that the caller has rejected, also if an old writer has pushed the chosen one out since `steps()`.
+- A start that reuses the number of a life that went back passes for a late process of it. Its resume is OK and discards nothing, but its puts of that life's parts are `Conflict`. The header had promised `InvalidArgument`, and is corrected.
