@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "api/boundary.h"
+#include "cli/attach_command.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "config/options.h"
@@ -160,7 +161,7 @@ int scan(const Arguments& arguments) {
 
 std::string save_in_series(const Arguments& arguments) {
   // The shell's variables may be those of another job, so they count only if this one has none.
-  const auto job = core::attach(arguments.guest.dir);
+  const auto job = attach_command(arguments.guest.dir);
   const core::SavePlan plan = fetch_view(*job)->plan();
   core::SeriesOptions series = plan.series;
   if (series.directory.empty()) series = core::series_options(core::process_environment);

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/attach_command.h"
 #include "cli/guest.h"
 #include "cli/replaced_member.h"
 #include "config/topology/host_lists.h"
@@ -176,7 +177,7 @@ void note_timeout(const tools::JobNotes& notes, const core::Drain& drain, const 
 int drain(const Arguments& arguments) {
   const auto began = Clock::now();
   const auto seconds = [&] { return std::chrono::duration<double>(Clock::now() - began).count(); };
-  const auto job = core::attach(arguments.guest.dir);
+  const auto job = attach_command(arguments.guest.dir);
   refuse_replaced_member(arguments.guest.dir, core::Directory(arguments.guest.dir).read_job());
   core::ViewPtr view = fetch_view(*job);
   const std::set<std::string> nodes = nodes_named(arguments.nodes, view->layout());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "cli/attach_command.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "guest/attach.h"
@@ -119,9 +120,9 @@ int locate(const Arguments& arguments) {
   if (key.empty() || key.size() > core::kMaxKeyBytes) {
     throw std::invalid_argument(fmt::format("a key has 1 to {} bytes", core::kMaxKeyBytes));
   }
-  core::GuestConfig config{.dir = arguments.guest.dir};
-  if (arguments.from) config.through = core::Rank{*arguments.from};
-  const auto job = core::attach(config);
+  std::optional<core::Rank> through;
+  if (arguments.from) through = core::Rank{*arguments.from};
+  const auto job = attach_command(arguments.guest.dir, through);
   Json place = describe(*job, key);
   set_bytes(place, "key", key);
   arguments.guest.json ? print_json(place) : print_text(key, place);

@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/attach_command.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "cli/replaced_member.h"
@@ -15,6 +16,7 @@
 #include "directory/answering_ranks.h"
 #include "directory/directory.h"
 #include "directory/restart_notes.h"
+#include "directory/rivals.h"
 #include "guest/attach.h"
 #include "membership/lifecycle/old_values.h"
 #include "membership/view/announcements.h"
@@ -316,7 +318,8 @@ int recover(const Arguments& arguments) {
   if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
     throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
   }
-  const auto job = core::attach(arguments.guest.dir);
+  const auto job = attach_command(arguments.guest.dir);
+  core::refuse_rivals(core::Directory(arguments.guest.dir));  // Its files must be that job's.
   const core::ViewPtr before = fetch_view(*job);
   const auto record = core::Directory(arguments.guest.dir).read_job();
   if (!record)

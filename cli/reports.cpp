@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/user_name.h"
+#include "cli/attach_command.h"
 #include "cli/guest.h"
 #include "directory/event_log.h"
 #include "guest/attach.h"
@@ -98,8 +99,8 @@ int du(const Arguments& arguments) {
     throw std::invalid_argument(fmt::format("a prefix has at most {} bytes", core::kMaxKeyBytes));
   }
   const GuestOptions& source = arguments.guest;
-  const auto job =
-      source.snapshot.empty() ? core::attach(source.dir) : core::open_saved_store(source.snapshot);
+  const auto job = source.snapshot.empty() ? attach_command(source.dir)
+                                           : core::open_saved_store(source.snapshot);
   const std::vector<core::Usage> groups = measure(*job, prefix);
   core::Usage total;
   for (const core::Usage& group : groups) total.add(group);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "api/failure.h"
+#include "cli/attach_command.h"
 #include "cli/command.h"
 #include "cli/guest.h"
 #include "directory/directory.h"
@@ -94,7 +95,7 @@ int exit_code_of(const core::Reading& now, const tools::HealthReport& health) {
 }
 
 int status(const Arguments& arguments) {
-  const auto job = core::attach(arguments.guest.dir);
+  const auto job = attach_command(arguments.guest.dir);
   core::Reading earlier = core::read_job(*job, fetch_view(*job));
   int exit_code = 0;
   do {

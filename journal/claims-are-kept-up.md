@@ -1,5 +1,7 @@
 # A running store keeps its claim on its series up
 
+This design has been replaced: see [a store saves in a series only while its first claim stands](first-claim-only.md).
+
 **The problem.** A store made its claim once, as it opened. A successor that then died ([bug 2763](bugs/2763-woken-job-has-no-claim.md)), a move of the directory ([bug 2764](bugs/2764-renamed-series-lets-second-job-in.md)) or a full disk left it without one.
 The next job to open then took the series from a healthy store.
 

@@ -1,5 +1,7 @@
 # Fencing a series
 
+The order of claiming and publishing below still holds. [One rule](first-claim-only.md) has replaced the search for a successor, the notices, and the failure of the store that loses.
+
 A store that was silent for 5 s counted as ended, and nothing stopped it when it woke. Silence cannot be told from a loss of power, after which the next run must start unaided. So silence now decides only which store fails.
 
 | Option | Verdict |

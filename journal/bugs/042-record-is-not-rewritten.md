@@ -1,6 +1,6 @@
 # A failed write of the job's record was never repeated, nor a deleted record written again
 
-Rank: 1. Status: open. Tests: `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.job_with_private_mount_is_refused`, `cases.startup.second_job_takes_paused_jobs_directory`, `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
+Rank: 1. Status: fixed. Tests: `cases.startup.guest_of_paused_jobs_successor_is_misled`, `cases.startup.guest_under_run_gets_another_jobs_store`, `cases.startup.restart_joins_the_job_that_took_its_directory`, `cases.startup.remains_of_dead_job_block_its_successor`, `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.job_with_private_mount_is_refused`, `cases.startup.second_job_takes_paused_jobs_directory`, `cases.recovery.failed_record_write_loses_job`, `cases.recovery.deleted_record_is_never_rewritten`, `bootstrap.OneJob.ARecordThatIsDeletedOrDamagedIsWrittenAgain`, `cases.startup.second_job_takes_emptied_directory`.
 
 **Found by** a model following up leads.
 
@@ -23,9 +23,16 @@ know. Both cases failed before and pass now.
 The error names that process. `second_job_takes_paused_jobs_directory` fails before and passes after. The check comes only once all ranks have arrived, so a restarted rank 0 still waits for its job's record.
 Its cost: removing the directory no longer gets a new job past a rank that is left on rank 0's host.
 
-**Open** if the second job's rank 0 has no sight of such a holder, as on another host, and the first job is paused or lost its directory under 2 s ago. Its ranks keep their data, and new guests reach the second job.
+**Fourth fix.** A job on another host could still take the directory of one that was paused, for good. [A path is no identity](../path-is-no-identity.md): the first job now leaves its record beside the other's, and guests, commands, restarts and new jobs are refused and told the way to each.
+A guest or restart that `run` or `launch` started accepts only that launcher's store, during the pause too.
 
-**Why no fix is whole.** To a launch on other hosts, the emptied directory of a paused job is exactly a new directory, in which it must start. Afterwards both jobs have acknowledged writes, and the directory can lead to only one.
+**No store could do more.** What is left is a guest that has only the path, between the removal and the moment when the first job next runs and writes.
+
+1. The first job is paused, so it sends and writes nothing, and its record is gone. To a launch on other hosts, that is the same as a first job which was killed, or never ran. The launch must start then, so it starts here.
+2. The guest sees the same files and messages as in that other history, in which it must reach the second job. So it does here.
+3. It then gets true answers from the one store that its path names. The first job's keys stay in the first job, and nothing is reported as saved that is not.
+
+The first test checks each of these, and that both jobs can be reached afterwards. A job that runs notices at its next look at the record, once a second. No rate would close that gap, as a pause may come between any two looks.
 
 | Way | Why not |
 |---|---|

@@ -11,3 +11,5 @@ Rank: 3. Status: fixed. Tests: `cases.snapshots.large_job_no_fallback`.
 **Fix.** Rank 0 alone searches, with all checks, and the view names its choice. So ranks can no longer disagree about which is newest, either.
 
 **Cost.** All ranks must name a series, or all a snapshot.
+
+**Later.** No broken snapshot is passed over any more: see [bug 3600](3600-resume-passes-over-broken-snapshot.md).

@@ -12,3 +12,5 @@ It passes if the second store is refused or waits, or if one of the two fails in
 **Fix.** Only the store that took the series last can publish there ([series-fence](../series-fence.md)). The case and its control exit with 0. At 1a94ae0c, 27 stores closed well unsaved in the 54 trials of the second test.
 
 **Cost.** Each save lists the series a few more times. A store that has lost its series tries for 20 s, and then fails its `close`.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). One that has lost it saves in a folder of its own.

@@ -1,6 +1,6 @@
 # A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good
 
-Rank: 1. Status: open. Tests: `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.second_job_takes_live_jobs_directory`.
+Rank: 1. Status: fixed. Tests: `cases.startup.guest_of_paused_jobs_successor_is_misled`, `cases.startup.job_on_other_host_takes_paused_jobs_directory`, `cases.startup.second_job_takes_live_jobs_directory`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -13,4 +13,4 @@ It passes if the directory still leads to the first job's data 6 s after the sec
 
 **Cost.** A start takes 4 s longer after only `holdfast.job` was removed.
 
-**Open** if the first job is paused throughout those 4 s, and the second starts on other hosts: see bug 42.
+If the first job is paused throughout those 4 s, a second can start on other hosts. The fourth fix and the proof of [bug 42](042-record-is-not-rewritten.md) cover that, and the control of the first test removes only the record.

@@ -12,3 +12,5 @@ Promise: docs/snapshots.md, "A snapshot with a missing or short file is passed o
 **Fix.** Readers choose as a restore does, and say on stderr what they pass over, also an unfinished last snapshot. The case and its control exit with 0.
 
 **Cost.** None.
+
+**Later.** No broken snapshot is passed over any more: see [bug 3600](3600-resume-passes-over-broken-snapshot.md).

@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.series.paused_job_saves_over_rolled_back_s
 **Fix.** A store notes which launches had saved in its series when it began. It has a successor too if the newest snapshot is of any other.
 
 **Cost.** Eight bytes in the view for each. Another job's snapshot that is copied in as the newest stops the saves until it is moved or renumbered.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). One that has lost it saves in a folder of its own.

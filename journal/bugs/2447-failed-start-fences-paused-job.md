@@ -16,3 +16,5 @@ The newcomer leaves earlier claims in place until it has opened, so the paused s
 A newcomer that is only silent may be paused too, and have acknowledged writes. It keeps the series, and the first store's error says where to save instead.
 
 **Cost.** A save that a silent successor stops takes 3 s longer to fail.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). A start that fails now detaches a paused job, which still saves.

@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.series.rank_0_takes_claim_along_in_restore
 **Fix.** A rank 0 that gives the restore up for a reason of its own leaves the claim in place. If the whole job then dies, the claim's record shows that. The case fails before and passes after.
 
 **Cost.** None is known.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). No claim is withdrawn now.

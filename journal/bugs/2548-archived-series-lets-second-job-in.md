@@ -1,6 +1,6 @@
 # Once a healthy job's snapshot has been moved to an archive, a second job takes its series
 
-Rank: 1. Status: open. Tests: `cases.series.job_on_other_host_follows_rename_at_once`, `cases.series.archived_series_lets_second_job_in`.
+Rank: 1. Status: fixed. Tests: `cases.series.moved_series_loses_a_jobs_writes`, `cases.series.archived_series_lets_second_job_in`.
 
 **Found by** a model testing the operator's tools, at a9ccf916.
 
@@ -12,4 +12,4 @@ Rank: 1. Status: open. Tests: `cases.series.job_on_other_host_follows_rename_at_
 
 **Cost.** As for that bug.
 
-**Open** in one form of moving the whole directory: see [bug 2764](2764-renamed-series-lets-second-job-in.md).
+A move of the whole directory is [bug 2764](2764-renamed-series-lets-second-job-in.md), whose second fix closes this one too.

@@ -11,3 +11,5 @@ Rank: 3. Status: fixed. Tests: `cases.snapshots.damaged_manifest_rolls_job_back`
 **Fix.** Wrong bytes are told from a missing or short file, and fail the search. The case fails before and passes after.
 
 **Cost.** Such a snapshot must be removed, or another one named.
+
+**Later.** No broken snapshot is passed over any more: see [bug 3600](3600-resume-passes-over-broken-snapshot.md).

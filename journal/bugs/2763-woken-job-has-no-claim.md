@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.series.woken_job_has_no_claim`.
 **Fix.** A running store [makes its claim again](../claims-are-kept-up.md) whenever that is missing, unless it has lost the right to save. After a pause it does so at once. The case fails before and passes after.
 
 **Cost.** The saving rank reads two small files a second.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). One that has lost it saves in a folder of its own.

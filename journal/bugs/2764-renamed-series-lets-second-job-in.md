@@ -1,6 +1,6 @@
 # Once the snapshot directory of a healthy job has been moved, a second job takes its series
 
-Rank: 1. Status: open. Tests: `cases.series.job_on_other_host_follows_rename_at_once`, `cases.series.second_job_follows_rename_at_once`, `cases.series.renamed_series_lets_second_job_in`.
+Rank: 1. Status: fixed. Tests: `cases.series.moved_series_loses_a_jobs_writes`, `snapshot.Series.AnEmptyDirectoryGivesNoStoreARight`, `cases.series.second_job_follows_rename_at_once`, `cases.series.renamed_series_lets_second_job_in`.
 
 **Found by** a model testing the fixes of how a job ends and resumes.
 
@@ -8,11 +8,11 @@ Rank: 1. Status: open. Tests: `cases.series.job_on_other_host_follows_rename_at_
 
 **Cause.** The claim that fixed bug 2548 moves with the directory. A running store never made it again, not even when it saved.
 
-**Fix.** A running store [makes its claim again](../claims-are-kept-up.md) within 2 s. A newcomer on the saving rank's host waits for that. The last two cases fail before and pass after.
+**First fix, undone.** A running store [made its claim again](../claims-are-kept-up.md) within 2 s, and a newcomer on its host waited for that. One on another host could still come first, and the healthy job then lost its last snapshot.
 
-**Cost.** A snapshot directory that is moved or removed under a running job is back within 2 s, with only the claim.
+**Fix.** [A store saves in a series only while its first claim stands](../first-claim-only.md). After a move the first job saves in a folder of its own, whether or not a second has opened. Both close well, and no reader or resume is given one of the two in silence.
 
-**Open** if the second job opens on another host within those 2 s. The first is then told that it cannot save, so the two never share the series.
+**Cost.** After a move under a running job, the next resume needs the user's choice.
 
-**Why no fix is whole.** That newcomer sees exactly what a first run sees. It could only wait, in every first run, and for no time that is sure to be enough on a slow file system.
-Or it could search the directories beside the series for the moved claim. That was weighed and not built: it finds only a rename within one parent, and every first run would list strangers' directories, of which one may hang.
+**No store could refuse the second job.** Take a first run in a new directory, and a run in one that was just moved away while its store is paused. Every file that the newcomer can read, and every message that it gets, is the same in both.
+It must open in the first case, so it opens in the second. That now loses nothing and reports nothing false, which the first test checks.

@@ -1,6 +1,6 @@
 # A job that has lost its series takes it from a healthy later job, once the directory is moved
 
-Rank: 1. Status: partly fixed. Tests: `cases.series.unseen_ousted_job_takes_emptied_series`, `cases.series.ousted_job_takes_archived_series`, `cases.series.ousted_job_saves_in_emptied_series`, `cases.series.unseen_ousted_job_takes_archived_series`, `cases.series.job_forgets_that_it_was_ousted`.
+Rank: 1. Status: fixed. Tests: `snapshot.Series.AnOustedStoreSavesApartAndTheUserMustChoose`, `cases.series.unseen_ousted_job_takes_emptied_series`, `cases.series.ousted_job_takes_archived_series`, `cases.series.ousted_job_saves_in_emptied_series`, `cases.series.unseen_ousted_job_takes_archived_series`, `cases.series.job_forgets_that_it_was_ousted`.
 
 **Found by** a model testing the fixes of series, starts and restarts.
 
@@ -8,9 +8,9 @@ Rank: 1. Status: partly fixed. Tests: `cases.series.unseen_ousted_job_takes_empt
 
 **Cause.** All that showed the takeover was in the series, and moved with it. In the empty directory the ousted job and the rightful one saw the same, and the quicker won.
 
-**First fix.** A keeper that has seen the takeover makes no claim again. That missed a job which woke only as the directory was moved, and any save.
+**First fix, undone.** A keeper that has seen the takeover makes no claim again. That missed a job which woke only as the directory was moved, and any save.
 
-**Second fix.** A store that opens leaves a notice in the `HOLDFAST_DIR` of the one that it ousts, and every claim and save of that one looks there. The notice is void only while the series shows that its writer died unsaved.
+**Second fix, undone.** A store that opens leaves a notice in the `HOLDFAST_DIR` of the one that it ousts, and every claim and save of that one looks there. The notice is void only while the series shows that its writer died unsaved.
 The second and third cases fail before and pass after.
 
 **Undone.** For a directory that the successor cannot see, the keeper held the series open, and checked the fence in it after a rename. That made healthy jobs give their series up (bugs 3460 and 3461).
@@ -21,6 +21,8 @@ The second and third cases fail before and pass after.
 | Order stores by the time of their launch | A store that is starting would beat a healthy one that makes its claim again |
 | Undo the fix of bug 2764 | Any move would let a second job in |
 
-**Cost.** One more listing in each check of the fence, and a folder `holdfast.ousted.*` in the ousted job's directory. A paused job whose two successors were both killed unsaved no longer gets its series back.
+The second fix failed if the successor could not write in that `HOLDFAST_DIR`, as the two `unseen_ousted` cases showed.
 
-**Open** if the successor cannot write in that `HOLDFAST_DIR`, or there is none, or it hangs, and the ousted job does not look at the series between the takeover and its move or removal. The first and fourth cases show that.
+**Fix.** [A store saves in a series only while its first claim stands](../first-claim-only.md). Nothing has to show the takeover, as an empty directory gives neither job a right. Each saves in a folder of its own, and a resume is refused until the user chooses. The notices are gone.
+
+**Cost.** As for [bug 2764](2764-renamed-series-lets-second-job-in.md).

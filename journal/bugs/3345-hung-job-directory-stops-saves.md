@@ -13,3 +13,5 @@ Rank: 3. Status: fixed. Tests: `cases.snapshots.hung_job_directory_stops_saves`.
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 
 **Cost.** A short thread for each check of the fence. While `HOLDFAST_DIR` takes longer, a notice is missed, which adds to what is left of bug 3180.
+
+**Later.** One rule has replaced part of this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). No save looks in `HOLDFAST_DIR` for a notice now.

@@ -13,3 +13,5 @@ Rank: 1. Status: fixed. Tests: `cases.series.job_in_archive_ends_claims_of_healt
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 
 **Cost.** Bug 3180 is open again for a job whose `HOLDFAST_DIR` its successor cannot see. That needs a long pause as well, and these bugs needed no fault.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). One that has lost it saves in a folder of its own.

@@ -13,3 +13,5 @@ Rank: 3. Status: fixed. Tests: `cases.series.requeued_job_hangs_on_earlier_runs_
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 
 **Cost.** None.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). No start leaves a notice now.

@@ -16,3 +16,5 @@ It showed in 4 of 4 runs, and at 1a94ae0c too, but in 0 of 1 controls and 0 of 2
 **Test.** The case showed the fault before the fix, and passes now, also with `--control`.
 
 **Cost.** A start beside a directory that hangs takes 2 s longer. Until that answers, the process looks for no notices of its own.
+
+**Later.** One rule has replaced this fix and its cost: [a store saves in a series only while its first claim stands](../first-claim-only.md). One that has lost it saves in a folder of its own.

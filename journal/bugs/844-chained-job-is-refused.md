@@ -25,3 +25,5 @@ Rank: 3. Status: open. Tests: `cases.series.singleton_chain_is_refused`, `cases.
 | Run `squeue` from `open` | It would start a child inside the user's MPI rank. That is what `launch` is for |
 
 These were reasoned, and not run.
+
+[Detached series](../first-claim-only.md) do not end it. The second job could be let in with no loss, but it would lack the first one's last writes, and the third would be refused.

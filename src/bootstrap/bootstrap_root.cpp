@@ -9,6 +9,7 @@
 #include "bootstrap/outset_choice.h"
 #include "directory/launcher_marks.h"
 #include "directory/restart_notes.h"
+#include "directory/rivals.h"
 #include "kademlia/budget.h"
 #include "membership/view/announcements.h"
 #include "runtime/address.h"
@@ -429,6 +430,10 @@ void BootstrapRoot::prepare(const Outset& outset) {
 // A job that runs has restored its record by now, but one that is paused cannot.
 void BootstrapRoot::refuse_unrecorded_job() {
   if (config_.dir.empty()) return;
+  if (const std::vector<Directory> rivals = rivals_in(start_.directory); !rivals.empty()) {
+    fail(describe_rivals(start_.directory, rivals));
+  }
+  remove_rival_folders(start_.directory);
   const PresenceWatch job(LauncherMarks(config_.dir).job_name());
   const pid_t process = job.holder_that_shares(config_.dir);
   if (process == 0 || start_.directory.read_job()) return;

@@ -54,6 +54,7 @@ struct RankConfig {
   uint64_t snapshot_id = 0;          // Of the snapshot to restore; 0 for none.
   bool has_series = false;           // Then rank 0 must have one too.
   std::optional<uint32_t> restarts;  // Of this rank, if its launcher counts them.
+  std::string turn;  // As in StoreOwner, if a launcher has started it for the store in `dir`.
   // If set, one rank asks this in place of those two once all ranks have arrived. A StartError
   // fails the start on all of them. See bootstrap/outset_choice.h.
   std::function<Outset(const OutsetQuestion&)> choose_outset;

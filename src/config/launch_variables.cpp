@@ -27,6 +27,11 @@ std::optional<MemberStart> start_of_member(const std::string& directory,
   return start;
 }
 
+std::string turn_in(const std::string& directory, const Environment& environment) {
+  const Environment own = of_own_job(environment);
+  return is_same_place(own(kLaunchDirVariable), directory) ? own(kLaunchTurnVariable) : "";
+}
+
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment) {
   std::map<std::string, std::string> changes;
   for (const char* name :

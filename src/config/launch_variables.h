@@ -54,6 +54,10 @@ struct MemberStart {
 std::optional<MemberStart> start_of_member(const std::string& directory,
                                            const Environment& environment);
 
+// The StoreOwner::turn of the launcher that has started this process for a store in `directory`.
+// Empty if none has.
+std::string turn_in(const std::string& directory, const Environment& environment);
+
 // The changes that take back what a launcher has told this process.
 std::map<std::string, std::string> changes_to_leave_launch(const Environment& environment);
 

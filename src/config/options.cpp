@@ -273,6 +273,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
   config.restarts = read_restarts(config, sources);
+  config.turn = turn_in(config.dir, environment);
   RankOptions read{std::move(config), sources.text("restore", options.restore).text,
                    sources.text("log", options.log).as_choice({"stderr", "off"}) == 0,
                    series_options(environment), read_system_job(sources)};
@@ -328,6 +329,7 @@ GuestConfig guest_options(const holdfast_options& options, const Environment& en
   config.node = node.given() ? node.as_name() : host_name();
   config.awaits_start = true;
   config.follows_job = true;
+  config.turn = turn_in(config.dir, environment);
   if (const std::optional<MemberStart> start = start_of_member(config.dir, environment)) {
     config.life = start->life;
     config.launch = start->launch;

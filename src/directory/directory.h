@@ -69,6 +69,9 @@ struct JobRecord {
   [[nodiscard]] bool superseded_by(const BatchJob& job) const {
     return identity && job.supersedes(identity->batch_job);
   }
+  [[nodiscard]] bool has_outlived(const JobRecord& other) const {
+    return has_finished(other.secret) || (identity && other.superseded_by(identity->batch_job));
+  }
   bool operator==(const JobRecord&) const = default;
   HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before, saving,
                   unsaved_before)

@@ -21,6 +21,7 @@ struct GuestConfig {
   std::optional<uint64_t> launch;  // Of the only store that it may use, likewise.
   // Whether questions about the job may move it. A tool's orders must go where its questions went.
   bool follows_job = false;
+  std::string turn;  // As in StoreOwner, if a launcher has started it for the store in `dir`.
 };
 
 // The store that answers in the directory is not that of GuestConfig::launch.

@@ -19,8 +19,8 @@ class RecordKeeper {
   // Call once for each view.
   void review(const View& view);
   // Call about once a second while the job runs. Repeats a write that has failed, and replaces a
-  // record that has been deleted or damaged.
-  void maintain();
+  // record that has been deleted or damaged. Another job's stays; see directory/rivals.h.
+  void maintain(const ViewPtr& view);
   // Call before stopping, if the job has ended. Ranks and guests that were left behind depend on
   // the record saying so, and its keeper may have died or missed the last view.
   void confirm_end(const View& view);

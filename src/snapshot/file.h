@@ -25,12 +25,6 @@ class BrokenSnapshot : public SnapshotError {
   using SnapshotError::SnapshotError;
 };
 
-// The file is neither missing nor short, as an unfinished copy's would be, but has wrong bytes.
-class CorruptSnapshot : public BrokenSnapshot {
- public:
-  using BrokenSnapshot::BrokenSnapshot;
-};
-
 // This node cannot read a file that may well be sound.
 class UnreadableSnapshot : public SnapshotError {
  public:

@@ -24,9 +24,8 @@ using PreambleBytes = std::array<char, sizeof(Preamble)>;
 // Leaves the restored job half of the generations that a version can hold.
 constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
 
-template <class Error = BrokenSnapshot>
 [[noreturn]] void refuse(const fs::path& path, std::string_view fault) {
-  throw Error(
+  throw BrokenSnapshot(
       fmt::format("the snapshot file {} is damaged: {}; restore from another "
                   "snapshot, or from a good copy of this one",
                   quoted_path(path), fault));
@@ -39,9 +38,9 @@ SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visi
   PreambleBytes start{};
   SnapshotPart found{.bytes = file.read(start)};
   const auto preamble = std::bit_cast<Preamble>(start);
-  constexpr std::string_view kBadStart = "it does not start as a snapshot file does";
-  if (found.bytes != start.size()) refuse(path, kBadStart);
-  if (preamble.magic != Preamble().magic) refuse<CorruptSnapshot>(path, kBadStart);
+  if (found.bytes != start.size() || preamble.magic != Preamble().magic) {
+    refuse(path, "it does not start as a snapshot file does");
+  }
   if (preamble.format != kSnapshotFormat) {
     throw SnapshotError(fmt::format(
         "the snapshot file {} has format {}, and this Holdfast reads format {}; use the version "
@@ -59,8 +58,7 @@ SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visi
     hash.add({buffer.data(), count});
     found.bytes += count;
     if (!reader.received(buffer.first(count), visit)) {
-      refuse<CorruptSnapshot>(path,
-                              fmt::format("a check failed within its first {} bytes", found.bytes));
+      refuse(path, fmt::format("a check failed within its first {} bytes", found.bytes));
     }
   }
   if (reader.mid_frame()) refuse(path, "it ends in the middle of a record");

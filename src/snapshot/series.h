@@ -9,8 +9,9 @@
 // saved itself or descends from, as each snapshot's origin file shows.
 namespace holdfast::core {
 
-// Saves the next snapshot, and removes the oldest and what dead savers left behind. Throws
-// SnapshotError, also if a later run of the batch job has taken the series over.
+// Saves the next snapshot, and removes the oldest and what dead savers left behind. A store
+// that has lost its claim does so in its detached series. Throws SnapshotError, also if a later run
+// of the batch job has taken the series over.
 SnapshotSummary extend_series(Endpoint& endpoint, const SeriesOptions& series,
                               const SaveHooks& hooks = {});
 

@@ -77,10 +77,11 @@ struct SavePlan {
   std::optional<StoreOwner> owner;
   // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
   std::vector<MemoryShare> memory_shares;
-  std::vector<uint64_t> earlier_launches;  // Those that had saved in its series when it began.
-  std::vector<Tenant> earlier_tenants;     // Those from which it took the series.
-  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, earlier_launches,
-                  earlier_tenants)
+
+  [[nodiscard]] bool is_of_turn(const std::string& turn) const {
+    return owner && owner->turn == turn;
+  }
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares)
 };
 
 // How far a job that saves itself has come with its last snapshot.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
-#include <deque>
 
 #include "config/launch_variables.h"
 #include "directory/launcher_marks.h"
@@ -94,7 +93,8 @@ class FakeScript {
       return variables.contains(name) ? variables.at(name) : "";
     });
     std::filesystem::create_directories(path);
-    const core::OutsetChooser chooser(options, tenancies_.emplace_back());
+    core::Tenancy tenancy;
+    const core::OutsetChooser chooser(options, tenancy);
     core::RankConfig config;
     chooser.configure(config);
     Store store{config.choose_outset({dead}).plan};
@@ -150,7 +150,6 @@ class FakeScript {
 
   std::filesystem::path folder_;
   std::optional<ExitPlan> running_;
-  std::deque<core::Tenancy> tenancies_;  // Kept, so that each store's claim stays in its series.
   uint32_t requeues_ = 0;
   uint64_t stores_ = 0;
   std::string stage_file_;

@@ -2,10 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <list>
 
 #include "fake_job.h"
 #include "snapshot/series_entries.h"
+#include "snapshot/series_fence.h"
 
 namespace holdfast::core {
 namespace {
@@ -22,6 +24,25 @@ class Series : public SnapshotTest {
     claim_series(path, batch_job);
     trace_lineage(job.plan.lineage, path, {from, path / series_name(from)});
     return job;
+  }
+
+  // The same for a store that saves itself, and so takes the series.
+  FakeJob& claim(uint64_t from = 0) {
+    const Tenant own{std::string(kClaimPrefix) + std::to_string(jobs.size()), root};
+    create_directories(path / own.claim / kHeldName);
+    oust_others(path, claims_in(path), own);
+    FakeJob& job = launch(from);
+    job.plan.series.directory = path;
+    job.plan.tenant = own;
+    return job;
+  }
+
+  [[nodiscard]] std::filesystem::path detached(const FakeJob& job) const {
+    return detached_series(path, job.plan.lineage.launch);
+  }
+
+  [[nodiscard]] std::string refusal() const {
+    return thrown([&] { newest_of_all(path, {}); });
   }
 
   void save(FakeJob& job, int times = 1) {
@@ -94,15 +115,107 @@ TEST_F(Series, NeitherABrokenSnapshotNorAnUnreadableOneCountsAsKept) {
   EXPECT_THAT(numbers(), ElementsAre(3, 5, 6));
 }
 
-TEST_F(Series, OnlyABrokenSnapshotIsPassedOverAndThatIsLogged) {
+TEST_F(Series, ANewestSnapshotThatIsNotWholeIsAnError) {
   save(launch(), 2);
-  lose_a_file(2);
-  std::vector<std::string> log;
-  EXPECT_EQ(newest_in_series(path, {.log = [&](auto line) { log.emplace_back(line); }}),
-            path / series_name(1));
-  EXPECT_THAT(log, ElementsAre(HasSubstr("snapshot-000002\", which is not whole")));
-  make_unreadable(2, kManifestName);
-  EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("snapshot-000002/manifest"));
+  const auto any = [](const SeriesEntry&) { return true; };
+  lose_a_file(1);
+  EXPECT_EQ(newest_in_series(path), path / series_name(2));
+  save(launch(), 2);
+  lose_a_file(4);
+  EXPECT_THAT(refusal(), HasSubstr("snapshot-000004\", is not whole"));
+  EXPECT_THAT(thrown([&] { newest_in_series(path, {any}); }), HasSubstr("is not whole"));
+  make_unreadable(4, kManifestName);
+  EXPECT_THAT(refusal(), HasSubstr("snapshot-000004/manifest"));
+  remove_all(path / series_name(4));
+  create_symlink(root / "gone", path / series_name(4));
+  EXPECT_THAT(refusal(), HasSubstr("is not whole"));
+}
+
+TEST_F(Series, ASnapshotThatHasLostALabelIsNotTakenForAnothers) {
+  FakeJob& job = claim();
+  job.plan.owner = {.turn = "turn"};
+  save(job, 2);
+  const auto is_own = [](const SeriesEntry& entry) { return entry.owner.has_value(); };
+  for (const std::string_view label : {kOwnerName, kOriginName}) {
+    remove(path / series_name(2) / label);
+    EXPECT_THAT(thrown([&] { newest_in_series(path, {is_own}); }),
+                HasSubstr(std::string(label) + "\" is missing"));
+    EXPECT_EQ(newest_in_series(path), path / series_name(2)) << "it has all its keys";
+  }
+}
+
+TEST_F(Series, ANamedSnapshotThatHasLostItsManifestIsNotPassedOver) {
+  FakeJob& job = claim();
+  save(job);
+  take_snapshot(job, path / "named");
+  remove(path / "named" / kManifestName);
+  EXPECT_THAT(refusal(), HasSubstr("named\" may be the newest"));
+}
+
+TEST_F(Series, AnOustedStoreSavesApartAndTheUserMustChoose) {
+  FakeJob& first = claim();
+  save(first);
+  save(claim(1));
+  EXPECT_EQ(newest_of_all(path, {}), path / series_name(2));
+  save(first, 3);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2));
+  EXPECT_EQ(list_series(detached(first)).size(), 2);
+  EXPECT_EQ(snapshots_of(path, first.plan.lineage.launch).size(), 3);
+  EXPECT_TRUE(contents_of(*newest_of_all(detached(first), {})) == first.contents());
+  EXPECT_THAT(refusal(), HasSubstr(detached(first).native()));
+  EXPECT_THAT(thrown([&] { newest_in_series(path, {[](const auto&) { return false; }}); }),
+              HasSubstr(detached(first).native()));
+  rename(detached(first), root / "aside");
+  EXPECT_EQ(newest_of_all(path, {}), path / series_name(2));
+}
+
+TEST_F(Series, AnEmptyDirectoryGivesNoStoreARight) {
+  FakeJob& job = claim();
+  save(job);
+  rename(path, root / "archive");
+  EXPECT_NO_THROW(refuse_if_taken_over(path, job.plan)) << "it may yet recover, and save";
+  save(job);
+  EXPECT_THAT(numbers(), ElementsAre());
+  EXPECT_THAT(claims_in(path), ElementsAre());
+  EXPECT_THAT(refusal(), HasSubstr(detached(job).native()));
+  claim();
+  EXPECT_THAT(thrown([&] { refuse_if_taken_over(path, job.plan); }), HasSubstr("taken over"));
+}
+
+TEST_F(Series, ASaveThatLosesItsClaimHalfwayEndsInTheDetachedSeries) {
+  for (const bool is_ousted : {true, false}) {
+    FakeJob& job = claim();
+    std::atomic<bool> has_lost = false;
+    job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+      if (call.op != Op::kCut || has_lost.exchange(true)) return std::nullopt;
+      if (is_ousted) oust_others(path, claims_in(path), {"another"});
+      if (!is_ousted) remove_all(path / job.plan.tenant->claim);
+      return std::nullopt;
+    };
+    save(job);
+    job.intercept = nullptr;
+    EXPECT_THAT(numbers(), ElementsAre());
+    EXPECT_TRUE(contents_of(*newest_in_series(detached(job))) == job.contents());
+  }
+}
+
+TEST_F(Series, AnOustedStoreMayNameASnapshotButNotNumberIt) {
+  FakeJob& first = claim();
+  save(first);
+  save(claim(1));
+  EXPECT_THAT(thrown([&] { take_snapshot(first, path / series_name(9)); }),
+              HasSubstr("moved or taken over"));
+  take_snapshot(first, path / "named");
+  EXPECT_THAT(refusal(), HasSubstr("named\" may be the newest"));
+}
+
+TEST_F(Series, AClaimThatCannotBeReadGivesNoRight) {
+  FakeJob& job = claim();
+  const std::filesystem::path held = path / job.plan.tenant->claim / kHeldName;
+  remove(held);
+  create_symlink(held, held);
+  EXPECT_THAT(thrown([&] { save(job); }), HasSubstr("cannot read"));
+  EXPECT_THAT(numbers(), ElementsAre());
 }
 
 TEST_F(Series, AnEarlierRunNeitherSavesNorRemovesOnceALaterOneHasBegun) {

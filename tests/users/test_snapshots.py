@@ -86,7 +86,9 @@ class Series(Test):
         self.assertIn("has no snapshot yet, so the job starts empty", outputs[0])
         self.assertIn(f'resumes from "{series}/snapshot-000002"', outputs[2])
         self.assertIn("count 12", outputs[2])
-        self.assertCountEqual(series.iterdir(), [series / f"snapshot-00000{n}" for n in (2, 3)])
+        claim, *snapshots = sorted(path.name for path in series.iterdir())
+        self.assertRegex(claim, r"^\.tenant\.")
+        self.assertEqual(snapshots, [f"snapshot-00000{n}" for n in (2, 3)])
 
     def test_an_empty_directory_that_is_not_its_own_and_a_failed_last_save_are_errors(self):
         env = {"HOLDFAST_RESTORE": self.scratch}

@@ -40,11 +40,11 @@ bool are_most_given_up(const DeadStoreWatch::Ranks& ranks) {
   return std::ranges::count_if(ranks.ended, has_failed) > ranks.size / 2;
 }
 
+// If its newest snapshot is broken or detached, it is for the restarts' `open` to say so.
 bool can_resume(const core::SavePlan& plan) {
-  const auto is_its_own = [&](const core::SeriesEntry& entry) {
-    return core::is_saved_by(entry, plan.lineage.launch);
-  };
-  return plan.source.id != 0 || core::newest_in_series(plan.series.directory, {is_its_own});
+  return plan.source.id != 0 ||
+         (!plan.series.directory.empty() &&
+          !core::snapshots_of(plan.series.directory, plan.lineage.launch).empty());
 }
 
 // What has become of a job's first processes, by the launcher's notes.

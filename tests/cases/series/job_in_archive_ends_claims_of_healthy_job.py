@@ -1,6 +1,6 @@
-"""A healthy job never claims its moved snapshot directory again if a job starts in the archive.
+"""A healthy job cannot save once its snapshot directory is moved, if a job starts in the archive.
 
-So a later job opens beside it, and it cannot save. In the control no job starts in the archive.
+A later job opens in the directory's place too. In the control no job starts in the archive.
 """
 
 import archiving

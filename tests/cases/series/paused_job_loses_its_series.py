@@ -1,17 +1,15 @@
 """A job that is paused for over 5 s counts as ended, so a second store is let into its series of
 snapshots. Both then save there and close well, and the next run has the data of only one.
 
-Promise: docs/snapshots.md ("While one store saves there, another that would save there fails in
-`open`", docs/snapshots.md) and docs/snapshots.md. The brief's pause of 20 s is an ordinary fault.
-
-It passes if the second store is refused or waits, or if one of the two fails instead of closing
-well. The control does not pause the first job. It needs nothing special.
+It passes if each job that opened closes well, each one's writes are saved, and neither a reader nor
+the next run is given one of the two in silence. The control does not pause the first job.
 """
 
 import contextlib
 import signal
 import time
 
+import detached
 from saving import CONTROL, main, until
 
 JOB = """
@@ -21,9 +19,8 @@ with holdfast.open(retry_for=60) as store:
     store.barrier("stored")
     print("OPEN")
     while not os.path.exists(os.environ["ROOT"] + "/end-" + NAME): time.sleep(0.05)
-    if store.rank == 0: store.put("result/" + NAME, b"acknowledged")
+    if store.rank == 0: store.put("result", NAME.encode())
 """
-KEYS = ("owner", "result/first", "result/second")
 
 
 def scenario(place):
@@ -58,11 +55,12 @@ def scenario(place):
     until(lambda: is_decided(second), "the second job")
     time.sleep(5)  # The first job may notice what has happened.
     closed = {"first": end("first", first), "second": end("second", second)}
-    found = dict(zip(KEYS, place.next_run_reads(*KEYS)))
-    print("the next run reads", found)
-    lost = [name for name, is_well in closed.items() if is_well and not found["result/" + name]]
-    assert any(closed.values()), "neither job closed"
-    return lost and f"the {lost[0]} job closed well, but the next run has the other store's data"
+    opened = {name for name, ranks in (("first", first), ("second", second)) if has_opened(ranks)}
+    if failed := [name for name in opened if not closed[name]]:
+        return f"the {failed[0]} job could not save"
+    if len(opened) == 1 and (found := place.next_run_reads("result")) != [b"first"]:
+        return f"the first job closed well, but the next run has {found}"
+    return detached.judge(place, place.saved, "result", opened)
 
 
 main(scenario)

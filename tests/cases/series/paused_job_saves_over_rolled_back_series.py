@@ -4,9 +4,11 @@ A job resumes from snapshot 2, and hangs. The operator moves that snapshot aside
 Both jobs close well, and the next run has the hung one's data. The control moves nothing.
 """
 
+import glob
 import os
 import signal
 
+import detached
 from saving import CONTROL, main, until
 
 JOB = """
@@ -38,7 +40,13 @@ def scenario(place):
     place.touch("end")
     for rank in hung:
         rank.send_signal(signal.SIGCONT)
-    print("the woken job exits with", codes_of(hung), "and the series has", place.listing())
+    print("the woken job exits with", codes := codes_of(hung), "and leaves", place.listing())
+    if any(codes):
+        return "the woken job could not save"
+    if fault := detached.judge(place, place.saved, "owner", {"hung", "successor"}):
+        return fault
+    (folder,) = glob.glob(place.saved + "/detached-*")
+    os.rename(folder, place.root + "/aside")
     found = place.next_run_reads("owner")
     return found != [b"successor"] and f"the successor closed well, but the next run has {found}"
 

@@ -1,13 +1,14 @@
-"""A job that opens just after a healthy one's snapshot directory was moved takes its series.
+"""A job that opens just after a healthy one's snapshot directory was moved stops that one's saves.
 
-Both are on one host. In the control the directory stays.
+Both are on one host. In the control the directory stays, so the second job must be refused.
 """
 
 import os
 
+import detached
 from saving import CONTROL, HOLDFAST, main, until
 
-SECOND = "import holdfast; holdfast.open().close()"
+SECOND = "import holdfast\nwith holdfast.open() as store: store.put('state', b'second')"
 
 
 def scenario(place):
@@ -16,10 +17,14 @@ def scenario(place):
     if not CONTROL:
         os.rename(place.saved, place.root + "/archive")
     second = place.rank(0, 1, place.python(SECOND), dir=place.root + "/second", **place.saving())
-    if second.wait(60) == 0:
+    if (has_opened := second.wait(60) == 0) and CONTROL:
         return "a job opened beside the healthy one"
-    assert "HOLDFAST_SNAPSHOT_DIR" in second.output(), second.output()
-    return None
+    assert has_opened or "HOLDFAST_SNAPSHOT_DIR" in second.output(), second.output()
+    assert place.tool("put", "state", "first")[0] == 0
+    if (stop := place.tool("serve", "--stop"))[0] != 0:
+        return f"the healthy job could not save: {stop[1]}"
+    values = {"first", "second"} if has_opened else {"first"}
+    return detached.judge(place, place.saved, "state", values)
 
 
 main(scenario)

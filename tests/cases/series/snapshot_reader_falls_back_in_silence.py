@@ -2,12 +2,9 @@
 
 If a file of the newest snapshot is short or missing, as after a copy that was cut off, they exit
 with 0 (or 2, "no such key") and print nothing about it. So old values pass for the newest, and
-`du --snapshot` as a check of a backup passes. A restore logs "passing over" for the same directory.
+`du --snapshot` as a check of a backup passes.
 
-Promise: docs/snapshots.md, "A snapshot with a missing or short file is passed over, and logged"
-(docs/snapshots.md); `--help` and holdfast.h, "the newest" in the directory (docs/snapshots.md).
-The control leaves the newest snapshot whole. An error, or any word on stderr, is no fault.
-Needs: nothing.
+The control leaves the newest snapshot whole. An error that names the broken one is no fault.
 """
 
 import glob
@@ -38,8 +35,9 @@ def scenario(job):
         timeout=60,
     )
     print(f"exit code {done.returncode}, value {done.stdout!r}, message {done.stderr!r}")
-    is_silent = done.returncode == 0 and not done.stderr
-    return is_silent and done.stdout != "new" and "get gave the older snapshot's value in silence"
+    if not CONTROL and done.returncode == 1 and newest in done.stderr:
+        return None
+    return done.stdout != "new" and "get neither gave the newest value nor named the fault"
 
 
 run(scenario)

@@ -1,6 +1,6 @@
-"""A healthy job never claims its moved snapshot directory again if it may not list the archive.
+"""A healthy job cannot save once its snapshot directory is moved, if it may not list the archive.
 
-So a later job opens beside it, and it cannot save. In the control it may list the archive.
+A later job opens in the directory's place too. In the control it may list the archive.
 """
 
 # Needs: root.

@@ -1,7 +1,5 @@
 """One wrong bit in the newest manifest makes the next run start from an older snapshot, and exit with 0.
 
-Promise: docs/snapshots.md: "A snapshot with a missing or short file is passed over, and logged. Other
-damage fails `open`."
 Control: the bit is in a range's file.
 """
 

@@ -19,7 +19,7 @@ def scenario(job):
         "HOLDFAST_LOG": "off",
     }
 
-    def one_run():
+    def one_run(then="pass"):
         subprocess.run(
             [
                 BUILD + "/bin/holdfast",
@@ -29,7 +29,7 @@ def scenario(job):
                 sys.executable,
                 "-B",
                 "-c",
-                "import holdfast\nwith holdfast.open() as s: s.add('runs')",
+                f"import holdfast, os\nwith holdfast.open() as s: s.add('runs'); {then}",
             ],
             env=env,
             check=True,
@@ -45,14 +45,14 @@ def scenario(job):
 
     one_run()
     one_run()
-    if "--control" not in sys.argv:
-        os.truncate(glob.glob(saved + "/snapshot-000002/range-0-*")[0], 0)
-    one_run()
+    # Once it has been loaded, as no job starts from a broken snapshot.
+    file = glob.glob(saved + "/snapshot-000002/range-0-*")[0]
+    one_run("pass" if "--control" in sys.argv else f"os.truncate({file!r}, 0)")
     left = {os.path.basename(path): is_whole(path) for path in sorted(glob.glob(saved + "/*"))}
     print(left)
     return (
         sum(left.values()) < 2
-        and "the job deleted a whole snapshot, and kept the one that it had just passed over as damaged"
+        and "the job deleted a whole snapshot, and kept the one that is damaged"
     )
 
 

@@ -24,7 +24,9 @@ with tempfile.TemporaryDirectory() as root:
         env={**os.environ, "PYTHONPATH": BUILD + "/python", "HOLDFAST_SNAPSHOT_DIR": root},
     )
     print(ran.stderr, "exit code", ran.returncode)
-    if os.listdir(root) != ["snapshot-000001"]:
+    if [name for name in os.listdir(root) if not name.startswith(".tenant.")] != [
+        "snapshot-000001"
+    ]:
         sys.exit(2)
 fault = "may not have saved" in ran.stderr
 print("FAULT: a close failed after a good last save" if fault else "no fault")

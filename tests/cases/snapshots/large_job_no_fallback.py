@@ -1,4 +1,4 @@
-"""In a job of over 256 ranks, a broken newest snapshot fails open though an older one is whole."""
+"""In a job of over 256 ranks, a broken newest snapshot is found only once the restore has begun."""
 
 import glob
 import os
@@ -37,8 +37,12 @@ def scenario(place):
         *[line for line in output.splitlines() if "snapshot" in line][:2],
         sep="\n",
     )
-    if code != 0 and "restore failed" in output:
-        return "open fails on the broken newest snapshot, though the one before is whole"
+    if code == 0:
+        return "the job went back to an older snapshot unasked"
+    if "restore failed" in output or f'"{newest}", is not whole' not in output:
+        return "the job was not refused the broken snapshot before its launch"
+    os.rename(newest, place.root + "/broken")
+    return run()[0] != 0 and "open fails once the broken snapshot has been moved away"
 
 
 main(scenario)

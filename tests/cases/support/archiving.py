@@ -1,9 +1,9 @@
-"""The snapshot directory of a healthy job is moved. Much later, another job would save there."""
+"""The snapshot directory of a healthy job is moved. Then another job would save there."""
 
-import glob
 import os
 import time
 
+import detached
 from job import opened
 
 AS_STRANGER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
@@ -19,13 +19,16 @@ def scenario(job, after_move, prefix=()):
     (healthy,) = opened([spawn(job, "healthy", saved, prefix=prefix)])
     healthy.must("_ = store.put('state', b'healthy')")
     assert job.tool("snapshot", dir=job.root + "/healthy")[0] == 0
-    time.sleep(2)  # In which it looks at its series.
+    time.sleep(2)
     os.rename(saved, job.root + "/archive")
     after_move()
-    end = time.time() + 20
-    while not glob.glob(saved + "/.tenant.*/tenant") and time.time() < end:
-        time.sleep(0.05)
-    if (answer := spawn(job, "late", saved).answer()) != "open":
+    late = spawn(job, "late", saved)
+    values = {"healthy"}
+    if (answer := late.answer()) == "open":
+        late.must("_ = store.put('state', b'late'); store.close()")
+        values.add("late")
+    else:
         assert "still runs" in answer, answer
-        return None
-    return f"a job opened beside the healthy one, whose close gave {healthy('store.close()')}"
+    if failure := healthy("store.close()"):
+        return f"the healthy job's close gave {failure}"
+    return detached.judge(job, saved, "state", values)
