@@ -85,7 +85,7 @@ TEST_F(Save, HoldsWritesLongerOnlyInAJobThatIsAlwaysTooSlowToSaveOtherwise) {
               testing::ElementsAre(kCutHold, kCutHold, kCutHold, kCutHold, testing::Gt(kSlowest)));
 }
 
-TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
+TEST_F(Save, ASeriesKeepsItsNewestAndRefusesOneThatIsNotWhole) {
   FakeJob job(sample_contents(100));
   EXPECT_EQ(newest_in_series(path), std::nullopt);
   create_directories(path / "snapshot-000001.partial-1234");
@@ -95,8 +95,9 @@ TEST_F(Save, ASeriesKeepsItsNewestAndPassesOverOneThatIsNotWhole) {
   for (const char* name : {"snapshot-000004", "snapshot-000003"}) {
     ASSERT_EQ(newest_in_series(path), path / name);
     resize_file(path / name / read_manifest(path / name).parts[2].name, 20);
+    EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("has the wrong length"));
+    remove_all(path / name);
   }
-  EXPECT_THAT(thrown([&] { newest_in_series(path); }), HasSubstr("has the wrong length"));
 }
 
 TEST_F(Save, TheAskerWritesARangeWhosePrimaryHasStalledAndSaysSo) {
