@@ -19,8 +19,9 @@ def scenario(place):
     second = place.rank(0, 1, place.python(SECOND), dir=place.root + "/second", **place.saving())
     if (has_opened := second.wait(60) == 0) and CONTROL:
         return "a job opened beside the healthy one"
-    reason = "still runs" if CONTROL else "detached-"  # The first may have saved by then.
-    assert has_opened or reason in second.output(), second.output()
+    # The first may have saved by then, and there is then nothing to resume from unasked.
+    said = second.output()
+    assert has_opened or "still runs" in said or "detached-" in said, said
     assert place.tool("put", "state", "first")[0] == 0
     if (stop := place.tool("serve", "--stop"))[0] != 0:
         return f"the healthy job could not save: {stop[1]}"
