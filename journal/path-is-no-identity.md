@@ -36,4 +36,4 @@ Each of the first four cases fails at 3d83c52e.
 - A guest that outlives its launcher no longer attaches to the next store in that directory, unless `HOLDFAST_LAUNCH_TURN` is unset.
 - A rival whose hosts have gone silent keeps others refused until its folder is removed, as a silent job's record always has.
 
-A launcher's own looks at its directory still follow the path. The commands that it runs do not.
+A launcher's own looks at its directory still follow the path. The commands that it runs do not, and a rank's exit code still says whether its store was saved.

@@ -43,6 +43,13 @@ std::unique_ptr<Endpoint> choose_among(const std::vector<Directory>& rivals, Gue
 
 }  // namespace
 
+void refuse_anothers_store(const std::string& dir) {
+  throw StartError(fmt::format(
+      "the store in {:?} does not answer as that of the `holdfast run` or `launch` that started "
+      "this process; give each job its own HOLDFAST_DIR, or unset HOLDFAST_LAUNCH_TURN to use it",
+      dir));
+}
+
 // The guest's own store may be about to start, or be paused and show itself as a rival later.
 std::unique_ptr<Endpoint> attach_to_own_job(const GuestConfig& config) {
   const Time deadline = after(read_clock(), config.timeout);
@@ -53,11 +60,7 @@ std::unique_ptr<Endpoint> attach_to_own_job(const GuestConfig& config) {
     left.timeout = deadline - read_clock();
     if (!config.awaits_start || left.timeout < 2 * kOwnJobLookInterval ||
         (config.interrupted && config.interrupted())) {
-      throw StartError(fmt::format(
-          "the store in {:?} does not answer as that of the `holdfast run` or `launch` that "
-          "started this "
-          "process; give each job its own HOLDFAST_DIR, or unset HOLDFAST_LAUNCH_TURN to use it",
-          config.dir));
+      refuse_anothers_store(config.dir);
     }
   }
 }

@@ -9,4 +9,7 @@ namespace holdfast::core {
 // directory/rivals.h.
 std::unique_ptr<Endpoint> attach_to_own_job(const GuestConfig& config);
 
+// For a guest with a `turn`, to which another store has answered.
+[[noreturn]] void refuse_anothers_store(const std::string& dir);
+
 }  // namespace holdfast::core

@@ -47,7 +47,8 @@ def scenario(hosts):
         if not CONTROL:
             os.kill(rank, signal.SIGSTOP)
             rivals.replace(hosts, [], remove=shutil.rmtree)
-            for command in ([sys.executable, "-Bc", GUEST.format(2)], [HOLDFAST, "du"]):
+            guest = [sys.executable, "-Bc", GUEST.format(2)]
+            for command in (guest, [HOLDFAST, "du"], [HOLDFAST, "serve", "--stop"]):
                 if "HOLDFAST_LAUNCH_TURN" not in (said := answer(start(*command))):
                     return f"during the pause, its guest gets: {said}"
         patient = start(sys.executable, "-Bc", GUEST.format(60))
