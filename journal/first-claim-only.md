@@ -37,7 +37,7 @@ The owners of a series (`claim_keeper`, `tenancy`, `outset`, `series`, `series_e
 |---|---|---|---|
 | 3d83c52e | 1,593 | 13 | 8 |
 | The prototype | 1,333 | 12 | 5 |
-| Now, with [bug 3600](bugs/3600-resume-passes-over-broken-snapshot.md) | 1,398 | 12 | 5 |
+| Now, with [bug 3600](bugs/3600-resume-passes-over-broken-snapshot.md) | 1,399 | 12 | 5 |
 
 The view loses two lists. The saving rank no longer reads two files a second.
 
