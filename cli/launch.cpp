@@ -44,7 +44,8 @@ void declare(CLI::App& app, Arguments& given) {
   app.add_flag("--respawn", given.orders.respawns, "Restart a rank that fails, on its own node");
   app.add_flag(
       "--requeue", given.orders.requeues,
-      "Save and requeue the job near its time limit, or when it cannot go on without a spare");
+      "Save and requeue the job near its time limit, or when it cannot go on without a spare. "
+      "After any requeue it resumes from its newest snapshot, even if that lacks the last writes");
   app.add_option("--stage", given.orders.stage,
                  "A name by which to know this launch of the script again after a requeue");
   app.add_option("--lost-after", given.lost_after, "Seconds after which a silent node is replaced")

@@ -32,7 +32,8 @@ std::map<std::string, std::string> changes_to_leave_launch(const Environment& en
   for (const char* name :
        {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable, kUsersRestoreVariable,
         kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchHoldVariable,
-        kLaunchStageVariable, kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable}) {
+        kLaunchStageVariable, kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable,
+        kNoGoingBackVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);

@@ -8,44 +8,12 @@
 #include "policy/tenancy.h"
 #include "snapshot/series.h"
 #include "snapshot/writer.h"
-#include "tools/batch/snapshot_owners.h"
-#include "tools/system/files.h"
-#include "wire/codec.h"
+#include "tools/batch/unsaved_writes.h"
 
 namespace holdfast::tools {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kStageExtension = ".stage";
-
-// A job's first run removes those of an earlier job with the same ID, as from another cluster.
-std::vector<Stage> read_stages(const fs::path& folder, const core::BatchJob& job,
-                               const std::string& submitted) {
-  std::vector<Stage> stages;
-  for (const fs::path& path : fs::directory_iterator(folder)) {
-    if (path.extension() != kStageExtension) continue;
-    std::optional<Stage> stage = core::decode<Stage>(read_file(path));
-    if (!stage) continue;
-    const bool is_known = !submitted.empty() && !stage->submitted.empty();
-    if (job.run == 1 && is_known && stage->submitted != submitted) {
-      remove(path);
-    } else {
-      stages.push_back(*std::move(stage));
-    }
-  }
-  std::ranges::sort(stages, {}, &Stage::file);
-  return stages;
-}
-
-void write_stage(const fs::path& path, const Stage& stage) {
-  try {
-    const fs::path draft = path.native() + ".new";
-    write_file(draft, core::encode(stage));
-    rename(draft, path);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): most jobs never need it.
-  }
-}
 
 std::optional<core::SeriesEntry> newest_of(const Stage& stage, const core::SeriesSearch& search) {
   for (const std::string& series : series_of(stage)) {
@@ -54,9 +22,10 @@ std::optional<core::SeriesEntry> newest_of(const Stage& stage, const core::Serie
   return std::nullopt;
 }
 
-std::optional<uint64_t> read_old_mark(const fs::path& file) {
-  if (!exists(file)) return std::nullopt;
-  return core::series_number(fs::path(read_file(file)).filename().native()).value_or(0);
+// The latest of these runs that may have had a store, if any.
+const RunPlaces* last_with_store(std::span<const RunPlaces> runs) {
+  const auto last = std::ranges::find_if(runs, may_have_had_store);
+  return last != runs.end() ? &*last : nullptr;
 }
 
 // The newest snapshot that the stage has saved since it last ended. One that had ended begins new
@@ -124,42 +93,48 @@ std::optional<core::SeriesEntry> newest_of_stage(const Stage& stage, const Snaps
 
 }  // namespace
 
-EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, const std::string& submitted,
+EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, JobToken token,
                          const Invocation& invocation, const Orders& orders, const Places& places)
     : folder_(folder),
       job_(std::move(job)),
-      old_mark_(job_.run > 1 ? read_old_mark(places.old_mark) : std::nullopt),
-      stages_(read_stages(folder, job_, submitted)),
-      index_(find_stage(stages_, invocation, job_.run).value_or(stages_.size())) {
-  if (index_ == stages_.size()) {
-    if (job_.run > 1) rule_out_doubt(invocation, places.restore);
-    stages_.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
+      token_(std::move(token)),
+      list_(take_stage_list(folder, job_, token_, orders.submitted)),
+      index_(find_stage(list_.stages, invocation, job_.run).value_or(list_.stages.size())) {
+  if (index_ == list_.stages.size()) {
+    if (job_.run > first_run()) rule_out_doubt(invocation, places.restore);
+    list_.stages.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
   }
   uint32_t turn = 0;
-  for (Stage& before : stages_) {
+  for (Stage& before : list_.stages) {
     turn += std::ranges::count(before.runs, job_.run, &RunPlaces::run);
     if (before.last_run == job_.run && !std::exchange(before.has_ended, true)) store(before);
   }
-  Stage& stage = stages_[index_];
+  Stage& stage = list_.stages[index_];
   stage.last_run = job_.run;
-  stage.submitted = submitted;
+  stage.submitted = orders.submitted;
   stage.tries = std::exchange(stage.has_ended, false) ? 1 : stage.tries + 1;
-  const fs::path notes = places.notes / fmt::format("launch-{}.saves", core::unique_suffix());
+  const fs::path notes = places.notes / (new_turn_name(token_) + ".saves");
   stage.runs.insert(stage.runs.begin(),
                     {places.series, notes, job_.run, newest_whole_number(places.series), turn,
                      orders.command, orders.members > 0});
   store(own());
+  note_before_stores(own().runs.front());
 }
 
 void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& restore) {
-  const SnapshotOwners owners(folder_, stages_, job_.id, old_mark_);
-  for (const size_t index : doubtful_stages(stages_, invocation, job_.run)) {
-    Stage& stage = stages_[index];
+  const SnapshotOwners owners = this->owners();
+  for (const size_t index : doubtful_stages(list_.stages, invocation, job_.run)) {
+    Stage& stage = list_.stages[index];
     const auto is_its_own = [&](const core::SeriesEntry& entry) {
       return owners.turn_of(entry).stage == &stage;
     };
     const std::optional<core::SeriesEntry> newest = newest_of(stage, {is_its_own});
-    if (!newest) continue;
+    if (!newest) {
+      may_follow_unsaved_stage_ |=
+          !stage.has_ended && stage.last_run < job_.run &&
+          last_with_store(std::span(stage.runs).first(stage.tries)) != nullptr;
+      continue;
+    }
     std::error_code ignored;
     if (!equivalent(restore, newest->path.parent_path(), ignored) &&
         !equivalent(restore, newest->path, ignored)) {
@@ -175,19 +150,11 @@ void EarlierRuns::rule_out_doubt(const Invocation& invocation, const fs::path& r
   }
 }
 
-fs::path EarlierRuns::file_of(const Stage& stage) const {
-  return folder_ / (stage.file + std::string(kStageExtension));
+void EarlierRuns::store(const Stage& stage) const {
+  store_stage(tools::stage_file(folder_, stage), stage);
 }
 
-void EarlierRuns::store(const Stage& stage) const { write_stage(file_of(stage), stage); }
-
-void note_success(const fs::path& stage_file) {
-  try {
-    std::optional<Stage> stage = core::decode<Stage>(read_file(stage_file));
-    if (stage && !std::exchange(stage->has_ended, true)) write_stage(stage_file, *stage);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it had found no room.
-  }
-}
+SnapshotOwners EarlierRuns::owners() const { return {folder_, list_, job_.id, token_}; }
 
 core::RunningLaunch EarlierRuns::launch() const {
   return {job_, key_of(own().invocation, job_.id), turn_name(own().runs.front())};
@@ -198,16 +165,46 @@ ExitPlan EarlierRuns::plan_exit() const {
   return {directory_of(run), exit_file(folder_, run), run.series, core::tenants_of(run.series)};
 }
 
-std::optional<fs::path> EarlierRuns::newest_snapshot(bool chained,
-                                                     std::vector<std::string>& news) const {
+std::optional<core::SeriesEntry> EarlierRuns::newest_snapshot(
+    bool chained, std::vector<std::string>& news) const {
   for (const std::string& series : series_of(own())) {
     if (fs::exists(series)) core::claim_series(series, job_);
   }
-  const SnapshotOwners owners(folder_, stages_, job_.id, old_mark_);
+  const SnapshotOwners owners = this->owners();
   const auto log = [&](std::string_view line) { news.emplace_back(line); };
-  const std::optional<core::SeriesEntry> newest =
-      chained ? newest_of_job(own(), owners, log) : newest_of_stage(own(), owners, log);
-  return newest ? std::optional(newest->path) : std::nullopt;
+  return chained ? newest_of_job(own(), owners, log) : newest_of_stage(own(), owners, log);
+}
+
+// A store of a launch that has ended by itself took its data with it, as its program meant.
+bool EarlierRuns::had_no_store() const {
+  const auto interrupted = std::span(own().runs).subspan(1, own().tries - 1);
+  if (may_follow_unsaved_stage_ || last_with_store(interrupted) != nullptr) return false;
+  // If the list has been removed, only a claim is left to tell.
+  const auto is_earlier = [&](const Stage& stage) { return stage.runs.back().run < job_.run; };
+  const auto is_of_job = [&](const core::Tenant& tenant) {
+    return job_.supersedes(tenant.batch_job);
+  };
+  return std::ranges::any_of(list_.stages, is_earlier) ||
+         std::ranges::none_of(unsaved_tenants(own().runs.front().series), is_of_job);
+}
+
+bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest,
+                                  bool chained) const {
+  if (!newest) return had_no_store();
+  if (!is_sealed(*newest) || !unsaved_tenants(newest->path.parent_path()).empty()) return false;
+  // In a chain, later stages have carried on the work that this one finished.
+  const size_t count = chained ? own().tries : own().runs.size();
+  const RunPlaces* last = last_with_store(std::span(own().runs).subspan(1, count - 1));
+  if (last == nullptr) return true;
+  const SnapshotOwners owners = this->owners();
+  const auto stores = core::noted_series(last->notes);
+  const auto is_of_last_store = [&](const core::SeriesEntry& entry) {
+    return stores.empty() ? owners.turn_of(entry).run == last
+                          : core::is_saved_by(entry, stores.front().first);
+  };
+  if (is_of_last_store(*newest)) return true;
+  const std::optional<core::SeriesEntry> work = newest_of(own(), {is_of_last_store});
+  return work && is_sealed(*work) && core::descends_from(*newest, *work);
 }
 
 fs::path EarlierRuns::launch_directory_of(const fs::path& snapshot) const {

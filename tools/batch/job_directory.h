@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/presence.h"
+#include "tools/batch/job_token.h"
 #include "tools/batch/roster.h"
 #include "wire/batch_job.h"
 
@@ -22,6 +23,7 @@ struct JobDirectory {
   std::string store_job;  // These two are as in Orders.
   uint64_t earlier_launch = 0;
   std::vector<std::string> news;  // For the job's events.
+  uint32_t first_run = 1;         // As in StageList.
   std::string stage_file;
   ExitPlan exit;
   std::optional<core::Presence> claim;  // Keeps other launches of the job from running.
@@ -29,7 +31,8 @@ struct JobDirectory {
 
 // Makes the directory, from the batch script's variables. Throws, having changed nothing there, if
 // it belongs to another user, or another launch or job's store runs in it. Throws too if the stage
-// is in doubt.
-JobDirectory prepare_job_directory(const core::BatchJob& job, const Orders& orders);
+// is in doubt, or would have to go back to an older state, and the user has not agreed to that.
+JobDirectory prepare_job_directory(const core::BatchJob& job, const JobToken& token,
+                                   const Orders& orders);
 
 }  // namespace holdfast::tools

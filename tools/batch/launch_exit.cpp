@@ -25,6 +25,10 @@ void record_exit(const ExitPlan& plan, bool have_ranks_ended) {
   }
 }
 
+std::optional<LaunchExit> read_exit(const std::filesystem::path& file) {
+  return exists(file) ? core::decode<LaunchExit>(read_file(file)) : std::nullopt;
+}
+
 uint64_t newest_whole_number(const std::filesystem::path& series) {
   const std::vector<core::SeriesEntry> entries = core::list_series(series);
   const auto newest = std::ranges::find(entries, false, &core::SeriesEntry::is_partial);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct ExitPlan {
 
 // Removes the launch's mark, and writes its LaunchExit. A failure to write is ignored.
 void record_exit(const ExitPlan& plan, bool have_ranks_ended);
+std::optional<LaunchExit> read_exit(const std::filesystem::path& file);
 
 uint64_t newest_whole_number(const std::filesystem::path& series);  // 0 if it has no snapshot.
 

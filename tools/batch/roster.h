@@ -22,9 +22,9 @@ struct Orders {
   core::Duration lost_after = std::chrono::seconds(30);
   core::Duration save_before = std::chrono::seconds(300);
 
-  std::string job;  // As squeue wants it.
-  uint32_t restart_count = 0;
-  std::string submitted;  // As in JobStatus. Empty if Slurm did not answer.
+  std::string job;             // As squeue wants it.
+  uint32_t restart_count = 0;  // A cron job's finished runs do not count.
+  std::string submitted;       // As in JobStatus. Empty if Slurm did not answer.
   std::string batch_node;
   bool is_script = false;  // The script ended in `exec`, so nothing follows this launch.
   bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.

@@ -1,7 +1,6 @@
 #include "tools/batch/save_errands.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -134,9 +133,7 @@ void SaveErrands::on_requeued(bool is_granted, const std::string& output) {
     return;
   }
   board_.announce("Slurm did not requeue the job: " + output);
-  const bool was_unreachable =
-      absl::StrContains(output, "Unable to contact") || absl::StrContains(output, "timed out");
-  if (!was_unreachable) ++refusals_;
+  if (!is_slurm_unreachable(output)) ++refusals_;
   if (was_refused_requeue()) wish_.reset();
 }
 

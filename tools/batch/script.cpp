@@ -13,10 +13,10 @@
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
 #include "directory/launcher_marks.h"
-#include "tools/batch/earlier_runs.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
 #include "tools/batch/script_input.h"
+#include "tools/batch/stage_list.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
@@ -109,13 +109,15 @@ class Script {
     }
     relay_.start();
     int code = supervise(std::move(*roster));
+    // Ranks may have obeyed a SIGTERM before Slurm has said what it meant.
+    if (end_query_ && end_query_->await()) ranks_may_live_on_ = is_ended_by_slurm(false);
     if (code == 0 && core::has_resume_gone_unused(environment_[core::kLaunchNotesVariable])) {
       say("holdfast: no store has resumed from {:?}, which is of a store in HOLDFAST_DIR; open the "
           "store there in every run, or give this launch a --stage name of its own\n",
           environment_[core::kLaunchResumeVariable]);
       code = 1;
     }
-    if (code == 0) note_success(orders_.stage_file);
+    if (code == 0 && !ranks_may_live_on_) note_success(orders_.stage_file);
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
     if (kill_at_) Errand(slurm_command({"scancel", "--quiet", step_})).await();
     relay_.finish();
@@ -162,7 +164,10 @@ class Script {
   }
 
   void prepare_directory(const std::string& id) {
-    JobDirectory prepared = prepare_job_directory({id, orders_.restart_count + 1}, orders_);
+    const core::BatchJob job{id, orders_.restart_count + 1};
+    JobDirectory prepared =
+        prepare_job_directory(job, ask_token(orders_.job, job.run > 1), orders_);
+    orders_.restart_count = job.run - prepared.first_run;
     directory_ = std::move(prepared.path);
     run_name_ = prepared.run_name;
     environment_ = std::move(prepared.environment);

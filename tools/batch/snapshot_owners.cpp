@@ -7,8 +7,6 @@
 #include "config/store_owner.h"
 #include "directory/launcher_marks.h"
 #include "tools/batch/noticeboard.h"
-#include "tools/system/files.h"
-#include "wire/codec.h"
 
 namespace holdfast::tools {
 namespace {
@@ -40,23 +38,20 @@ bool precedes(const core::SeriesEntry& snapshot, const RunPlaces& run) {
   return snapshot.number <= run.newest_before && lies_in(snapshot, run.series);
 }
 
-std::filesystem::path exit_file(const std::filesystem::path& folder, const RunPlaces& run) {
-  return folder / (turn_name(run) + ".exit");
-}
-
-SnapshotOwners::SnapshotOwners(const std::filesystem::path& folder, std::span<const Stage> stages,
-                               std::string job, std::optional<uint64_t> old_mark)
-    : stages_(stages), job_(std::move(job)), old_mark_(old_mark) {
+SnapshotOwners::SnapshotOwners(const std::filesystem::path& folder, const StageList& list,
+                               std::string job, JobToken token)
+    : stages_(list.stages),
+      first_run_(list.first_run),
+      job_(std::move(job)),
+      token_(std::move(token)) {
   std::set<std::string> all_series;
-  for (const Stage& stage : stages) {
+  for (const Stage& stage : stages_) {
     for (const RunPlaces& run : stage.runs) {
       const std::string turn = turn_name(run);
       turns_[turn] = {&stage, &run};
       for (const auto& noted : core::noted_series(run.notes)) noted_stores_[noted.first] = turn;
       all_series.insert(run.series);
-      if (const std::filesystem::path file = exit_file(folder, run); exists(file)) {
-        if (const auto exit = core::decode<LaunchExit>(read_file(file))) exits_[turn] = *exit;
-      }
+      if (const auto exit = read_exit(exit_file(folder, run))) exits_[turn] = *exit;
     }
   }
   for (const std::string& series : all_series) read_owners_in(series);
@@ -76,7 +71,7 @@ void SnapshotOwners::read_owners_in(const std::string& series) {
 }
 
 SnapshotOwners::Turn SnapshotOwners::turn_of(const core::SeriesEntry& entry) const {
-  if (!entry.origin) return {heir_of(entry)};
+  if (!entry.origin) return {};
   if (const auto noted = noted_stores_.find(entry.origin->lineage.launch);
       noted != noted_stores_.end()) {
     return turns_.at(noted->second);
@@ -103,9 +98,7 @@ SnapshotOwners::Answer SnapshotOwners::is_of(const Stage& stage,
   const Turn turn = turn_of(entry);
   if (turn.stage != nullptr) {
     if (turn.stage != &stage) return Answer::kNo;
-    if (turn.run == nullptr || noted_stores_.contains(entry.origin->lineage.launch)) {
-      return Answer::kYes;
-    }
+    if (noted_stores_.contains(entry.origin->lineage.launch)) return Answer::kYes;
   }
   const Answer answer =
       turn.stage != nullptr ? was_saved_in(turn, entry) : is_unlisted_of(stage, entry);
@@ -182,14 +175,18 @@ SnapshotOwners::Answer SnapshotOwners::is_unlisted_of(const Stage& stage,
   const auto any_run = [&](const auto& test) {
     return std::ranges::any_of(turns_, [&](const auto& turn) { return test(*turn.second.run); });
   };
-  // What the first run found there is of an earlier job that had the same ID.
-  if (!has_jobs_id(entry) ||
-      any_run([&](const RunPlaces& run) { return run.run == 1 && precedes(entry, run); })) {
-    return Answer::kNo;
-  }
+  const auto is_first_to_find = [&](const RunPlaces& run) {
+    return run.run == first_run_ && precedes(entry, run);
+  };
+  // What the first run found there is of earlier work, whatever its ID.
+  if (any_run(is_first_to_find)) return Answer::kNo;
+  if (!entry.origin) return entry.is_partial ? Answer::kNo : Answer::kInDoubt;
+  if (!has_jobs_id(entry)) return Answer::kNo;
   if (entry.owner) {
-    return turns_.contains(entry.owner->turn) ? Answer::kNo
-                                              : is_same_stage(stage, entry.owner->stage);
+    if (turns_.contains(entry.owner->turn)) return Answer::kNo;
+    const Answer answer = is_same_stage(stage, entry.owner->stage);
+    return answer == Answer::kYes && !is_turn_of(entry.owner->turn, token_) ? Answer::kInDoubt
+                                                                            : answer;
   }
   // It is another step's, unless the list has lost the launches of that time.
   const uint32_t saved_in = entry.origin->lineage.batch_job.run;
@@ -217,7 +214,8 @@ SnapshotOwners::Answer SnapshotOwners::is_same_stage(const Stage& stage,
 }
 
 bool SnapshotOwners::has_jobs_id(const core::SeriesEntry& entry) const {
-  return entry.origin && entry.origin->lineage.batch_job.id == job_;
+  return entry.origin && entry.origin->lineage.batch_job.id == job_ &&
+         entry.origin->lineage.batch_job.run >= first_run_;
 }
 
 SnapshotOwners::Turn SnapshotOwners::last_begun_before(const core::SeriesEntry& entry) const {
@@ -231,15 +229,6 @@ SnapshotOwners::Turn SnapshotOwners::last_begun_before(const core::SeriesEntry& 
     if (last.run == nullptr || order(turn) >= order(last)) last = turn;
   }
   return last;
-}
-
-// What the job saved under e3f1ec6 goes to the first stage since that has used its series.
-const Stage* SnapshotOwners::heir_of(const core::SeriesEntry& old) const {
-  if (!old_mark_ || old.number <= *old_mark_) return nullptr;
-  const auto holds_it = [&](const std::string& series) { return lies_in(old, series); };
-  const auto heir = std::ranges::find_if(
-      stages_, [&](const Stage& stage) { return std::ranges::any_of(series_of(stage), holds_it); });
-  return heir != stages_.end() ? &*heir : nullptr;
 }
 
 }  // namespace holdfast::tools

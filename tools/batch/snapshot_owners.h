@@ -7,14 +7,12 @@
 
 #include "snapshot/series_entries.h"
 #include "tools/batch/launch_exit.h"
-#include "tools/batch/stages.h"
+#include "tools/batch/stage_list.h"
 
 namespace holdfast::tools {
 
 // Whether the snapshot was in that run's series when the run began.
 bool precedes(const core::SeriesEntry& snapshot, const RunPlaces& run);
-
-std::filesystem::path exit_file(const std::filesystem::path& folder, const RunPlaces& run);
 
 // Says which stage of a batch job a snapshot belongs to. Most snapshots record that. Those of other
 // steps do not, nor do those of earlier releases, or of programs that cannot see HOLDFAST_DIR.
@@ -22,15 +20,15 @@ class SnapshotOwners {
  public:
   enum class Answer : uint8_t { kNo, kYes, kInDoubt };
 
-  // One `launch` on the list. `run` is null for a snapshot that has no origin.
+  // One `launch` on the list.
   struct Turn {
     const Stage* stage = nullptr;
     const RunPlaces* run = nullptr;
   };
 
-  // `stages` must outlast this. Snapshots with no origin are the job's if above `old_mark`.
-  SnapshotOwners(const std::filesystem::path& folder, std::span<const Stage> stages,
-                 std::string job, std::optional<uint64_t> old_mark);
+  // `list` must outlast this.
+  SnapshotOwners(const std::filesystem::path& folder, const StageList& list, std::string job,
+                 JobToken token);
 
   // The launch that saved it, or else the last that had begun by then. Empty if that is not on the
   // list, or has noted other stores and not this one.
@@ -49,11 +47,11 @@ class SnapshotOwners {
   [[nodiscard]] Answer is_same_stage(const Stage& stage, const std::string& key) const;
   [[nodiscard]] bool has_jobs_id(const core::SeriesEntry& entry) const;
   [[nodiscard]] Turn last_begun_before(const core::SeriesEntry& entry) const;
-  [[nodiscard]] const Stage* heir_of(const core::SeriesEntry& old) const;
 
   std::span<const Stage> stages_;
+  uint32_t first_run_;
   std::string job_;
-  std::optional<uint64_t> old_mark_;
+  JobToken token_;
   std::map<std::string, Turn> turns_;             // By name.
   std::map<uint64_t, std::string> noted_stores_;  // The turn of each, by its launch ID.
   std::map<std::string, bool> saved_turns_;       // For each, whether its main store has saved.

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "tools/batch/earlier_runs.h"
 #include "tools/batch/slurm_task.h"
+#include "tools/batch/stage_list.h"
 
 namespace holdfast::tools {
 namespace {

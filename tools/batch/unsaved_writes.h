@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "snapshot/series_entries.h"
+#include "tools/batch/stages.h"
+
+// The evidence that a snapshot lacks no acknowledged write. Where it is missing, writes may be too.
+namespace holdfast::tools {
+
+// Only a sealed store takes no more writes, so only its snapshot can have them all.
+bool is_sealed(const core::SeriesEntry& snapshot);
+
+// Records what a store of this launch would change by opening. Call it before the ranks start.
+void note_before_stores(const RunPlaces& run);
+// False only if all that is still the same.
+bool may_have_had_store(const RunPlaces& run);
+
+// The stores that hold a claim on the series, and have left no sealed snapshot there.
+std::vector<core::Tenant> unsaved_tenants(const std::filesystem::path& series);
+
+}  // namespace holdfast::tools
