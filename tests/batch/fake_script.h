@@ -9,8 +9,8 @@
 #include "directory/launcher_marks.h"
 #include "policy/outset.h"
 #include "snapshot/series_entries.h"
-#include "tools/batch/earlier_runs.h"
 #include "tools/batch/job_directory.h"
+#include "tools/batch/stage_list.h"
 
 namespace holdfast::tools {
 
@@ -31,9 +31,20 @@ class FakeScript {
 
   explicit FakeScript(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
+  JobToken token{"first"};
+  Variables exported;             // What the script sets for all its lines.
+  std::vector<std::string> news;  // Of the last launch.
+
   void requeue() {
     leave(false);
     ++requeues_;
+  }
+
+  // The script is submitted again, and Slurm gives it the same ID.
+  void submit_again() {
+    leave(true);
+    requeues_ = 0;
+    ++submissions_;
   }
 
   // Neither the launch that runs nor any of its tasks gets time to tidy up.
@@ -41,6 +52,7 @@ class FakeScript {
 
   // The variables of a program that the script starts by itself, as with `srun`.
   [[nodiscard]] Variables step(Variables settings = {}) const {
+    settings.insert(exported.begin(), exported.end());
     settings.insert({{"SLURM_JOB_ID", "1"},
                      {"SLURM_SUBMIT_DIR", folder_},
                      {"SLURM_RESTART_COUNT", std::to_string(requeues_)},
@@ -50,11 +62,13 @@ class FakeScript {
   }
 
   // Those of the ranks of a `holdfast launch`.
-  Variables launch(const Orders& orders, const Variables& settings = {}) {
+  Variables launch(Orders orders, const Variables& settings = {}) {
     leave(true);
+    orders.submitted = fmt::format("{}.{}", submissions_, requeues_);
     Variables script = step(settings);
-    const Exported exported(script);
-    JobDirectory made = prepare_job_directory({"1", requeues_ + 1}, orders);
+    const Exported in_environment(script);
+    JobDirectory made = prepare_job_directory({"1", requeues_ + 1}, token, orders);
+    news = made.news;
     stage_file_ = made.stage_file;
     running_ = made.exit;
     made.environment.merge(script);
@@ -115,7 +129,8 @@ class FakeScript {
     const uint64_t number = entries.empty() ? 1 : entries.front().number + 1;
     const std::filesystem::path snapshot = series / core::series_name(number);
     create_directories(snapshot);
-    core::write_origin(snapshot, {store.plan.lineage, number, true, is_last ? 1U : 0U});
+    const bool by_jobs_saver = is_last || store.plan.series.every > core::Duration{};
+    core::write_origin(snapshot, {store.plan.lineage, number, by_jobs_saver, is_last ? 1U : 0U});
     if (store.plan.tenant) core::write_tenant(snapshot, *store.plan.tenant);
     if (store.plan.owner) core::write_owner(snapshot, *store.plan.owner);
     core::SnapshotFileWriter manifest(snapshot / core::kManifestName);
@@ -152,6 +167,7 @@ class FakeScript {
   std::optional<ExitPlan> running_;
   std::deque<core::Tenancy> tenancies_;  // Kept, so that each store's claim stays in its series.
   uint32_t requeues_ = 0;
+  uint32_t submissions_ = 0;
   uint64_t stores_ = 0;
   std::string stage_file_;
 };

@@ -11,10 +11,13 @@ class Requeue : public testing::Test {
  protected:
   using Variables = FakeScript::Variables;
 
+  // These tests are of which snapshot is whose, so their launches may go back to any.
   Variables named(const std::string& name, const Variables& settings = {}) {
-    return script.launch({{"model"}, name}, settings);
+    return script.launch({.command = {"model"}, .stage = name, .requeues = true}, settings);
   }
-  Variables unnamed(const std::string& program) { return script.launch({{program}}); }
+  Variables unnamed(const std::string& program) {
+    return script.launch({.command = {program}, .requeues = true});
+  }
 
   // Opens a store and saves it. Returns the number of the snapshot that it began with, or 0.
   uint64_t run(const Variables& variables, const std::string& dir = "") {
@@ -319,7 +322,7 @@ TEST_F(Requeue, StagesResumeFromSnapshotsThatPredateOwners) {
 }
 
 TEST_F(Requeue, AScriptThatEndsInExecResumesAcrossTheUpgradeInAnyDirectory) {
-  Orders orders{{"model"}};
+  Orders orders{.command = {"model"}, .requeues = true};
   orders.is_script = true;
   run(script.launch(orders), "own");
   requeue_across_upgrade();

@@ -162,7 +162,8 @@ core::RunningLaunch EarlierRuns::launch() const {
 
 ExitPlan EarlierRuns::plan_exit() const {
   const RunPlaces& run = own().runs.front();
-  return {directory_of(run), exit_file(folder_, run), run.series, core::tenants_of(run.series)};
+  return {directory_of(run), exit_file(folder_, run), run.series, run.notes,
+          core::tenants_of(run.series)};
 }
 
 std::optional<core::SeriesEntry> EarlierRuns::newest_snapshot(
@@ -191,13 +192,16 @@ bool EarlierRuns::had_no_store() const {
 bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest,
                                   bool chained) const {
   if (!newest) return had_no_store();
-  if (!is_sealed(*newest) || !unsaved_tenants(newest->path.parent_path()).empty()) return false;
+  if (!is_sealed(*newest)) return false;
   // In a chain, later stages have carried on the work that this one finished.
   const size_t count = chained ? own().tries : own().runs.size();
   const RunPlaces* last = last_with_store(std::span(own().runs).subspan(1, count - 1));
+  const auto stores = core::noted_series(last != nullptr ? last->notes : "");
+  // The claim is of the last store in the series, which is another stage's if the notes say so.
+  if ((chained || stores.empty()) && !unsaved_tenants(newest->path.parent_path()).empty())
+    return false;
   if (last == nullptr) return true;
   const SnapshotOwners owners = this->owners();
-  const auto stores = core::noted_series(last->notes);
   const auto is_of_last_store = [&](const core::SeriesEntry& entry) {
     return stores.empty() ? owners.turn_of(entry).run == last
                           : core::is_saved_by(entry, stores.front().first);

@@ -6,6 +6,7 @@
 #include "policy/tenancy.h"
 #include "snapshot/series_entries.h"
 #include "snapshot/writer.h"
+#include "tools/batch/unsaved_writes.h"
 #include "tools/system/files.h"
 #include "wire/codec.h"
 
@@ -13,6 +14,7 @@ namespace holdfast::tools {
 
 void record_exit(const ExitPlan& plan, bool have_ranks_ended) {
   core::LauncherMarks(plan.directory).forget_running();
+  if (have_ranks_ended) note_if_storeless({plan.series, plan.notes});
   try {
     LaunchExit exit{have_ranks_ended, have_ranks_ended ? newest_whole_number(plan.series) : 0,
                     core::tenants_of(plan.series)};

@@ -24,8 +24,9 @@ struct ExitPlan {
   std::string directory;  // The launch's HOLDFAST_DIR.
   std::string file;       // For its LaunchExit.
   std::string series;
+  std::string notes;                          // As in RunPlaces.
   std::vector<core::Tenant> earlier_tenants;  // Those of the series when the launch began.
-  HOLDFAST_FIELDS(directory, file, series, earlier_tenants)
+  HOLDFAST_FIELDS(directory, file, series, notes, earlier_tenants)
 };
 
 // Removes the launch's mark, and writes its LaunchExit. A failure to write is ignored.

@@ -13,6 +13,8 @@
 namespace holdfast::tools {
 namespace {
 
+constexpr std::string_view kStoreless = "no store";
+
 // In HOLDFAST_DIR, so that it is lost with the job's record if that directory is cleared.
 std::filesystem::path traces_file(const RunPlaces& run) { return run.notes + ".before"; }
 
@@ -36,10 +38,15 @@ void note_before_stores(const RunPlaces& run) {
   std::ofstream(traces_file(run)) << traces_of_stores(run);
 }
 
+void note_if_storeless(const RunPlaces& run) {
+  if (!may_have_had_store(run)) std::ofstream(traces_file(run)) << kStoreless;
+}
+
 bool may_have_had_store(const RunPlaces& run) {
   try {
-    return !core::noted_series(run.notes).empty() ||
-           read_file(traces_file(run)) != traces_of_stores(run);
+    if (!core::noted_series(run.notes).empty()) return true;
+    const std::string before = read_file(traces_file(run));
+    return before != kStoreless && before != traces_of_stores(run);
   } catch (const std::runtime_error&) {
     return true;
   }

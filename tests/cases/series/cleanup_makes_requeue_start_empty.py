@@ -17,7 +17,7 @@ with holdfast.open() as store:
 output = play(
     f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved
     holdfast run --quiet -- "$PYTHON" -c 'import holdfast; holdfast.open().close()'  # Yesterday's trial run.
-    sbatch job.sbatch "$PYTHON" rank.py; await test -e ready0
+    sbatch job.sbatch --requeue "$PYTHON" rank.py; await test -e ready0
     {"true" if CONTROL else "rm -r saved/snapshot-000001"}
     holdfast snapshot --dir holdfast-1; scontrol requeue 1; release_requeued; await test -e ready1""",
     {"rank.py": RANK},

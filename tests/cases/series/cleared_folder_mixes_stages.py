@@ -11,9 +11,9 @@ SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 {"" if CONTROL else "rm -rf holdfast-*"}
 export HOLDFAST_SNAPSHOT_DIR=$PWD/saved
-holdfast launch --stage land "$PYTHON" model.py land
-holdfast launch --stage sea bash wrapper.sh "$PYTHON" model.py sea lasts || exit
-holdfast launch --stage ice "$PYTHON" model.py ice
+holdfast launch --requeue --stage land "$PYTHON" model.py land
+holdfast launch --requeue --stage sea bash wrapper.sh "$PYTHON" model.py sea lasts || exit
+holdfast launch --requeue --stage ice "$PYTHON" model.py ice
 """
 output = play(
     """sbatch --nodes=3 my.sbatch; await test -e sea-0; holdfast snapshot --dir holdfast-1

@@ -20,7 +20,7 @@ with holdfast.open(retry_for=30) as store:
 """
 SCRIPT = """#!/bin/bash
 #SBATCH --nodes=3 --no-kill --requeue --open-mode=append
-for stage in "${@:2}"; do holdfast launch --stage $stage $PYTHON $1/model.py $stage; done
+for stage in "${@:2}"; do holdfast launch --requeue --stage $stage $PYTHON $1/model.py $stage; done
 """
 
 

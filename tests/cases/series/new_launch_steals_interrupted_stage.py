@@ -20,9 +20,9 @@ with holdfast.open(retry_for=30) as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 if {"true" if CONTROL else '[ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]'}; then
-  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch "$PYTHON" check.py
+  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch --requeue "$PYTHON" check.py
 fi
-HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" model.py
+HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue "$PYTHON" model.py
 """
 output = play(
     """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1

@@ -26,7 +26,7 @@ else:
 WRAPPER = f'{SETTING}\nexec "$PYTHON" model.py\n'
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
-exec holdfast launch bash model.sh
+exec holdfast launch --requeue bash model.sh
 """
 output = play(
     """sbatch --nodes=3 job.sbatch; await test -e run-0

@@ -22,7 +22,7 @@ with holdfast.open(restore="spun", retry_for=30) as store:  # The model.
 """
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
-exec holdfast launch "$PYTHON" model.py
+exec holdfast launch --requeue "$PYTHON" model.py
 """
 REQUEUE = "scontrol requeue 1; release_requeued; await test -e run-1"
 output = play(

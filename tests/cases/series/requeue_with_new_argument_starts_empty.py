@@ -20,7 +20,7 @@ SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 run=$PWD/run-${{SLURM_RESTART_COUNT:-0}}; mkdir $run
 export HOLDFAST_DIR=$run/job
-exec holdfast launch "$PYTHON" model.py {"" if CONTROL else "--output $run"}
+exec holdfast launch --requeue "$PYTHON" model.py {"" if CONTROL else "--output $run"}
 """
 output = play(
     """sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir run-0/job

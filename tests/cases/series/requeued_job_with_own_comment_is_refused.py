@@ -1,6 +1,6 @@
 """A job that has a comment of its own is taken for another job after a requeue.
 
-In the control it has none.
+It has its token in HOLDFAST_SUBMISSION. In the control it has neither.
 """
 
 # Needs: slurm.
@@ -9,7 +9,7 @@ from slow_last_save import RANK
 from slurm import CONTROL, give_up, play, verdict
 
 output = play(
-    f"""sbatch --nodes=4 {"" if CONTROL else "--comment=ocean"} job.sbatch "$PYTHON" rank.py
+    f"""{"sbatch" if CONTROL else "HOLDFAST_SUBMISSION=$RANDOM sbatch --comment=ocean"} --nodes=4 job.sbatch --requeue "$PYTHON" rank.py
     await test -e ready; export HOLDFAST_DIR=holdfast-1
     holdfast put state kept && holdfast snapshot && echo SAVED
     scontrol requeue 1; release_requeued""",

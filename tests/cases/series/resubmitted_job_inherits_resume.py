@@ -16,7 +16,7 @@ with holdfast.open(retry_for=30) as store:
         time.sleep(100)
     if first and job == "1":
         store.put("state", b"finished")
-        subprocess.run("sbatch --nodes=3 --dependency=afterok:1 job.sbatch $PYTHON model.py", shell=True)
+        subprocess.run("sbatch --nodes=3 --dependency=afterok:1 job.sbatch --requeue $PYTHON model.py", shell=True)
     if first and job == "2":
         print("NEXT JOB finds", store.get("state").value, flush=True)
         open("done", "w").close()
@@ -26,7 +26,7 @@ REQUEUE = (
 )
 output = play(
     f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
-    sbatch --nodes=3 job.sbatch $PYTHON model.py; {"" if CONTROL else REQUEUE}
+    sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; {"" if CONTROL else REQUEUE}
     await test -e done""",
     {"model.py": MODEL},
     ["KillWait=1"],

@@ -30,7 +30,7 @@ REQUEUE = (
 )
 output = play(
     f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
-    sbatch --nodes=3 job.sbatch $PYTHON model.py; {"" if CONTROL else REQUEUE}
+    sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; {"" if CONTROL else REQUEUE}
     await test -e done""",
     {"model.py": MODEL, "next.sbatch": NEXT},
     ["KillWait=1"],

@@ -29,7 +29,7 @@ with store:
         if first: store.put("state", b"saved"); open("ready", "w").close()
         time.sleep(100)
 """
-SUBMIT = "sbatch --nodes=3 job.sbatch $PYTHON model.py"
+SUBMIT = "sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py"
 NEXT = f"scancel 1; HOLDFAST_RESTORE=$PWD/holdfast-1/snapshots/snapshot-000001 {SUBMIT}"
 output = play(
     f"""{SUBMIT}; await test -e ready; holdfast snapshot --dir holdfast-1

@@ -28,7 +28,7 @@ def job(folder, name, then):
     stage = "" if UNNAMED else "--stage model"
     return play(
         f"""here=$PWD; cd {folder}
-        sbatch -N3 -o $here/slurm-1.out $here/job.sbatch {stage} $PYTHON $here/model.py {name}
+        sbatch -N3 -o $here/slurm-1.out $here/job.sbatch --requeue {stage} $PYTHON $here/model.py {name}
         await test -e {name}-0; {then}; cd $here""",
         {"model.py": MODEL},
         ["KillWait=1"],

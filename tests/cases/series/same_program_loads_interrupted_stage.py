@@ -20,13 +20,13 @@ with holdfast.open(retry_for=30) as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 if {"true" if CONTROL else '[ "${SLURM_RESTART_COUNT:-0}" -gt 0 ]'}; then
-  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch "$PYTHON" both.py check; echo "EXIT $?"
-  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" both.py shared; echo "EXIT $?"
-  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --stage named "$PYTHON" both.py named
+  HOLDFAST_SNAPSHOT_DIR=$PWD/checked holdfast launch --requeue "$PYTHON" both.py check; echo "EXIT $?"
+  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue "$PYTHON" both.py shared; echo "EXIT $?"
+  HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue --stage named "$PYTHON" both.py named
 fi
 run=${{SLURM_RESTART_COUNT:-0}}
-HOLDFAST_SNAPSHOT_DIR=$PWD/run-$run holdfast launch --stage inputs "$PYTHON" both.py inputs $run
-HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch "$PYTHON" both.py model
+HOLDFAST_SNAPSHOT_DIR=$PWD/run-$run holdfast launch --requeue --stage inputs "$PYTHON" both.py inputs $run
+HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue "$PYTHON" both.py model
 """
 output = play(
     """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1

@@ -19,7 +19,7 @@ for phase in range(2):
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
-exec holdfast launch "$PYTHON" model.py
+exec holdfast launch --requeue "$PYTHON" model.py
 """
 REQUEUE = "scontrol requeue 1; release_requeued; await test -e ready-1"
 output = play(

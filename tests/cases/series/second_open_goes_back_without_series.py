@@ -20,7 +20,7 @@ for phase in range(2):
 """
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
-exec holdfast launch "$PYTHON" model.py
+exec holdfast launch --requeue "$PYTHON" model.py
 """
 REQUEUE = "scontrol requeue 1; release_requeued; await test -e ready-1"
 output = play(

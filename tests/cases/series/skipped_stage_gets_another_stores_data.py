@@ -25,7 +25,7 @@ for stage in land ocean; do
   mkdir -p $top/$stage; cd $top/$stage
   {"" if CONTROL else "[ -e done ] && continue"}
   export HOLDFAST_DIR=$PWD/job HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
-  holdfast launch "$PYTHON" ../model.py && touch done
+  holdfast launch --requeue "$PYTHON" ../model.py && touch done
 done
 """
 output = play(

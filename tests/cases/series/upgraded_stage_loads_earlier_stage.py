@@ -21,8 +21,8 @@ with holdfast.open() as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --nodes=4 --no-kill --requeue --open-mode=append
 [[ $SLURM_RESTART_COUNT || -z "{OLD}" ]] || export PATH={OLD}/bin:$PATH PYTHONPATH={OLD}/python
-holdfast launch "$PYTHON" rank.py a
-holdfast launch "$PYTHON" rank.py b
+holdfast launch --requeue "$PYTHON" rank.py a
+holdfast launch --requeue "$PYTHON" rank.py b
 """
 AGE = "rm holdfast-1/*.stage holdfast-1/snapshots/*/origin; touch holdfast-1/earlier-snapshot;"
 output = play(
@@ -33,6 +33,10 @@ output = play(
     timeout=90,
 )
 print(output)
+if not CONTROL and output.count("FOUND") == 1 and "ExitCode=1:0" in output:
+    # Nothing shows whose that snapshot is, so both stages may refuse it, and must then name it.
+    refusals = output.count('snapshot-000001" may be this stage') + output.count("lacks its token")
+    verdict(refusals != 2 and "a stage failed, and did not say why")
 if "a FOUND b'a'" not in output or "b FOUND" not in output:
     give_up("the job did not resume")
 verdict("b FOUND None" not in output and "stage b started with the keys of stage a")

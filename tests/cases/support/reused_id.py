@@ -14,7 +14,7 @@ with holdfast.open(retry_for=30) as store:
 """
 SCRIPT = """#!/bin/sh
 if test $1 = new -a -z "$SLURM_RESTART_COUNT"; then touch preparing; sleep 100; fi
-holdfast launch --stage model $PYTHON $2/model.py $1
+HOLDFAST_SNAPSHOT_EVERY=1800 holdfast launch --stage model $PYTHON $2/model.py $1
 """
 
 
@@ -34,7 +34,7 @@ def requeue_before_launch(options="", afterwards="true"):
         )
         requeue = f"await test -e preparing; {afterwards}; scontrol requeue 1; release_requeued"
         print(output := job(other if CONTROL else one, "new", requeue, options))
-    is_refused = not CONTROL and "is of a job with the same ID" in output
+    is_refused = not CONTROL and "of a job with the same ID" in output and "ExitCode=1:0" in output
     if "FINDS" not in output and not is_refused:
         give_up("the second job did not run")
     verdict("FINDS b'old'" in output and "the new job got the old job's data")
