@@ -10,6 +10,7 @@
 #include "api/session.h"
 #include "directory/directory.h"
 #include "peer/peer.h"
+#include "policy/sigterm_hold.h"
 #include "snapshot/series.h"
 
 namespace holdfast::core {
@@ -26,6 +27,7 @@ Duration patience_for(Leaving how) {
 
 void Session::close(Duration timeout, Told told) {
   if (forked()) return;
+  if (local_ != nullptr && !stopped_) outlast_hold();
   // In an exit handler it must not wait for the other ranks, as they may be waiting for this one.
   const bool closes = !stopped_ && leaving_at_exit() == Leaving::kNo;
   if (closes) {
@@ -46,12 +48,14 @@ void Session::close(Duration timeout, Told told) {
 
 void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
+  if (local_ != nullptr && !stopped_) outlast_hold();
   hand_over(how, interruptible);
   print_verdict();
 }
 
 void Session::leave_at_exit(Leaving how) {
   const ReserveAccess access(Need::kVital);
+  if (local_ != nullptr && !stopped_) outlast_hold();
   give_claims_back(patience_for(how), /*interruptible=*/false);
   way_out_.ask_to_leave(how);
   while (!way_out_.wait_for(kSlice)) continue;

@@ -29,6 +29,9 @@ struct HoldingTask {
   std::string key;
 };
 
+// Set once a rank has opened under `launch`. It is never freed, as exit handlers read it.
+std::atomic<const HoldingTask*> task_of_rank = nullptr;
+
 std::optional<HoldingTask> task_of_launch() {
   const Environment environment = of_own_job(process_environment);
   HoldingTask task{.key = environment(kLaunchHoldVariable)};
@@ -97,6 +100,7 @@ bool would_die_of_sigterm() {
 void defer_sigterm_under_launch() noexcept {
   try {
     const std::optional<HoldingTask> task = task_of_launch();
+    if (task && task_of_rank == nullptr) task_of_rank = new HoldingTask(*task);
     if (!task || !would_die_of_sigterm()) return;
     if (deferring_process.exchange(getpid()) != getpid()) {
       sem_init(&sigterm_arrived, 0, 0);
@@ -110,6 +114,13 @@ void defer_sigterm_under_launch() noexcept {
     sigaction(SIGTERM, &action, nullptr);
   } catch (const std::exception&) {
     deferring_process = 0;  // With no thread, only the task can hold the signal back.
+  }
+}
+
+void outlast_hold() noexcept {
+  try {
+    if (const HoldingTask* task = task_of_rank) await_hold_of(*task, task->id);
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the call must still end.
   }
 }
 

@@ -15,4 +15,8 @@ void defer_sigterm_under_launch() noexcept;
 // For a process that has got SIGTERM from `sender`. Returns at once unless it runs under `launch`.
 void await_end_of_hold(pid_t sender);
 
+// For a rank whose program is about to end it, or may do so. Waits while its task holds SIGTERM, as
+// the save needs its copies. Returns at once in any other process.
+void outlast_hold() noexcept;
+
 }  // namespace holdfast::core

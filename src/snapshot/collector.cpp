@@ -28,6 +28,10 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
   progress.written.resize(view.ranges.size());
   std::vector<RangeId> unchanged;
   for (RangeId range; range.value < view.ranges.size(); range = range.next()) {
+    // A guest may have moved to a rank that lacks the seal, and so have reached a primary that
+    // still takes writes.
+    needs_new_cut_ |=
+        is_sealed() && generation_of(cut_.version_of(range)) < view.ranges[range.value].generation;
     std::optional<PartReport>& earlier = progress.written[range.value];
     if (earlier && earlier->cut == cut_.version_of(range)) {
       unchanged.push_back(range);

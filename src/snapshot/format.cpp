@@ -200,6 +200,14 @@ void write_leavers(const fs::path& directory, const std::vector<Member>& leavers
   write_record(directory / kLeaversName, leavers);
 }
 
+bool was_interrupted(const fs::path& directory) {
+  return record_if_readable<uint64_t>(directory / kInterruptedName).has_value();
+}
+
+void write_interrupted(const fs::path& directory, uint64_t working_ranks) {
+  write_record(directory / kInterruptedName, working_ranks);
+}
+
 uint64_t read_last_reset(const fs::path& directory, const SnapshotManifest& manifest) {
   if (manifest.generation.value < kLeastGenerationOfReset) return 0;
   return record_if_readable<uint64_t>(directory / kResetName).value_or(1);

@@ -22,6 +22,7 @@ inline constexpr std::string_view kTenantName = "tenant";
 inline constexpr std::string_view kOwnerName = "owner";
 inline constexpr std::string_view kLeaversName = "leavers";
 inline constexpr std::string_view kResetName = "reset";
+inline constexpr std::string_view kInterruptedName = "interrupted";
 
 // One range's file.
 struct SnapshotPart {
@@ -90,6 +91,10 @@ void write_owner(const std::filesystem::path& directory, const StoreOwner& owner
 // The processes that had left the store before the snapshot's instant. None if it cannot be read.
 std::vector<Member> read_leavers(const std::filesystem::path& directory);
 void write_leavers(const std::filesystem::path& directory, const std::vector<Member>& leavers);
+
+// Whether it is a last snapshot for which the store was sealed while its program still worked.
+bool was_interrupted(const std::filesystem::path& directory);
+void write_interrupted(const std::filesystem::path& directory, uint64_t working_ranks);
 
 // Resets::last of the job that saved it. If that is unknown, a value that no reset has.
 uint64_t read_last_reset(const std::filesystem::path& directory, const SnapshotManifest& manifest);

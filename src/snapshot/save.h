@@ -30,7 +30,9 @@ struct SaveHooks {
   std::function<void()> on_step;  // Runs at least every few seconds. Throwing ends the save.
   std::function<void(std::string_view)> log;
   bool is_jobs_saver = false;  // The caller is the rank by which the job saves itself.
-  bool is_hasty = false;       // See kHastyMark. It removes no older snapshot, as it may not last.
+  // The job is about to be killed; see kHastyMark. The save first seals the store for good. It
+  // removes no older snapshot, as it may not last.
+  bool is_hasty = false;
 };
 
 // Saves one instant of the store in the new directory `path`, which appears whole or not at all.
@@ -43,6 +45,8 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path,
 
 // Throws SnapshotError if the job gives no view for `patience`.
 ViewImage view_to_save(Endpoint& endpoint, Duration patience = kSavePatience);
+// The same, once the store is sealed for good. It never takes another write.
+ViewImage seal_for_good(Endpoint& endpoint, Duration patience = kSavePatience);
 
 // Removes a snapshot or a partial one, and never what a link points to. It reports no failure.
 void discard_snapshot(const std::filesystem::path& path);

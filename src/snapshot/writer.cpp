@@ -24,10 +24,12 @@ constexpr size_t kMaxWriterTasks = 1024;
 constexpr Duration kExportPatience = std::chrono::seconds(60);
 constexpr Duration kWaitForFile = std::chrono::milliseconds(200);  // When the writer is stopped.
 
-// The asker deletes the directory when it gives up, and renames it when it is done.
-void refuse_if_removed(const std::filesystem::path& path) {
-  std::error_code error;
-  if (!exists(path, error) && !error) throw SnapshotError(quoted_path(path) + " was removed");
+// The asker deletes the directory when it gives up, and renames it when it is done. This must not
+// ask about the file, as NFS would write all of that out first. A hasty save asks the server
+// nothing, as its writers are about to be killed anyway.
+void refuse_if_removed(const std::filesystem::path& directory) {
+  if (std::error_code error; is_hasty(directory) || exists(directory, error) || error) return;
+  throw SnapshotError(quoted_path(directory) + " was removed");
 }
 
 Duration time_for(uint64_t bytes, const std::string& directory) {
@@ -215,7 +217,7 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
   for (Call next{.op = Op::kExport, .key = directory, .target = range.value};;) {
     const Clock::time_point began = Clock::now();
     if (began >= next_check) {
-      refuse_if_removed(path);
+      refuse_if_removed(directory);
       next_check = began + std::chrono::seconds(1);
     }
     const Outcome outcome = call(next);

@@ -182,8 +182,9 @@ struct Requests {
   std::vector<Drain> drains;
   std::vector<Sighting> sightings;
   std::vector<GuestLife> lives;
+  std::vector<Member> seals;  // The ranks that have passed on Op::kSeal.
   HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
-                  exited, saves, stops, drains, sightings, lives)
+                  exited, saves, stops, drains, sightings, lives, seals)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

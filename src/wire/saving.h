@@ -87,7 +87,7 @@ struct SavePlan {
 struct LastSave {
   enum class Stage : uint8_t {
     kOwed,     // The job takes writes.
-    kSealed,   // All ranks have finished, and it takes none.
+    kSealed,   // It takes none, as all ranks have finished or are about to be killed.
     kSettled,  // The snapshot is whole, or has failed. The job may close.
     kLast = kSettled
   };

@@ -121,6 +121,7 @@ struct RankState {
   [[nodiscard]] bool counts_for_floor() const { return departure < Departure::kConfirmed; }
   [[nodiscard]] bool is_drained_out() const { return drained && departure == Departure::kReleased; }
   // Whether the application should take its work over.
+  [[nodiscard]] bool works() const { return standing == Standing::kUp && !finished; }
   [[nodiscard]] bool is_down() const {
     return standing != Standing::kUp || departure != Departure::kNone;
   }
@@ -363,10 +364,11 @@ struct Change {
   std::vector<Drain> drains;
   std::vector<Member> sighted;  // Suspended, but heard from.
   std::vector<GuestLife> lives;
+  bool seals_for_good = false;
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
                   loads, author, leaves, fork, bad_paths, exited, saves, servers_stop, lives,
-                  drains, sighted)
+                  drains, sighted, seals_for_good)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -392,9 +394,10 @@ struct ViewImage {
   bool codes_blocks = false;
   uint32_t block_resets = 0;
   std::vector<Member> ended_well;
+  bool seals_for_good = false;  // The job is about to be killed; see Op::kSeal.
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
                   era_ends, capacity, only_kernel, plan, last_save, servers_stop, lives,
-                  version_offset, codes_blocks, block_resets, ended_well)
+                  version_offset, codes_blocks, block_resets, ended_well, seals_for_good)
 };
 
 }  // namespace holdfast::core

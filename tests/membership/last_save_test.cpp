@@ -67,5 +67,21 @@ TEST_F(LastSnapshot, ARankThatJoinsMeanwhileCallsForAnother) {
   EXPECT_TRUE(closes());
 }
 
+TEST_F(LastSnapshot, NoRankDelaysOrLiftsASealForGood) {
+  job.call({3}, {.op = Op::kSeal});
+  ASSERT_TRUE(seals());
+  const Epoch sealed_in = job.view().last_save().sealed_in;
+  job.set({{7}}, State::kKilled);
+  job.run(5s);
+  ASSERT_EQ(job.restart({7}, {2}), Status::kOk);
+  EXPECT_TRUE(job.view().is_sealed());
+  report({0}, sealed_in);
+  EXPECT_FALSE(closes(10s)) << "rank 7 has yet to call close";
+  EXPECT_TRUE(job.view().is_sealed());
+  finish({7});
+  ASSERT_TRUE(closes());
+  EXPECT_EQ(job.view().last_save().sealed_in, sealed_in);
+}
+
 }  // namespace
 }  // namespace holdfast::core

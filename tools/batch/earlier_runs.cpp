@@ -79,7 +79,8 @@ std::optional<core::SeriesEntry> interrupted_work(const Stage& stage,
 void demand_same_work(const SnapshotOwners::Turn& saver, const core::SeriesEntry& work,
                       const fs::path& newer) {
   const bool is_same_command = saver.run->command == saver.stage->runs.front().command;
-  if (is_same_command && (work.origin->sealed_in == 0 || saver.run->has_members)) return;
+  const bool had_closed = work.origin->sealed_in != 0 && !core::was_interrupted(work.path);
+  if (is_same_command && (!had_closed || saver.run->has_members)) return;
   throw std::runtime_error(fmt::format(
       "the job has been requeued, and this launch may be meant to carry on from its own {:?}, or "
       "to begin new work from {:?}; submit the job again with the right one in HOLDFAST_RESTORE, "

@@ -124,10 +124,7 @@ void Noticeboard::lower(const std::string& flag) const {
   remove(path_ / flag, ignored);
 }
 
-bool Noticeboard::is_raised(const std::string& flag) const {
-  std::error_code ignored;
-  return exists(path_ / flag, ignored);
-}
+bool Noticeboard::is_raised(const std::string& flag) const { return exists_afresh(path_ / flag); }
 
 void Noticeboard::announce(std::string_view text) const {
   const std::string node = core::host_name();

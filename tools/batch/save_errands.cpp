@@ -5,7 +5,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "membership/view/announcements.h"
+#include <set>
+#include <thread>
+
+#include "membership/view/seating.h"
 #include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
@@ -13,12 +16,17 @@ namespace {
 
 constexpr std::chrono::seconds kErrandRetry{2};
 constexpr std::chrono::milliseconds kLookAtLastSave{500};
+// Handlers of SIGTERM may write for so long, but the save keeps two thirds of KillWait.
+constexpr core::Duration kTimeForHandlers = std::chrono::seconds(3);
 constexpr uint32_t kSavesBeforeRequeue = 5;
 constexpr uint32_t kMostRefusals = 3;
 
-Launch requeue_command(const Noticeboard& board, const std::string& job, std::string_view why) {
-  board.announce(fmt::format("{}; requeueing the job", why));
+Launch requeue_command(const std::string& job) {
   return slurm_command({"scontrol", "requeue", job});
+}
+
+void announce_requeue(const Noticeboard& board, std::string_view why) {
+  board.announce(fmt::format("{}; requeueing the job", why));
 }
 
 Launch save_command(const Noticeboard& board, const std::string& series) {
@@ -26,25 +34,21 @@ Launch save_command(const Noticeboard& board, const std::string& series) {
           {{"HOLDFAST_SNAPSHOT_DIR", series}}};
 }
 
-// Too few nodes may be left to serve, and none will return to a job that is ending. `recover`
-// refuses ranks that answer, and copies that may be old.
-void do_without_the_dead(const Noticeboard& board, const Orders& orders, const Roster& roster) {
+// A sealed store needs only one holder of each range, but the seal needs the council. If most of
+// its seats have died, no view says so. `recover` refuses ranks that answer, and copies that may be
+// old.
+void replace_lost_council(const Noticeboard& board, const Orders& orders, const Roster& roster) {
   const core::ViewPtr view = view_of_job(board.job_directory());
   if (!view) return;
-  std::vector<uint32_t> dead;
-  for (const core::Rank rank : view->suspended()) dead.push_back(rank.value);
-  bool is_stuck = core::outage_of(*view).unavailable > 0;
-  // A job that has lost its council with the batch node has no view that says so.
+  std::set<uint32_t> dead;
+  for (const core::Rank rank : view->suspended()) dead.insert(rank.value);
   for (const Slot& slot : roster.slots) {
-    if (slot.node != orders.batch_node) continue;
-    for (const uint32_t number : slot.ranks) {
-      const core::Rank rank{number};
-      if (rank.value >= view->layout().size() || !view->is_up(rank)) continue;
-      dead.push_back(rank.value);
-      is_stuck = true;
-    }
+    if (slot.node == orders.batch_node) dead.insert(slot.ranks.begin(), slot.ranks.end());
   }
-  if (!is_stuck || dead.empty()) return;
+  const auto lives = [&](core::Member seat) { return !dead.contains(seat.rank.value); };
+  const auto seats = static_cast<size_t>(std::ranges::count_if(view->council(), lives));
+  if (seats >= core::majority_of(view->council().size())) return;
+  dead.erase(dead.lower_bound(view->layout().size()), dead.end());
   Errand({{own_program(), "recover", "--dir", board.job_directory(), "--dead-ranks",
            fmt::format("{}", fmt::join(dead, ","))}})
       .await();
@@ -53,22 +57,28 @@ void do_without_the_dead(const Noticeboard& board, const Orders& orders, const R
 }  // namespace
 
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
-  Errand errand(requeue_command(board, orders.job, why));
+  announce_requeue(board, why);
+  Errand errand(requeue_command(orders.job));
   if (errand.await()) return true;
   board.announce("Slurm did not requeue the job: " + errand.output());
   return false;
 }
 
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                      std::string_view why) {
+                      std::chrono::steady_clock::time_point signalled_at, std::string_view why) {
+  Errand errand(requeue_command(orders.job));
+  const auto left = std::chrono::ceil<core::Duration>(signalled_at + kTimeForHandlers -
+                                                      std::chrono::steady_clock::now());
+  const core::Duration kill_wait = ask_kill_wait(left).value_or(core::Duration::max());
+  std::this_thread::sleep_until(signalled_at + std::min(kTimeForHandlers, kill_wait / 3));
   Launch hasty_save = save_command(board, orders.series);
   hasty_save.command.emplace_back("--hasty");
   Errand save(std::move(hasty_save));
-  Errand errand(requeue_command(board, orders.job, why));
+  announce_requeue(board, why);  // Only now, as it may wait for the file system.
   // If the save never ends, Slurm's kill does.
-  while (!save.await(kLookAtLastSave) && !save.exit_code()) {
-    do_without_the_dead(board, orders, roster);
-  }
+  do {
+    replace_lost_council(board, orders, roster);
+  } while (!save.await(kLookAtLastSave) && !save.exit_code());
   const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
   board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
   if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
@@ -95,7 +105,8 @@ void SaveErrands::requeue_unsaved(std::string reason) {
 
 void SaveErrands::start_requeue() {
   is_requeueing_ = true;
-  errand_.emplace(requeue_command(board_, job_, wish_->requeue_reason));
+  announce_requeue(board_, wish_->requeue_reason);
+  errand_.emplace(requeue_command(job_));
 }
 
 void SaveErrands::follow(bool is_store_sound) {

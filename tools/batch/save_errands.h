@@ -54,9 +54,9 @@ class SaveErrands {
 // Asks Slurm to run the job again. Returns whether it agreed.
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
 
-// For a job that Slurm is ending. Asks it to run the job again, saves the store without the
-// batch node, and waits for both.
+// For a job that Slurm is ending. Asks it to run the job again, gives handlers of SIGTERM their
+// time, seals the store and saves it without the batch node. Waits for both.
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                      std::string_view why);
+                      std::chrono::steady_clock::time_point signalled_at, std::string_view why);
 
 }  // namespace holdfast::tools

@@ -14,7 +14,6 @@ namespace {
 // Slurm signals the processes of a step one after another.
 constexpr std::chrono::milliseconds kSignalSpread{50};
 constexpr std::chrono::seconds kSameSignalWithin{1};
-constexpr std::chrono::seconds kBriefHold{2};
 constexpr timespec kRelayTick{.tv_sec = 0, .tv_nsec = 100'000'000};
 
 sigset_t block_relayed_signals() {
@@ -88,8 +87,8 @@ void SignalRelay::signal_groups(int number) {
 }
 
 void SignalRelay::prolong_hold() {
-  Hold brief = Hold::kBrief;
-  hold_.compare_exchange_strong(brief, Hold::kProlonged);
+  Hold in_doubt = Hold::kInDoubt;
+  hold_.compare_exchange_strong(in_doubt, Hold::kProlonged);
 }
 
 void SignalRelay::work() {
@@ -97,8 +96,8 @@ void SignalRelay::work() {
     if (const int number = sigtimedwait(&signals_, nullptr, &kRelayTick); number > 0) {
       pass_on(number);
     }
-    if (Hold brief = Hold::kBrief; Clock::now() >= brief_hold_ends_) {
-      hold_.compare_exchange_strong(brief, Hold::kNone);
+    if (Hold in_doubt = Hold::kInDoubt; Clock::now() >= hold_began() + kLongestHoldInDoubt) {
+      hold_.compare_exchange_strong(in_doubt, Hold::kNone);
     }
     if (is_holding()) continue;
     hold_sign_.turn(false);
@@ -131,8 +130,8 @@ void SignalRelay::pass_on(int number) {
 void SignalRelay::begin_hold() {
   hold_sign_.turn(true);
   if (is_holding()) return;
-  brief_hold_ends_ = Clock::now() + kBriefHold;
-  hold_ = Hold::kBrief;
+  hold_began_ = Clock::now();
+  hold_ = Hold::kInDoubt;
 }
 
 void SignalRelay::pass_sigterm_to_handlers() {
@@ -142,7 +141,7 @@ void SignalRelay::pass_sigterm_to_handlers() {
   spared_.clear();
   for (const Kin& kin : all) {
     if (kin.group != group() && std::ranges::count(others, kin.id) == 0) continue;
-    if (!holds_from_all_ && has_handler(kin.id, SIGTERM)) {
+    if (has_handler(kin.id, SIGTERM)) {
       kill(kin.id, SIGTERM);
     } else {
       spared_.push_back(kin);

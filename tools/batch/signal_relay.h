@@ -22,8 +22,8 @@ sigset_t relayed_signals();
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
 // SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
-// it only afterwards. Ranks that get it sooner wait for the hold themselves
-// (policy/sigterm_hold.h).
+// it only afterwards. Ranks that get it sooner wait for the hold themselves before they die, close
+// or leave (policy/sigterm_hold.h).
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.
@@ -38,15 +38,16 @@ class SignalRelay {
   bool take_sigterm() { return has_sigterm_.exchange(false); }
 
   [[nodiscard]] const std::string& hold_key() const { return hold_sign_.key(); }
-  void hold_from_handlers_too() { holds_from_all_ = true; }
-  // A hold ends by itself after 2 s, unless it is prolonged.
+  // The task ends a hold. In case it hangs, one that it has not prolonged ends after this.
+  static constexpr std::chrono::seconds kLongestHoldInDoubt{20};
   [[nodiscard]] bool is_holding() const { return hold_ != Hold::kNone; }
+  [[nodiscard]] std::chrono::steady_clock::time_point hold_began() const { return hold_began_; }
   void prolong_hold();
   void end_hold() { hold_ = Hold::kNone; }
 
  private:
   using Clock = std::chrono::steady_clock;
-  enum class Hold : uint8_t { kNone, kBrief, kProlonged };
+  enum class Hold : uint8_t { kNone, kInDoubt, kProlonged };
   using Arrivals = std::array<std::atomic<Clock::time_point>, NSIG>;
 
   void lead_group() const;
@@ -65,9 +66,8 @@ class SignalRelay {
   std::vector<pid_t> ranks_;  // Under mutex_.
   std::vector<Kin> spared_;
   core::SecretSwitch hold_sign_;
-  Clock::time_point brief_hold_ends_;
+  std::atomic<Clock::time_point> hold_began_;
   std::atomic<Hold> hold_ = Hold::kNone;
-  std::atomic<bool> holds_from_all_ = false;
   std::atomic<bool> has_sigterm_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;

@@ -114,8 +114,7 @@ class SlurmTask {
   uint32_t moves_ = 0;                             // That the slot had made when this node took it.
   std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
   Clock::time_point next_look_for_end_;
-  bool holds_for_answer_ = false;  // The hold was prolonged for Noticeboard::kAskingSlurm.
-  bool is_terminated_ = false;     // Slurm is ending the job.
+  bool is_terminated_ = false;  // Slurm is ending the job.
   std::string last_error_;
 };
 

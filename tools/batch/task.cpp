@@ -171,11 +171,6 @@ void SlurmTask::run_round() {
   if (roster_->exit_code || is_terminated_) return;
   if (!has_slot_) take_slot();
   if (!is_lead()) return;
-  // No rank would be killed with the batch node, so handlers could close the store before it is
-  // saved. The leads' ranks are enough to keep it open.
-  if (std::ranges::count(roster_->slots, orders_.batch_node, &Slot::node) == 0) {
-    signals_.hold_from_handlers_too();
-  }
   const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
   const bool has_new_slot = slot != roster_->slots.end() && slot->moves != moves_;
   if (has_slot_ && (has_new_slot || std::ranges::count(roster_->evicted, node_) > 0)) {

@@ -13,7 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
-constexpr core::Duration kLongestHoldForAnswer = 20s;
+constexpr core::Duration kLongestHoldForAnswer = SignalRelay::kLongestHoldInDoubt;
+// By then the nodes that ask Slurm have raised a flag, if they have got the signal too.
+constexpr core::Duration kTimeToRaiseFlag = 2s;
 constexpr core::Duration kQuickAnswer = 500ms;
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
 constexpr core::Duration kObeysSignalWithin = 300s;
@@ -31,6 +33,7 @@ bool SlurmTask::obeys_sigterm(int code) const {
 void SlurmTask::take_sigterm() {
   if (!roster_ || !signals_.take_sigterm()) return;
   signalled_at_ = Clock::now();
+  next_look_for_end_ = {};
   if (is_terminated_ || !is_lead()) return;
   const std::vector<Slot>& slots = roster_->slots;
   if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
@@ -45,7 +48,8 @@ void SlurmTask::take_sigterm() {
   if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
       board_.raise(Noticeboard::kRequeued)) {
     signals_.prolong_hold();
-    requeue_and_save(board_, orders_, *roster_, "Slurm has ended the job with its batch script");
+    requeue_and_save(board_, orders_, *roster_, *signalled_at_,
+                     "Slurm has ended the job with its batch script");
     signals_.end_hold();
     static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
   }
@@ -63,7 +67,6 @@ std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
     if (const std::optional<std::string> output = query->await(kQuickAnswer))
       return parse_status(*output);
     signals_.prolong_hold();
-    holds_for_answer_ = true;
     static_cast<void>(board_.raise(Noticeboard::kAskingSlurm));
     report();
     if (!query->exit_code()) continue;
@@ -73,24 +76,25 @@ std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
   return std::nullopt;
 }
 
+// A hold ends only by a look at the flags, however slow the file system or rare the looks.
 void SlurmTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
   const bool is_in_doubt =
       !is_terminated_ && signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin;
-  if ((!is_in_doubt && !is_holding) || Clock::now() < next_look_for_end_) return;
-  next_look_for_end_ = Clock::now() + orders_.period / (is_holding ? kLooksInHold : 1);
+  const Clock::time_point now = Clock::now();
+  if ((!is_in_doubt && !is_holding) || now < next_look_for_end_) return;
+  const Clock::time_point flags_due = signals_.hold_began() + kTimeToRaiseFlag;
+  next_look_for_end_ = now + orders_.period / (is_holding ? kLooksInHold : 1);
+  if (now < flags_due) next_look_for_end_ = std::min(next_look_for_end_, flags_due);
   is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
                    board_.is_raised(Noticeboard::kScriptEnded);
   if (!is_holding) return;
   // Read first, as it is lowered only after kRequeued has been raised.
-  const bool is_asking = signalled_at_ && Clock::now() < *signalled_at_ + kLongestHoldForAnswer &&
+  const bool is_asking = now < signals_.hold_began() + kLongestHoldForAnswer &&
                          board_.is_raised(Noticeboard::kAskingSlurm);
   if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
     signals_.prolong_hold();
-  } else if (is_asking && !is_terminated_) {
-    signals_.prolong_hold();
-    holds_for_answer_ = true;
-  } else if (std::exchange(holds_for_answer_, false) || is_terminated_) {
+  } else if (is_terminated_ || (!is_asking && now >= flags_due)) {
     signals_.end_hold();
   }
 }

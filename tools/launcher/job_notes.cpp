@@ -44,13 +44,6 @@ std::vector<DrainNote> notes_in(const fs::path& folder) {
   return notes;
 }
 
-// Opening the directory gets past an NFS client's memory of a name that was missing.
-bool exists_afresh(const fs::path& path) {
-  std::error_code ignored;
-  const fs::directory_iterator afresh(path.parent_path(), ignored);
-  return exists(path, ignored);
-}
-
 }  // namespace
 
 std::optional<core::JobRecord> JobNotes::own_job() const {
@@ -194,8 +187,7 @@ void JobNotes::note_stranded(uint32_t rank) const { mark_rank(kStranded, rank); 
 
 bool JobNotes::is_stranded(uint32_t rank) const {
   const fs::path folder = note(kStranded);
-  std::error_code ignored;
-  return !folder.empty() && fs::exists(folder / std::to_string(rank), ignored);
+  return !folder.empty() && exists_afresh(folder / std::to_string(rank));
 }
 
 bool JobNotes::has_stranded_ranks() const {
@@ -225,8 +217,7 @@ uint64_t JobNotes::launch() const {
 
 std::string JobNotes::life_that_left(uint32_t rank) const {
   std::string life = marks_.life_that_left({rank});
-  std::error_code ignored;
-  const bool is_restart = fs::exists(note(kRespawned) / std::to_string(rank), ignored);
+  const bool is_restart = exists_afresh(note(kRespawned) / std::to_string(rank));
   // A process that has been replaced may leave after its restart has opened.
   if (is_restart && life != marks_.life_that_opened({rank})) return {};
   return life.starts_with(fmt::format("{}.", launch())) ? life : "";

@@ -1,6 +1,7 @@
 #include "tools/launcher/stop_note_watch.h"
 
 #include "tools/launcher/job_notes.h"
+#include "tools/system/files.h"
 
 namespace holdfast::tools {
 
@@ -19,10 +20,7 @@ bool StopNoteWatch::has_appeared() {
 
 void StopNoteWatch::Look::take() {
   if (!note) note = JobNotes(directory).stop_note();
-  // Opening the directory gets past an NFS client's memory of a name that was missing.
-  std::error_code ignored;
-  const std::filesystem::directory_iterator afresh(directory, ignored);
-  if (exists(*note, ignored)) has_found = true;
+  if (exists_afresh(*note)) has_found = true;
 }
 
 }  // namespace holdfast::tools

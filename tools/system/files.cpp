@@ -55,6 +55,13 @@ void write_all(const Descriptor& file, std::string_view bytes) {
   }
 }
 
+// Opening the directory makes the client ask whether that has changed.
+bool exists_afresh(const fs::path& path) {
+  std::error_code ignored;
+  const fs::directory_iterator afresh(path.parent_path(), ignored);
+  return exists(path, ignored);
+}
+
 std::optional<uint32_t> owner_of(const fs::path& path) {
   struct stat status {};
   return lstat(path.c_str(), &status) == 0 ? std::optional(status.st_uid) : std::nullopt;

@@ -37,6 +37,9 @@ void write_all(const Descriptor& file, std::string_view bytes);
 std::string read_file(const std::filesystem::path& path);
 void write_file(const std::filesystem::path& path, std::string_view bytes);  // Replaces it.
 
+// Gets past an NFS client's memory of a name that was missing. False after any failure.
+bool exists_afresh(const std::filesystem::path& path);
+
 // The user ID, without following a link. Nothing if there is no such file.
 std::optional<uint32_t> owner_of(const std::filesystem::path& path);
 

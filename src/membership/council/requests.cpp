@@ -119,6 +119,7 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.finished, from.finished, bound, exists);
   append(into.exited, from.exited, bound, exists);
   append(into.stops, from.stops, bound, exists);
+  append(into.seals, from.seals, bound, exists);
   append(into.lives, from.lives, bound, [](const GuestLife&) { return true; });
   append(into.saves, from.saves, bound, [](const SaveReport&) { return true; });
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
@@ -154,6 +155,7 @@ void prune(Requests& requests, const View& view) {
              [&](Member who) { return !view.is_current(who) || view.state(who.rank).finished; });
   prune_list(requests.exited, std::identity{}, [&](Member who) { return view.is_gone(who); });
   prune_list(requests.stops, std::identity{}, [&](Member) { return view.servers_stop(); });
+  prune_list(requests.seals, std::identity{}, [&](Member) { return view.seals_for_good(); });
   prune_list(requests.lives, std::identity{},
              [&](const GuestLife& each) { return !view.has_yet_to_admit(each); });
   prune_list(requests.saves, &SaveReport::sealed_in,
@@ -194,7 +196,7 @@ bool is_urgent(const Promotion& promotion, const View& view) {
 
 bool is_urgent(const Requests& requests, const View& view) {
   return !requests.accusations.empty() || has_urgent_complaints(requests) ||
-         !requests.resumes.empty() || !requests.joins.empty() ||
+         !requests.resumes.empty() || !requests.joins.empty() || !requests.seals.empty() ||
          std::ranges::any_of(requests.promotions,
                              [&](const Promotion& each) { return is_urgent(each, view); });
 }
@@ -207,7 +209,7 @@ bool suspends_anyone(const Requests& requests, const View& view) {
 }
 
 Duration view_spacing(const Requests& requests, const View& view) {
-  if (suspends_anyone(requests, view)) return {};
+  if (suspends_anyone(requests, view) || !requests.seals.empty()) return {};
   const Duration longest = std::min(kSpacingPerRank * view.layout().size(), kLongestSpacing);
   // One failure stops many ranges, whose requests can share a view.
   const auto stalls = [&](const Promotion& each) { return is_urgent(each, view); };
@@ -262,6 +264,7 @@ Change change_for(const Requests& requests, const View& view) {
                 .servers_stop = !requests.stops.empty()};
   change.drains = requests.drains;
   change.lives = requests.lives;
+  change.seals_for_good = !requests.seals.empty();
   for (const Sighting& sighting : requests.sightings) change.sighted.push_back(sighting.member);
   add_suspensions(change, requests.accusations, view);
   for (const ResumeRequest& resume : requests.resumes) change.resumed.push_back(resume.member);

@@ -231,6 +231,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     add("declared dead by a recovery", recovery.dead);
     if (recovery.reset_lost) parts.emplace_back("any lost keys were erased");
   }
+  if (change.seals_for_good) parts.emplace_back("the job is being ended, and takes no more writes");
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
   if (ended || (after.unavailable > 0 && after != before && !parts.empty()) ||

@@ -99,6 +99,7 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->closing_ = image.closing;
   view->plan_ = std::make_shared<SavePlan>(std::move(image.plan));
   view->last_save_ = std::move(image.last_save);
+  view->seals_for_good_ = image.seals_for_good;
   view->servers_stop_ = image.servers_stop;
   view->lives_ = std::move(image.lives);
   view->restore_ = std::move(image.restore);
@@ -129,7 +130,7 @@ ViewImage View::image() const {
           last_save_,       servers_stop_,
           lives_,           version_offset_,
           codes_blocks_,    block_resets_,
-          ended_well_};
+          ended_well_,      seals_for_good_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

@@ -75,7 +75,7 @@ class View {
   [[nodiscard]] bool closing() const { return closing_; }
   [[nodiscard]] const SavePlan& plan() const { return *plan_; }
   [[nodiscard]] const LastSave& last_save() const { return last_save_; }
-  // Whether the job takes no writes, as it is about to close with its last snapshot.
+  // Whether the job takes no writes, as it is about to end with its last snapshot.
   [[nodiscard]] bool is_sealed() const {
     return last_save_.stage != LastSave::Stage::kOwed && !closing_;
   }
@@ -87,6 +87,9 @@ class View {
     return last_save_.stage == LastSave::Stage::kSealed;
   }
   [[nodiscard]] bool awaits(const SaveReport& report) const;
+  // Whether it is sealed whatever its ranks do, or will be once its restore is over.
+  [[nodiscard]] bool seals_for_good() const { return seals_for_good_; }
+  [[nodiscard]] bool has_working_ranks() const;
   [[nodiscard]] bool servers_stop() const { return servers_stop_; }
   // The latest start of that member of an ensemble.
   [[nodiscard]] uint64_t latest_start(uint32_t member) const {
@@ -256,6 +259,7 @@ class View {
   RestoreState restore_;
   std::shared_ptr<const SavePlan> plan_;
   LastSave last_save_;
+  bool seals_for_good_ = false;
   bool servers_stop_ = false;
   std::vector<GuestLife> lives_;
   bool closing_ = false;

@@ -2,6 +2,9 @@
 // close only seals the view. Any rank may then save the job and report on it, and the next such
 // decision closes. A rank that joins or returns with work to do opens the job again.
 //
+// A job that is about to be killed is sealed for good instead (Op::kSeal), even if it does not save
+// itself. No rank's work delays or lifts that seal, and whoever asked for it saves and reports.
+//
 // Sealing raises every generation. So a range answers the snapshot only once its primary has the
 // sealed view, and from then on no write is taken. So the snapshot needs no floor and no new list:
 // any holder has every acknowledged write, in its table or its tail.
@@ -20,19 +23,19 @@ bool View::is_saved_unserved(RangeId id) const {
   return awaits_last_save() && !serves(id) && !those_up(range(id).holders).empty();
 }
 
+bool View::has_working_ranks() const { return std::ranges::any_of(ranks_, &RankState::works); }
+
 void View::apply_closing(const Change& change) {
   using Stage = LastSave::Stage;
   servers_stop_ = servers_stop_ || change.servers_stop;
   if (closing_) return;
-  if (!plan_->series.saves_itself() || restoring()) {
+  seals_for_good_ = seals_for_good_ || change.seals_for_good;
+  if (!(plan_->series.saves_itself() || seals_for_good_) || restoring()) {
     closing_ = change.closing;
     return;
   }
-  if (!change.closing && !is_sealed()) return;
-  const auto works = [](const RankState& rank) {
-    return rank.standing == Standing::kUp && !rank.finished;
-  };
-  if (std::ranges::any_of(ranks_, works) || !change.sighted.empty()) {
+  if (!change.closing && !is_sealed() && !seals_for_good_) return;
+  if (!seals_for_good_ && (has_working_ranks() || !change.sighted.empty())) {
     last_save_ = {};
   } else if (last_save_.stage == Stage::kOwed) {
     last_save_ = {Stage::kSealed, epoch_};

@@ -37,6 +37,8 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
         give_up("the job neither went on nor ran again")
     if ends_job and "REQUEUED" not in output:
         give_up("this Slurm did not end the job with its batch node, so no save was needed")
+    if "may be missing" in output:
+        verdict("the save was not marked as the store's last")
     verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")
 
 

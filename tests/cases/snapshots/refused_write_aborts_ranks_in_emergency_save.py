@@ -1,0 +1,21 @@
+"""Ranks abort when a write fails, as C++ does by default, and take their copies from the save.
+
+The store is sealed, so their writes do fail, and the save takes 6 s. The control has three nodes,
+where no range serves from the moment that the batch node is gone.
+"""
+
+# Needs: slurm.
+
+from sealed_save import set_down_under
+from slurm import CONTROL
+
+RANK = """
+store = holdfast.open()
+start(store)
+while True:
+    try: count(store)
+    except holdfast.Error: os.path.exists("slow") and os.kill(os.getpid(), signal.SIGKILL)
+    time.sleep(0.005)
+"""
+nodes = 3 if CONTROL else 6
+set_down_under(RANK, nodes, nodes=nodes, write_seconds=6)

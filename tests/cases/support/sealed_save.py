@@ -1,0 +1,85 @@
+"""The batch node is set down while a job writes, which has given no consent to go back."""
+
+import re
+import shlex
+import tempfile
+import types
+
+import slow_disk
+from slurm import give_up, play, verdict
+
+# A writer calls `count(store)`, which adds to the writer's own counter and notes the answer.
+PROLOGUE = """
+import glob, os, pathlib, signal, sys, time, holdfast
+def count(store):
+    name = f"count-{store.rank if store.rank is not None and store.rank >= 0 else 'guest'}"
+    value = store.add(name)
+    with open(name, "a") as out: print(value, file=out)
+def start(store):
+    if store.add("ready") == store.size: pathlib.Path("ready").touch()
+if "SLURM_RESTART_COUNT" in os.environ:
+    with holdfast.open(retry_for=30) as store:
+        for name in glob.glob("count-*") * (store.rank == 0):
+            last = (pathlib.Path(name).read_text().split() or [0])[-1]
+            print("FINDS", store.add(name, 0), "OF", last, "IN", name, flush=True)
+    sys.exit()
+"""
+GUEST = """
+with holdfast.attach("holdfast-1", retry_for=30) as store:
+    while True: count(store)
+"""
+DRAIN = "holdfast drain --dir holdfast-1 n0 --force; await grep -q 'restarted empty' slurm-1.out"
+
+# Each handler writes once, 2 s after the signal.
+WRITES_IN_HANDLER = """
+told = []
+signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+with holdfast.open(retry_for=30) as store:
+    start(store)
+    while not told: time.sleep(0.01)
+    time.sleep({pause})
+    count(store)
+"""
+
+
+def set_down_under(
+    program,
+    writers,
+    nodes=6,
+    settings=(),
+    drains=False,
+    has_guest=False,
+    write_seconds=0,
+    preload="",
+):
+    """Gives the verdict. At least so many `writers` must have been answered, and the requeued job
+    must have all that any was told. `write_seconds` is how long the save takes."""
+    delay = f"for (int s = {write_seconds}; s;) s = sleep(s)"
+    with tempfile.TemporaryDirectory() as folder:
+        wrapper = shlex.join(slow_disk.on_write(types.SimpleNamespace(root=folder), delay))
+        output = play(
+            f"""sed -i 's|^exec |LD_PRELOAD={preload} exec |' job.sbatch
+            sbatch --nodes={nodes} job.sbatch {"--spares 1" * drains} -- {wrapper} "$PYTHON" rank.py
+            await test -e ready; {DRAIN if drains else "true"}
+            {'"$PYTHON" guest.py 2>/dev/null & await test -s count-guest' if has_guest else "true"}
+            sleep 2; touch slow; scontrol update nodename=n0 state=down reason=dimm
+            await is_requeued; rm slow; release_requeued; await job_has_ended
+            cat holdfast-1/launch.out""",
+            {"rank.py": PROLOGUE + program, "guest.py": PROLOGUE + GUEST},
+            ["KillWait=20", *settings],
+            timeout=120,
+        )
+    print("\n".join(line[:200] for line in output.splitlines()))
+    if "Restarts=1" not in output:
+        give_up("the job was not requeued")
+    counts = {
+        name: (int(found), int(told))
+        for found, told, name in re.findall(r"FINDS (\d+) OF (\d+) IN (\S+)", output)
+    }
+    lost = sum(max(told - found, 0) for found, told in counts.values())
+    verdict(
+        (lost > 0 and f"{lost} acknowledged adds are lost")
+        or ("resuming from" not in output and "the job did not resume")
+        or ("may be missing" in output and "the save was not marked as the store's last")
+        or (len(counts) < writers and f"only {len(counts)} of {writers} writers were answered")
+    )
