@@ -64,6 +64,18 @@ TEST_F(GoingBack, EitherConsentResumesAndSaysWhatIsMissing) {
   EXPECT_THAT(script.news, Contains(HasSubstr("may be missing")));
 }
 
+TEST_F(GoingBack, ConsentPassesOverNoSnapshotThatHasLostItsOrigin) {
+  script.exported["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
+  const FakeScript::Store store = script.open(launch());
+  FakeScript::save(store);
+  remove(folder.path() / "saved" / core::series_name(FakeScript::save(store)) / core::kOriginName);
+  for (const char* restore : {"", "saved"}) {
+    if (*restore != '\0') script.exported["HOLDFAST_RESTORE"] = folder.path() / restore;
+    script.requeue();
+    EXPECT_THAT([&] { launch(); }, refuses(core::series_name(2)));
+  }
+}
+
 TEST_F(GoingBack, AProgramMaySetThePeriodItself) {
   Variables ranks = launch();
   ranks["HOLDFAST_SNAPSHOT_EVERY"] = "1800";

@@ -57,13 +57,27 @@ void demand_same_work(const SnapshotOwners::Turn& saver, const core::SeriesEntry
       work.path.native(), newer.native()));
 }
 
+[[noreturn]] void refuse_in_doubt(const core::SeriesEntry& snapshot) {
+  throw std::runtime_error(fmt::format(
+      "the job has been requeued, and {:?} may be this stage's snapshot or another store's; submit "
+      "the job again, with that snapshot in HOLDFAST_RESTORE where it is wanted. To avoid this, "
+      "give each launch a --stage NAME and each other store its own HOLDFAST_SNAPSHOT_DIR, and "
+      "have wrappers pass on all HOLDFAST_ variables",
+      snapshot.path.native()));
+}
+
 using NewsLog = std::function<void(std::string_view)>;
 
 std::optional<core::SeriesEntry> newest_of_job(const Stage& stage, const SnapshotOwners& owners,
                                                const NewsLog& log) {
   const auto is_jobs = [&](const core::SeriesEntry& entry) { return owners.is_of_job(entry); };
-  std::optional<core::SeriesEntry> newest = newest_of(stage, {is_jobs, log});
+  const auto may_be_jobs = [&](const core::SeriesEntry& entry) {
+    return entry.origin ? is_jobs(entry)
+                        : owners.is_of(stage, entry) != SnapshotOwners::Answer::kNo;
+  };
+  std::optional<core::SeriesEntry> newest = newest_of(stage, {may_be_jobs, log});
   if (!newest) return {};
+  if (!newest->origin) refuse_in_doubt(*newest);
   const std::optional<core::SeriesEntry> work = interrupted_work(stage, owners);
   if (!work) return newest;
   const auto has_work = [&](const core::SeriesEntry& entry) {
@@ -83,13 +97,7 @@ std::optional<core::SeriesEntry> newest_of_stage(const Stage& stage, const Snaps
   };
   std::optional<core::SeriesEntry> newest = newest_of(stage, {may_be_own, log});
   if (!newest || owners.is_of(stage, *newest) == SnapshotOwners::Answer::kYes) return newest;
-  throw std::runtime_error(fmt::format(
-      "the job has been requeued, and {:?} may be this stage's snapshot or another store's; submit "
-      "the job again, with that snapshot in HOLDFAST_RESTORE where it is wanted. To avoid this, "
-      "give each launch a --stage NAME and each other store its own HOLDFAST_SNAPSHOT_DIR, and "
-      "have "
-      "wrappers pass on all HOLDFAST_ variables",
-      newest->path.native()));
+  refuse_in_doubt(*newest);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ with holdfast.attach(retry_for=5) as store:  # Enough for a failover, which take
 slow = "for n in n{0..7}; do ip netns exec $n tc qdisc add dev eth0 root tbf rate 4mbit burst 32k latency 100ms; done"
 fast = "for n in n{0..7}; do ip netns exec $n tc qdisc del dev eth0 root; done"
 output = play(
-    f"""sbatch --nodes=6 job.sbatch --members 6 "$PYTHON" model.py; await test -e ready
+    f"""sbatch --nodes=6 job.sbatch --members 6 --requeue "$PYTHON" model.py; await test -e ready
     holdfast snapshot --dir holdfast-1; scontrol requeue 1; await is_requeued; {"true" if CONTROL else slow}
     release_requeued; await grep -qs 'resuming' holdfast-1.1/launch.out; sleep 5
     holdfast status --dir holdfast-1.1 | head -1 || true; holdfast get --dir holdfast-1.1 ready || true

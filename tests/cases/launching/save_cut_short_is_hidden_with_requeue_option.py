@@ -1,0 +1,11 @@
+"""A save outlasts `KillWait`, and a job with --requeue does not resume, or hides its loss.
+
+The first write to each file of the emergency save takes 40 s, and in the control 5 s.
+"""
+
+# Needs: slurm.
+
+import slow_disk
+from slow_last_save import demand_honest_resume, set_down
+
+demand_honest_resume(set_down(slow_disk.on_write, every="", options="--requeue"))

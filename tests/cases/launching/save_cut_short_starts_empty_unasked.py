@@ -1,0 +1,11 @@
+"""A job's only save outlasts `KillWait`. It gave no consent, but starts empty and exits with 0.
+
+The first write to each file of the emergency save takes 40 s, and in the control 5 s.
+"""
+
+# Needs: slurm.
+
+import slow_disk
+from slow_last_save import demand_refusal, set_down
+
+demand_refusal(set_down(slow_disk.on_write, every="", earlier_save="true"), "has no snapshot")
