@@ -5,5 +5,6 @@
 #SBATCH --open-mode=append
 # Usage: sbatch [SLURM_OPTION...] job.sbatch [LAUNCH_OPTION...] PROGRAM...
 # Submit it from a directory that all nodes share, with `holdfast` on the PATH.
+# Set HOLDFAST_SNAPSHOT_EVERY, or a requeue that leaves no time to save fails the job.
 # --no-kill keeps the job when a node fails. See `holdfast launch --help` for the rest.
 exec holdfast launch "$@"

@@ -18,6 +18,7 @@ constexpr const char* kUnusedMark = "unused";
 constexpr const char* kElsewhereMark = "elsewhere";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
+constexpr const char* kPeriodicSuffix = ".periodic";
 constexpr const char* kPassedOverSuffix = ".passed-over";
 constexpr const char* kUnsavedMark = "unsaved";
 constexpr std::string_view kLeftMark = "left.";
@@ -237,6 +238,14 @@ void note_open_store(const std::filesystem::path& file) {
 
 bool has_noted_open_store(const std::filesystem::path& file) {
   return std::ifstream(file.native() + kOpenStoreSuffix).is_open();
+}
+
+void note_periodic_saves(const std::filesystem::path& file) {
+  const std::ofstream mark(file.native() + kPeriodicSuffix, std::ios::app);
+}
+
+bool has_noted_periodic_saves(const std::filesystem::path& file) {
+  return std::ifstream(file.native() + kPeriodicSuffix).is_open();
 }
 
 void note_resume_passed_over(const std::filesystem::path& file) {

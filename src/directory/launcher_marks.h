@@ -112,6 +112,9 @@ std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem
 // Whether `open` has succeeded for any of them. One whose restore failed has not used the snapshot.
 void note_open_store(const std::filesystem::path& file);
 bool has_noted_open_store(const std::filesystem::path& file);
+// The program or a wrapper may set HOLDFAST_SNAPSHOT_EVERY, where `launch` does not see it.
+void note_periodic_saves(const std::filesystem::path& file);
+bool has_noted_periodic_saves(const std::filesystem::path& file);
 // A store has left a requeue's snapshot to another. It is unused if no other has opened.
 void note_resume_passed_over(const std::filesystem::path& file);
 bool has_resume_gone_unused(const std::filesystem::path& file);

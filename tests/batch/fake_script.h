@@ -117,6 +117,8 @@ class FakeScript {
     if (!options.launch_notes.empty()) {
       core::note_series(options.launch_notes, store.plan.lineage.launch,
                         store.plan.series.directory);
+      if (store.plan.series.every > core::Duration{})
+        core::note_periodic_saves(options.launch_notes);
       core::note_open_store(options.launch_notes);
     }
     return store;

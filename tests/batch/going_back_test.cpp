@@ -79,6 +79,14 @@ TEST_F(GoingBack, ConsentPassesOverNoSnapshotThatHasLostItsOrigin) {
 TEST_F(GoingBack, AProgramMaySetThePeriodItself) {
   Variables ranks = launch();
   ranks["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
+  die_unsaved(ranks);
+  script.requeue();
+  EXPECT_EQ(die_unsaved(launch()), 0);
+}
+
+TEST_F(GoingBack, SoMayOneThatCannotSeeLaunch) {
+  Variables ranks = FakeScript::wrapped(launch());
+  ranks["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
   save(ranks, false);
   script.requeue();
   EXPECT_EQ(die_unsaved(launch()), 1);

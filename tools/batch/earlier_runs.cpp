@@ -220,6 +220,13 @@ bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest
   return work && is_sealed(*work) && core::descends_from(*newest, *work);
 }
 
+// A store that cannot see `launch`'s variables leaves no notes.
+bool EarlierRuns::saved_periodically(const std::optional<core::SeriesEntry>& newest) const {
+  const RunPlaces* last = last_with_store(std::span(own().runs).subspan(1));
+  return (last != nullptr && core::has_noted_periodic_saves(last->notes)) ||
+         (newest && newest->origin->by_jobs_saver && !is_sealed(*newest));
+}
+
 fs::path EarlierRuns::launch_directory_of(const fs::path& snapshot) const {
   const std::optional<core::StoreOwner> owner = core::read_owner(snapshot);
   const bool names_directory = core::read_tenant(snapshot).has_value();

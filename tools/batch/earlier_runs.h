@@ -44,6 +44,8 @@ class EarlierRuns {
   // Whether the evidence shows that this stage loses no acknowledged write by starting from that.
   [[nodiscard]] bool has_every_write(const std::optional<core::SeriesEntry>& newest,
                                      bool chained) const;
+  // Whether its program had HOLDFAST_SNAPSHOT_EVERY, which the script need not have set.
+  [[nodiscard]] bool saved_periodically(const std::optional<core::SeriesEntry>& newest) const;
 
   [[nodiscard]] ExitPlan plan_exit() const;  // Call it before the ranks start.
   // The directory of this stage's launch in which the snapshot's store met. Empty if it met

@@ -9,7 +9,7 @@ from slurm import CONTROL, give_up, play, verdict
 
 MEMBER = """touch ready-$HOLDFAST_MEMBER
 until [ -e killed ]; do sleep 0.1; done
-until value=$(holdfast get state); do sleep 0.5; done
+value=$(holdfast get state) || exit 1
 echo FINDS $value
 """
 output = play(

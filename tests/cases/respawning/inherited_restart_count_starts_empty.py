@@ -9,7 +9,7 @@ from slurm import CONTROL, give_up, play, verdict
 SECOND = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 export HOLDFAST_DIR=$(mktemp -d $PWD/run.XXXX)
-exec holdfast launch "$PYTHON" model.py
+exec holdfast launch --requeue "$PYTHON" model.py
 """
 MODEL = """
 import holdfast, os, time

@@ -5,7 +5,7 @@
 
 from slurm import CONTROL, give_up, play, verdict
 
-SUBMIT = "-N3 job.sbatch --members 1 $PYTHON model.py"
+SUBMIT = "-N3 job.sbatch --members 1 --respawn $PYTHON model.py"
 MODEL = f"""
 import holdfast, os, subprocess, time
 first = os.environ["SLURM_PROCID"] == "0"

@@ -14,7 +14,7 @@ from slurm import CONTROL, give_up, play, verdict
 MODEL = """
 import holdfast, os, time
 with holdfast.open(retry_for=60) as store:
-    print("COUNTS", store.add("runs"), flush=True)
+    with open("counts", "a") as file: print("COUNTS", store.add("runs"), file=file)
     open("ready", "w").close()
     while not os.path.exists("go"): time.sleep(0.1)
 """
@@ -32,7 +32,7 @@ END
     options="-N1 -t10 -D$PWD --open-mode=append -o$PWD/slurm-1.out"
     printf '#SCRON %s\n* * * * * %s\n' "$options" $PWD/daily.sh > table; {SCRONTAB} table
     await test -e ready; {"true" if CONTROL else INTERRUPT}; touch go
-    await eval '(($(grep -c ENDED slurm-1.out) == 2))'; {SCRONTAB} -r""",
+    await eval '(($(grep -c ENDED slurm-1.out) == 2))'; {SCRONTAB} -r; cat counts""",
     {"model.py": MODEL},
     ["ScronParameters=enable", "KillWait=1", "AuthInfo=cred_expire=10"],
     timeout=400,

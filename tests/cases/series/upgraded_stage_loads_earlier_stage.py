@@ -2,7 +2,7 @@
 
 # Needs: slurm.
 # OLD_BUILD may name a build of e3f1ec6 for the first run. Otherwise that run's files are made to
-# look like that release's: no origin, no list of stages, and an empty `earlier-snapshot`.
+# look like that release's: no labels, no token, no list of stages, and an empty `earlier-snapshot`.
 
 import os
 
@@ -24,7 +24,7 @@ SCRIPT = f"""#!/bin/bash
 holdfast launch --requeue "$PYTHON" rank.py a
 holdfast launch --requeue "$PYTHON" rank.py b
 """
-AGE = "rm holdfast-1/*.stage holdfast-1/snapshots/*/origin; touch holdfast-1/earlier-snapshot;"
+AGE = "rm -f holdfast-1/{*.stage,comment,snapshots/*/{origin,owner,tenant}}; touch holdfast-1/earlier-snapshot;"
 output = play(
     f"""sbatch stages.sbatch; await test -e ready; {"" if CONTROL or OLD else AGE}
     scontrol requeue 1; release_requeued""",
