@@ -180,7 +180,7 @@ class Emergency : Observer {
       return;
     }
     acknowledged_[key] = std::max(acknowledged_[key], outcome->version);
-    if (key.starts_with("once/")) erasable_.push_back(key);
+    if (key.starts_with("once/") && dice_.chance(0.5)) erasable_.push_back(key);
   }
 
   void on_view(const Process& /*process*/) override {

@@ -16,10 +16,15 @@ with holdfast.open(retry_for=30) as store:
 """
 
 
+def ends_job_with(node):
+    """Whether this Slurm ends a job when that node of it is set down."""
+    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
+    return node == "n0" and release < "25.11"
+
+
 def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
     """Gives the verdict. The job may go on or run again, but must have its counter."""
-    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
-    ends_job = node == "n0" and release < "25.11"
+    ends_job = ends_job_with(node)
     # Ranks of a job that Slurm is ending must not finish, however long its save takes.
     pause = "await is_requeued" if ends_job else "sleep 3"
     output = play(
