@@ -19,7 +19,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | `serve` | With three of five servers frozen during the last save, `--stop` still waited after 70 s. |
 | `launch` | By reading, ranks' handlers of SIGTSTP never run |
 | `launch` | `--respawn` did not restart the rank of a killed task that is not its node's first, and the job exited with 137 (5 runs). By reading, a task that is killed before its lead has seen it, or after the launch's one revival, is not restarted either |
-| `launch` | SIGINT with `--members` gave the members no SIGTERM before they were killed. A name that `--stage` gives twice shares data only after a requeue. Jobs of `scrontab` are untested, and may resume from the last run's data |
+| `launch` | SIGINT with `--members` gave the members no SIGTERM before they were killed. A name that `--stage` gives twice shares data only after a requeue. |
 | Snapshots | By reading, a store with no directory drops its claim on the series after its last save, and has none if the seal is then lifted |
 | Upgrade | The new tools say "no rank answers" of a live job of e3f1ec6, and `serve --stop` then spins |
 | `recover` | It once exited with 0 while it printed "serving 0 of 8 ranges". If only ranks survive that were taken for dead and that no range names, it still says that all have ended |

@@ -114,7 +114,7 @@ Each save also syncs one more small file.
 | Inferring an owner from notes and order | Snapshots of b9d89b05, and programs that cannot see `HOLDFAST_DIR` |
 | The list of stages | A new series in each run, the refusal of a stage in doubt, and whether a stage had ended |
 | The notes | A series that only the program knows, and which `open` is a run's first |
-| The mark of e3f1ec6 | A requeue across that upgrade |
+| The mark of e3f1ec6 | A requeue across that upgrade. It has [since gone](going-back.md) |
 
 ### Comparing the two versions
 

@@ -1,6 +1,6 @@
 # When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0
 
-Rank: 1. Status: open. Tests: `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`, `cases.snapshots.emergency_save_is_never_synced`.
+Rank: 1. Status: fixed. Tests: `cases.launching.save_cut_short_goes_back_unasked`, `cases.launching.save_cut_short_starts_empty_unasked`, `cases.launching.save_cut_short_is_hidden_with_requeue_option`, `batch.GoingBack.*`, `cases.launching.slow_write_is_cut_short_by_killwait`, `cases.launching.slow_save_is_cut_short_by_killwait`, `cases.snapshots.emergency_save_is_never_synced`.
 
 **Found by** a model testing endings and series, at 1a94ae0c.
 
@@ -15,11 +15,20 @@ It removes no older snapshot, and a restore checks every file. `slow_save_is_cut
 
 A requeued job also says since when acknowledged writes may be missing, unless it resumes from a store's last snapshot (`cases.launching.requeued_job_says_what_it_lacks`).
 
-**Cost.** If a node crashes before it has written its part, that snapshot is passed over, or fails the restore with its name.
+**Cost.** If a node crashes before it has written its part, that snapshot fails the restore with its name.
 
-**Open** if the kernel cannot take the bytes in within `KillWait`, as when it throttles a writer. The first test shows that.
+**Fix: the job no longer goes back unasked.** If the kernel cannot take the bytes in within `KillWait`, as when it throttles a writer, there is no sealed snapshot. What follows [depends on the user](../going-back.md):
 
-**Why no fix is whole.** The job cannot be kept. These were run on Slurm 22.05.8, without Holdfast:
+| The job has | Outcome | Case |
+|---|---|---|
+| No consent, and an older snapshot | The program does not start. `launch` names the snapshot and exits with 1 | `save_cut_short_goes_back_unasked` |
+| No consent, and no snapshot | The same, and it says that there is none | `save_cut_short_starts_empty_unasked` |
+| `HOLDFAST_SNAPSHOT_EVERY` | It resumes, and logs a time that is no later than the lost write | `slow_write_is_cut_short_by_killwait` |
+| `--requeue` | The same | `save_cut_short_is_hidden_with_requeue_option` |
+
+The first two fail on 3d83c52e, and pass now. In each control the save fits, and the job must go on with every write. So no success is reported falsely, and no older data is read silently.
+
+**Proof that the writes themselves cannot be kept.** The job cannot be kept. These were run on Slurm 22.05.8, without Holdfast:
 
 | Try | Result |
 |---|---|
@@ -30,7 +39,7 @@ A requeued job also says since when acknowledged writes may be missing, unless i
 A process that escaped Slurm's kill would run on the next job's nodes, which cgroups forbid. So only what the kernel has taken in by then outlives the job.
 The one sure way left is to write each value to disk before it is acknowledged.
 
-So the open form has no fix in a store that acknowledges from memory. After the kill no process of the job is left, and a value survives only if something outside the job has taken it in.
+So no store that acknowledges from memory can keep them. After the kill no process of the job is left, and a value survives only if something outside the job has taken it in.
 The test denies that to the one place that the user has named. The other places were reasoned through, and not built:
 
 | Place | Why it is no fix |

@@ -1,6 +1,6 @@
 # A requeued job resumed from the snapshot of an earlier job with the same ID
 
-Rank: 1. Status: open. Tests: `cases.series.reused_job_id_of_earlier_release`, `cases.series.reused_job_id_with_own_comment`, `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
+Rank: 1. Status: fixed. Tests: `batch.Token.*`, `cases.series.requeued_job_with_own_comment_is_refused`, `cases.series.reused_job_id_of_earlier_release`, `cases.series.reused_job_id_with_own_comment`, `cases.series.reused_job_id_is_requeued_before_launch`, `cases.series.reused_job_id_resumes_old_job`, also with `--unnamed`, and `cases.series.later_stage_resumes_old_job_with_same_id`.
 
 **Found by** a model testing the operator's tools.
 
@@ -12,18 +12,19 @@ Rank: 1. Status: open. Tests: `cases.series.reused_job_id_of_earlier_release`, `
 
 **What failed.** At first only a stage's own first run counted, so one that first ran after a requeue took the old snapshot. A model that tried to break the fix found that.
 
-**Limit.** A job that is requeued before its first `launch` has begun cannot tell, as a requeue renews that time.
+**What that left.** A job that was requeued before its first `launch` had begun could not tell, as a requeue renews that time.
 
 **Second fix.** A requeue keeps a job's comment. So `launch` sets an empty one to a random token, and notes the comment in `holdfast-JOBID`. A requeued job that has none, or another token, is refused.
 `reused_job_id_is_requeued_before_launch` fails before and passes after. It now accepts that refusal, where it used to demand that the job ran.
 
 **Cost.** One `squeue` in each launch, one `scontrol` in a job's first, and a comment that shows in `squeue`. A job whose comment is erased is refused after a requeue.
 
-**Third fix.** A requeue also keeps the host and the session that submitted the job, and its script's path. `launch` notes these too, and refuses a requeued job without a token if they differ.
-That covers a job with a comment of its own, and a site that refuses the update. `reused_job_id_with_own_comment` fails before and passes after. It costs one more `squeue` in a launch without a token. It was run only on Slurm 22.05.
+**Third fix, since deleted.** `launch` also compared the submitting host, session and script. Two submissions from one shell have the same, and 1a94ae0c had noted none of them.
 
-**Open** if the old job was of 1a94ae0c, which noted nothing. Its folder looks like that of a job that was upgraded between two runs, which must resume.
-Also open if a job without a token was submitted from the same session as the old one, with the same script.
+**Last fix.** A requeued job [takes for its own only what bears its token](../going-back.md): `HOLDFAST_SUBMISSION`, or else the one in its comment. No token, or no answer from Slurm, proves nothing, and the launch fails.
+Without the folder, the snapshot itself must bear the token. `reused_job_id_of_earlier_release` fails before and passes after.
+
+**Its cost.** A job with a comment of its own needs `HOLDFAST_SUBMISSION`. One that is upgraded between two runs from a release that set no token must name its snapshot once.
 
 | Way | Why not |
 |---|---|

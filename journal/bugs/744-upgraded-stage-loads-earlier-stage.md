@@ -6,6 +6,6 @@ Rank: 1. Status: fixed. Tests: `cases.series.upgraded_stage_loads_earlier_stage`
 
 **Cause.** That release recorded no origins, so every stage took such a snapshot for its own.
 
-**Fix.** It belongs to the first stage since the upgrade that uses its series.
+**Fix.** At first it went to the first stage since the upgrade that used its series. That was a guess, and [is deleted](../going-back.md). Each stage now refuses such a snapshot, and names it.
 
-**Cost.** Nothing says which stage saved it. A script that does not skip its finished stages gives it to the first of them, as that release did.
+**Cost.** A job that is requeued across that upgrade must be submitted again, with its snapshot in `HOLDFAST_RESTORE`.

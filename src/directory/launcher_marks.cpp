@@ -104,8 +104,9 @@ std::vector<std::string> LauncherMarks::directories_elsewhere(uint32_t size) con
 }
 
 void LauncherMarks::mark_running(const RunningLaunch& launch) const {
-  mark(kRunningMark, fmt::format("{} {} {} {} {:d}", launch.job.id, launch.job.run, launch.stage,
-                                 launch.turn, launch.is_chained));
+  mark(kRunningMark,
+       fmt::format("{} {} {} {} {:d} {:d}", launch.job.id, launch.job.run, launch.stage,
+                   launch.turn, launch.is_chained, launch.forbids_going_back));
 }
 void LauncherMarks::forget_running() const { forget(kRunningMark); }
 
@@ -113,7 +114,8 @@ std::optional<RunningLaunch> LauncherMarks::running_launch() const {
   if (directory_.empty() || !is_marked(kRunningMark)) return std::nullopt;
   std::ifstream file(directory_ / kMarksFolder / kRunningMark);
   RunningLaunch launch;
-  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained;
+  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained >>
+      launch.forbids_going_back;
   return file ? std::optional(launch) : std::nullopt;
 }
 

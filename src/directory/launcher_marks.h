@@ -20,7 +20,8 @@ struct RunningLaunch {
   BatchJob job;
   std::string stage;
   std::string turn;
-  bool is_chained = false;  // HOLDFAST_RESTORE names its series.
+  bool is_chained = false;          // HOLDFAST_RESTORE names its series.
+  bool forbids_going_back = false;  // As kNoGoingBackVariable does.
 };
 
 class LauncherMarks {

@@ -99,6 +99,16 @@ TEST_F(GoingBack, RespawnIsNoConsentForARequeue) {
               refuses(1));
 }
 
+TEST_F(GoingBack, WrappedRanksThatHaveAllDiedNeedConsentToo) {
+  const auto restart = [&](const Orders& orders) {
+    const Variables ranks = FakeScript::wrapped(script.launch(orders));
+    save(ranks, false);
+    return script.open(ranks, "", core::DeadJob{}).source();
+  };
+  EXPECT_EQ(restart({.command = {"model"}, .respawns = true}), 1);
+  EXPECT_THAT([&] { restart({{"model"}}); }, refuses(2));
+}
+
 TEST_F(GoingBack, ASealedSnapshotLacksTheWritesOfAStoreThatResumedFromIt) {
   seal(launch());
   script.requeue();

@@ -17,7 +17,9 @@ with (holdfast.attach if "HOLDFAST_MEMBER" in os.environ else holdfast.open)(ret
     while not os.path.exists("go" + job): time.sleep(0.1)
 """
 members = "--members 2" if "--members" in sys.argv else ""
-submit = f'sbatch --nodes=4 --ntasks-per-node=1 job.sbatch {members or "--requeue"} "$PYTHON" rank.py'
+submit = (
+    f'sbatch --nodes=4 --ntasks-per-node=1 job.sbatch {members or "--requeue"} "$PYTHON" rank.py'
+)
 requeue = (
     ""
     if members

@@ -26,7 +26,9 @@ print("\n".join(line[:400] for line in output.splitlines()))
 if "ACKNOWLEDGED" not in output:
     give_up("the store took no write")
 if CONTROL:
-    has_resumed = all(text in output for text in ("FINDS old", "all ranks had died", "ExitCode=0:0"))
+    has_resumed = all(
+        text in output for text in ("FINDS old", "all ranks had died", "ExitCode=0:0")
+    )
     verdict(not has_resumed and "the job did not resume and say so, though it was asked to")
 if "FINDS" in output:
     verdict("a member read older data")

@@ -1,0 +1,58 @@
+# Going back, and whose job it is
+
+A requeued job took its newest snapshot, whatever that lacked, logged a line and exited with 0 (bugs 271 and 2035). It also took a folder
+for its own unless something showed otherwise (624). Both took missing evidence for permission. Two rules now ask for evidence.
+
+## A job goes on by itself only from a snapshot that has every acknowledged write
+
+`HOLDFAST_SNAPSHOT_EVERY` and `launch --requeue` are each consent to go back: whoever asks for periodic snapshots, or for requeues, means to resume from one. There is no new option.
+
+| What shows that a snapshot has every write | Verdict |
+|---|---|
+| It is sealed | Not enough. A store may have resumed from it, taken writes and died. The old log line missed that too |
+| It is sealed, and its store holds the series' claim | The prototype. By reading, it misses a store that does not save itself, which makes no claim, and one whose claim a rerun stage has since replaced. `GoingBack.AlsoIf*` test both. It also refuses a finished stage for a later one's loss |
+| **It is sealed, and is of the last store that the stage opened** | Chosen. The stage's notes name that store. The claim decides only without notes, and in a chain |
+
+A launch counts as having had a store unless the job's record and the series' claims are as it found them. It notes those in `HOLDFAST_DIR`, so that clearing
+that directory removes the evidence, and does not forge it. The first version compared them only at the next run, and so refused a launch that had failed before `open` if a later step opened a store
+(`failed_launch_loads_next_step`). A launch now also compares them as it ends.
+
+**No snapshot at all.** The prototype let such a job start from the beginning, as Slurm's other jobs do. But a job with no consent rarely has a snapshot, so that was the usual form of bug 2035:
+`save_cut_short_starts_empty_unasked` shows it on 3d83c52e. An empty store is only the oldest state, and restarts already refused it. So it needs consent too.
+This is the dearest part. A preempted job that uses the store as scratch space used to start over, and now fails until it is given a period.
+
+**All ranks die.** `--respawn`, or `HOLDFAST_RESTARTS` set by hand, is consent. But `launch` restarts an ensemble's servers without being asked, and those went back unasked (bug 3622).
+Only the rank that chooses the snapshot knows that the store is dead, so `launch` tells it that there is no consent.
+It does so by a variable, and by its mark in `HOLDFAST_DIR` for a rank whose wrapper hides the variable.
+
+**A period that the program sets** is not in the script's variables. Its store notes it. A store that cannot see `launch`'s variables leaves no note, but a periodic snapshot shows the same.
+
+## A requeued job takes for its own only what bears its token
+
+| Way | Verdict |
+|---|---|
+| The submitting host, session and script, for a job with a comment of its own | Deleted. Two submissions from one shell have the same |
+| A comment that differs proves nothing, nor does Slurm's silence | Deleted. The first now refuses, and the second is waited out for 5 minutes and then refuses |
+| The mark of e3f1ec6, by which the first stage took that release's snapshots | Deleted. Such a snapshot is in doubt, and is named |
+| The token in the job's folder alone | The prototype. If a script clears its folders, snapshots were again taken by the job's ID |
+| **The token in the folder, and its hash in each launch's name** | Chosen. Snapshots already record that name, so no format changes |
+
+With `--requeue`, a job that can get no token fails at once, so that nobody learns of it after 30 hours. Any other says so as it starts.
+
+## Cron jobs
+
+Slurm starts each run of a `scrontab` job by a requeue, and does not say why the last one ended. So a run resumes only if the list shows that the run just before it was ended in the middle of a launch.
+Otherwise it removes the list, and is the first run of new work. A launch that failed by itself has ended, or Tuesday's forecast would begin with half of Monday's.
+So has one that was refused, or the job would be refused for ever.
+
+Slurm 22.05 refuses to set a cron job's comment ("Cannot modify scrontab jobs through scontrol"), and no `sbatch` runs that could give a variable. Its token is therefore the cluster's name, its times and its command.
+Two jobs with all those and the same ID are the same line of the same table.
+
+Such a job has no `SLURM_SUBMIT_DIR`. `launch` asks Slurm for the job's working directory, as its own may differ between stages and runs.
+
+## Cost
+
+@COST@
+
+Of the existing cases, 26 resumed from an operator's snapshot or from none with no consent, and now give it. Their verdicts are unchanged.
+A requeued launch makes one more call to Slurm, for whether it is a cron job. All was run on Slurm 22.05 only.
