@@ -20,6 +20,7 @@ that directory removes the evidence, and does not forge it. The first version co
 **No snapshot at all.** The prototype let such a job start from the beginning, as Slurm's other jobs do. But a job with no consent rarely has a snapshot, so that was the usual form of bug 2035:
 `save_cut_short_starts_empty_unasked` shows it on 3d83c52e. An empty store is only the oldest state, and restarts already refused it. So it needs consent too.
 This is the dearest part. A preempted job that uses the store as scratch space used to start over, and now fails until it is given a period.
+A refused launch at first stayed on the list of stages, so a script that tried again seemed to begin new work, and started empty. It now takes itself off.
 
 **All ranks die.** `--respawn`, or `HOLDFAST_RESTARTS` set by hand, is consent. But `launch` restarts an ensemble's servers without being asked, and those went back unasked (bug 3622).
 Only the rank that chooses the snapshot knows that the store is dead, so `launch` tells it that there is no consent.

@@ -166,7 +166,9 @@ TEST_F(GoingBack, AChainOfSealedSnapshotsGoesOn) {
 TEST_F(GoingBack, AnEmptyStoreLacksEveryWrite) {
   die_unsaved(launch());
   script.requeue();
-  EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
+  }
   script.requeue();
   script.exported["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
   EXPECT_EQ(die_unsaved(launch()), 0);
@@ -176,7 +178,9 @@ TEST_F(GoingBack, AnEmptyStoreLacksEveryWrite) {
 TEST_F(GoingBack, AlsoForALaunchWithNewArguments) {
   die_unsaved(script.launch({{"model", "monday"}}));
   script.requeue();
-  EXPECT_THAT([&] { script.launch({{"model", "tuesday"}}); }, refuses("has no snapshot"));
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_THAT([&] { script.launch({{"model", "tuesday"}}); }, refuses("has no snapshot"));
+  }
 }
 
 TEST_F(GoingBack, AlsoIfTheJobsFoldersAreCleared) {

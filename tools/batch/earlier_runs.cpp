@@ -119,6 +119,7 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, JobToken to
     if (before.last_run == job_.run && !std::exchange(before.has_ended, true)) store(before);
   }
   Stage& stage = list_.stages[index_];
+  before_ = stage;
   stage.last_run = job_.run;
   stage.submitted = orders.submitted;
   stage.tries = std::exchange(stage.has_ended, false) ? 1 : stage.tries + 1;
@@ -163,6 +164,12 @@ void EarlierRuns::store(const Stage& stage) const {
   store_stage(tools::stage_file(folder_, stage), stage);
 }
 
+void EarlierRuns::withdraw() const {
+  if (!before_.runs.empty()) return store(before_);
+  std::error_code ignored;
+  remove(stage_file(), ignored);
+}
+
 SnapshotOwners EarlierRuns::owners() const { return {folder_, list_, job_.id, token_}; }
 
 core::RunningLaunch EarlierRuns::launch() const {
@@ -185,7 +192,7 @@ std::optional<core::SeriesEntry> EarlierRuns::newest_snapshot(
   return chained ? newest_of_job(own(), owners, log) : newest_of_stage(own(), owners, log);
 }
 
-// A store of a launch that has ended by itself took its data with it, as its program meant.
+// A store of a stage that had ended took its data with it, as its program meant.
 bool EarlierRuns::had_no_store() const {
   const auto interrupted = std::span(own().runs).subspan(1, own().tries - 1);
   if (may_follow_unsaved_stage_ || last_with_store(interrupted) != nullptr) return false;

@@ -46,6 +46,8 @@ class EarlierRuns {
                                      bool chained) const;
   // Whether its program had HOLDFAST_SNAPSHOT_EVERY, which the script need not have set.
   [[nodiscard]] bool saved_periodically(const std::optional<core::SeriesEntry>& newest) const;
+  // Takes this run off the list, or a script that tries again would seem to begin new work.
+  void withdraw() const;
 
   [[nodiscard]] ExitPlan plan_exit() const;  // Call it before the ranks start.
   // The directory of this stage's launch in which the snapshot's store met. Empty if it met
@@ -65,6 +67,7 @@ class EarlierRuns {
   JobToken token_;
   StageList list_;
   size_t index_ = 0;
+  Stage before_;  // This stage, without this run.
   // A stage that this one may be meant to carry on has had a store, and has no snapshot.
   bool may_follow_unsaved_stage_ = false;
 };

@@ -20,8 +20,7 @@ with holdfast.open(retry_for=60) as store:
 """
 INTERRUPT = "holdfast snapshot --dir holdfast-1; scontrol requeue 1; await is_requeued"
 output = play(
-    rf"""cat > daily.sh <<END
-#!/bin/bash
+    rf"""echo '#!/bin/bash' > daily.sh; cat >> daily.sh <<END
 export PATH=$PATH PYTHONPATH=$PYTHONPATH SLURM_CONF=$SLURM_CONF
 export HOLDFAST_MEMORY=64MiB HOLDFAST_SNAPSHOT_EVERY=1800
 mkdir -p scratch-\$\$; cd scratch-\$\$  # The job's folder must not move with it.
