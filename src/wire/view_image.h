@@ -169,6 +169,8 @@ struct RangeState {
   Sequence given_up_before = kWholeLog;
   std::optional<Sequence> kept_from;  // The last reset kept the keys written from this place on.
   Generation emptied;  // That of the last reset that kept nothing, not even the records of writes.
+  // It has not served at some time since the seal; see membership/view/view_last_save.cpp.
+  bool answers_only_saves = false;
 
   // The members that every round goes to: the holders, and then the fillers.
   [[nodiscard]] Members list() const {
@@ -206,7 +208,7 @@ struct RangeState {
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
   HOLDFAST_FIELDS(generation, born, holders, thin, waived, thin_after, reset_in, fillers, reserves,
-                  given_up_before, kept_from, emptied)
+                  given_up_before, kept_from, emptied, answers_only_saves)
 };
 
 // The least that the holders that are up must span for a range to serve.

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <iostream>
+
 #include "busy_job.h"
 #include "script.h"
 #include "wire/codec.h"
@@ -15,6 +17,9 @@ class Emergency : Observer {
  public:
   explicit Emergency(uint64_t seed) : dice_(seed), cluster_(draw_job(), dice_.next()) {
     cluster_.watch(*this);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no test changes the environment.
+    if (std::getenv("HOLDFAST_TRACE") != nullptr)
+      trace_.emplace(cluster_, TraceFilter{}, std::cout);
   }
 
   // Throws Violation unless the job is saved in time, with all that it ever acknowledges.
@@ -64,8 +69,9 @@ class Emergency : Observer {
     }
   }
 
-  Call next_write() {
+  Call next_call() {
     const uint32_t number = dice_.below(8);
+    if (dice_.chance(0.2)) return {Op::kGet, fmt::format("again/{}", number)};
     if (dice_.chance(0.3)) {
       return {.op = Op::kAdd, .key = fmt::format("count/{}", number), .argument = 1};
     }
@@ -82,7 +88,7 @@ class Emergency : Observer {
 
   void write_for_ever() {
     ++writes_;
-    Call call = next_write();
+    Call call = next_call();
     if (dice_.chance(0.3)) call.retry_for = 30s;
     if (Process& process = gateway(); !ended_.contains(process.rank())) {
       clients_.call(process, std::move(call));
@@ -179,6 +185,7 @@ class Emergency : Observer {
       erased_.insert(key);
       return;
     }
+    // What a get has returned must last as surely as what a write was told.
     acknowledged_[key] = std::max(acknowledged_[key], outcome->version);
     if (key.starts_with("once/") && dice_.chance(0.5)) erasable_.push_back(key);
   }
@@ -192,7 +199,9 @@ class Emergency : Observer {
   void check_nothing_is_missing() {
     for (const auto& [key, version] : acknowledged_) {
       if (saved_.contains(key) && saved_[key] >= version) continue;
-      throw Violation("emergency save", fmt::format("it lacks version {} of \"{}\"", version, key));
+      throw Violation("emergency save",
+                      fmt::format("it lacks version {} of \"{}\" in range {}", version, key,
+                                  cluster_.layout().range_of(key).value));
     }
     for (const std::string& key : erased_) {
       if (!saved_.contains(key)) continue;
@@ -213,11 +222,34 @@ class Emergency : Observer {
   std::map<std::string, Version> saved_;
   std::set<Rank> ended_;
   std::optional<Epoch> sealed_in_;
+  std::optional<Trace> trace_;
   Instant limit_;
   uint64_t writes_ = 0;
   uint64_t cuts_ = 0;
   bool has_struck_ = false;
 };
+
+// The primary is cut off with a put that no follower has, and returns after its range is saved.
+TEST(SealedRange, HidesATailThatTheSnapshotLacks) {
+  Script job(Script::job(3, 3));
+  const Rank primary = job.primary();
+  const Rank saver = job.holder(1);
+  ASSERT_EQ(job.finish(job.start(saver, Op::kPut, "saved")).status, Status::kOk);
+  job.faults.apply(FaultKind::kPartition, {primary}, kForGood);
+  Call late{Op::kPut, Script::kKey, Value::copy_of("late")};
+  late.retry_for = 10s;
+  const Script::Pending put = job.start(primary, std::move(late));
+  job.finish(job.start(saver, {.op = Op::kSeal}));
+  job.until([&] { return job.view().is_sealed() && !job.serves(); });
+  const uint32_t range = job.view().layout().range_of(Script::kKey).value;
+  const Call cut{.op = Op::kCut, .key = kCutName, .argument = 1, .target = range};
+  ASSERT_EQ(job.finish(job.start(saver, cut)).status, Status::kOk);
+  job.faults.heal();
+  job.until([&] { return job.serves(); });
+  EXPECT_NE(job.get(saver), "late");
+  job.pass(12s);
+  EXPECT_NE(job.finish(put).status, Status::kOk);
+}
 
 class EmergencySave : public testing::TestWithParam<uint32_t> {};
 

@@ -8,6 +8,10 @@
 // Sealing raises every generation. So a range answers the snapshot only once its primary has the
 // sealed view, and from then on no write is taken. So the snapshot needs no floor and no new list:
 // any holder has every acknowledged write, in its table or its tail.
+//
+// But one holder's tail may have more than another's. If the snapshot reads a range that does not
+// serve, a holder that returns later may commit writes that the snapshot lacks. Nobody has heard of
+// those, and nobody may: from then on, that range answers only snapshots.
 
 #include <algorithm>
 
@@ -45,6 +49,10 @@ void View::apply_closing(const Change& change) {
   }
   for (const SaveReport& report : change.saves) {
     if (awaits(report)) last_save_ = {Stage::kSettled, report.sealed_in, report.failure};
+  }
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    bool& only_saves = ranges_[id.value].answers_only_saves;
+    only_saves = last_save_.stage != Stage::kOwed && (only_saves || !serves(id));
   }
 }
 
