@@ -1,0 +1,18 @@
+# On NFS, tasks do not see that the job is being saved, and let their ranks die
+
+Rank: 1. Status: fixed. Tests: `cases.launching.nfs_hides_save_flag_in_large_job`, `cases.launching.slow_look_at_save_flag_ends_hold`.
+
+**Found by** a model reviewing the emergency save for large jobs. Both tests use a preloaded library. It was not run on real NFS.
+
+**How it showed.** A task held SIGTERM for 2 s, and longer only if it saw a flag on the noticeboard by then. Ranks died during the save, and the job resumed without acknowledged writes.
+
+**Cause.** There were three:
+
+- An NFS client remembers that a name was missing until it opens the directory, and the look at a flag did not open it.
+- A task looked once in a tenth of a period, which is the whole 2 s at 4,000 nodes.
+- A timer ended the hold, whether or not a look had been answered.
+
+**Fix.** Each look opens the directory first. A hold ends only by a look that began at least 2 s after the signal, or that finds the job ending with no save. If the task hangs, the hold still ends after 20 s.
+The notes on stranded and restarted ranks are read in the same way. Both cases fail before and pass after.
+
+**Cost.** With a hung file system, SIGTERM reaches the ranks after 20 s instead of 2 s.

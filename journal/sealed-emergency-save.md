@@ -1,0 +1,70 @@
+# Sealing the store for its emergency save
+
+Slurm 22.05 and 24.11 kill a job whose batch node is set down, and `launch` saves it within `KillWait`. That save succeeded without the writes that followed its instant
+([bug 3640](bugs/3640-emergency-save-lacks-later-writes.md)). A requeued job may go on unasked only from a snapshot that has every acknowledged write, so this one had to become a last snapshot.
+
+**The rule.** The saver asks the council to seal the store for good. It is the seal of a job that closes, but working ranks neither delay nor lift it, and it does not matter whether the job saves itself.
+The snapshot's origin names the seal's view, as that of any last snapshot does.
+
+All real figures are from Slurm 22.05 on one machine, one run each. The options without figures were reasoned, not built.
+
+| Case, in acknowledged adds lost | 3d83c52e | Now |
+|---|---|---|
+| One rank adds in a loop | 574 | 0 |
+| Handlers write 2 s after the signal, and a guest adds in a loop | 85,332 | 0 |
+| Handlers write and close at once, and the batch node has no rank | 5 | 0 |
+| Ranks add, and abort at the first failure; the save takes 6 s | 10,335 | 0 |
+| Two nodes | 45 | 0 |
+
+## When to seal
+
+Handlers of SIGTERM write a program's final state, so they get 3 s. But three cases run with `KillWait=2`, and must still be saved.
+
+| Option | Verdict |
+|---|---|
+| Seal at once | Nothing acknowledged is lost, but no handler can store anything |
+| Always wait 3 s | With a short `KillWait` there is no save |
+| Save at once, and again after the seal | It writes everything twice, into caches that may take it only once |
+| Wait only if some process has a handler | The saver would have to hear from every node and guest, and the library's own handler looks like any other |
+| **Wait 3 s, or a third of `KillWait` if that is less** | Chosen. The saver asks `scontrol` while it waits, and waits the 3 s if there is no answer. No answer of the store depends on this time |
+
+## Keeping the ranks until the save has ended
+
+The wait and the seal each give a program a new reason to end before it is saved. A handler closes within its 3 s. A write fails about 2 s after the seal, and a C++ program that does not catch that aborts.
+So the hold on SIGTERM now covers a rank's other ways out: `close`, `leave`, `exit`, and the return of `Unavailable`, `Unknown` or `Cancelled`.
+
+That replaces holding the signal back from handlers when the batch node has no rank. It gave those handlers no time to write, and did nothing where Slurm signals the ranks itself.
+
+| Option | Why not |
+|---|---|
+| A first view that only forbids closing, before the seal | A handler closes in milliseconds, and the saver must first ask Slurm what the signal means |
+| Let a refused write wait in the protocol until the save is reported | In a job of three nodes, calls fail from the batch node's death on, before any view says why |
+| Hold `Timeout` too | A handler that polls would lose its 3 s |
+
+A handler that calls `_exit` or raises the signal again still kills its rank at once. If enough do, there is no sealed snapshot, and the next run knows that.
+
+## Wrong guesses
+
+**That the seal makes the recovery needless.** A sealed range needs only one holder, so a job of three nodes no longer lowers its floor. But the seal is a view, and a job of two nodes loses its council with its batch node.
+So the saver still runs `recover`, but only if most seats are dead.
+
+**That no new writes means no new acknowledgements.** The simulated test found a primary that returned after its range was saved, and committed its old tail ([bug 3641](bugs/3641-sealed-range-acknowledges-unsaved-tail.md)).
+
+| Option | Why not |
+|---|---|
+| Let no suspended rank return once the seal is for good | The save may need that rank's copy or seat |
+| Put a returning holder last on the list | It still leads if the others then die |
+| Refuse settles | A get would still show the write |
+| Refuse all reads after the seal | A handler may spend the rest of `KillWait` on copying values to a file |
+| **A range that has failed to serve since the seal answers only snapshots** | Chosen. Every other range has the same log on all its holders once it is cut |
+
+**That sealed means closed.** A requeued script used the seal to tell that a stage's program had closed its store, and may have gone on. So an emergency save also has the file `interrupted`.
+
+**That the saver's view is its gateway's.** The saver is a guest, and may move to a rank that lacks the seal. So it accepts no cut from a generation before the seal's.
+
+## The simulated test
+
+`tests/sim/emergency_save_test.cpp` kills the first node of 3 to 16 while all ranks write. It then pauses, cuts off, kills, closes and restarts others, and saves through a random rank at each step.
+Every write that is acknowledged and every value that is read, before the save or after it, must be in the snapshot. All the simulator's invariants run too.
+
+MUTANTS
