@@ -53,7 +53,12 @@ Such a job has no `SLURM_SUBMIT_DIR`. `launch` asks Slurm for the job's working 
 
 ## Cost
 
-@COST@
+The code grew. The files that decide what a requeued job starts from had 1,513 lines, and have 1,873: `job_token`, `job_directory`, `earlier_runs`, `stages`, `stage_list`, `snapshot_owners`,
+`unsaved_writes`, `launch_exit` and `slurm`. In all, 657 lines came and 255 went. Three guesses went, and nothing before had asked whether writes are missing, or known of cron jobs.
+Their named time limits went from one to two: the new one is the 5 minutes for Slurm's answer. Three unnamed waits of 10 s went.
 
-Of the existing cases, 26 resumed from an operator's snapshot or from none with no consent, and now give it. Their verdicts are unchanged.
+Most of `snapshot_owners` stays. It tells a job's stages apart when a wrapper hides them, which a token of the whole job cannot.
+
+Of the existing cases, 27 resumed from an operator's snapshot or from none with no consent, and now give it. One of them, `next_case_gets_failed_cases_data`, at first went on passing,
+as its verdict does not read the stage that was refused. So the passing cases' output was searched for refusals too, which found no other.
 A requeued launch makes one more call to Slurm, for whether it is a cron job. All was run on Slurm 22.05 only.

@@ -22,7 +22,7 @@ SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 for case in first model third; do
   [ -e $case.ended ] && continue
-  HOLDFAST_SNAPSHOT_DIR=$PWD/$case.saved holdfast launch "$PYTHON" $case.py
+  HOLDFAST_SNAPSHOT_DIR=$PWD/$case.saved holdfast launch --requeue "$PYTHON" $case.py
   echo $? > $case.ended
 done
 """
