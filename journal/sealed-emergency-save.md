@@ -67,4 +67,13 @@ So the saver still runs `recover`, but only if most seats are dead.
 `tests/sim/emergency_save_test.cpp` kills the first node of 3 to 16 while all ranks write. It then pauses, cuts off, kills, closes and restarts others, and saves through a random rank at each step.
 Every write that is acknowledged and every value that is read, before the save or after it, must be in the snapshot. All the simulator's invariants run too.
 
-MUTANTS
+It passes 10,000 simulated jobs, and the suite runs 100. Rules were removed one at a time:
+
+| Without | Of 1,000 jobs fail | Also caught by |
+|---|---|---|
+| The seal outlasting a rank's return | 281 | |
+| A failed range answering only snapshots | 1 | `SealedRange.HidesATailThatTheSnapshotLacks` |
+| The seal raising every generation | 0 | `LastSnapshot.TheJobClosesOnlyOnceARankHasReportedOnIt` demands it |
+| The saver's check of the cut's generation | 0 | `Save.ALastSnapshotAcceptsNoCutFromBeforeTheSeal` demands it |
+
+The last two matter only while a primary, its followers and the gateway all lack the seal, which these faults did not bring about.

@@ -157,12 +157,26 @@ TEST_F(Save, ALastSnapshotWritesAgainOnlyTheRangesThatChangedWhenItsCutIsLost) {
     if (call.op == Op::kCut && call.target == 0) ++cuts;
     if (call.op == Op::kExport && call.argument == 0) ++files[call.target];
     if (call.op == Op::kExport && call.target == 3 && cuts == 1) outcome = {Status::kConflict};
-    if (call.target == 1) outcome.version = cuts;
+    outcome.version = make_version(job.generation, call.target == 1 ? cuts : 0);
   };
   take_snapshot(job, path);
   EXPECT_THAT(files, testing::ElementsAre(1, 2, 1, 2, 1));
   EXPECT_TRUE(contents_of(path) == job.contents());
   EXPECT_EQ(count_files(path), FakeJob::kRanges + 1);
+}
+
+TEST_F(Save, ALastSnapshotAcceptsNoCutFromBeforeTheSeal) {
+  FakeJob job(sample_contents(100));
+  job.last_save.stage = LastSave::Stage::kSealed;
+  int cuts = 0;
+  job.amend = [&](const Call& call, Outcome& outcome) {
+    if (call.op == Op::kCut && call.target == 0) ++cuts;
+    const uint32_t behind = call.target == 2 && cuts == 1 ? 1 : 0;
+    outcome.version = make_version({job.generation.value - behind}, 0);
+  };
+  take_snapshot(job, path);
+  EXPECT_EQ(cuts, 2);
+  EXPECT_TRUE(contents_of(path) == job.contents());
 }
 
 TEST_F(Save, OnlyTheNextSaverRemovesThePartialOfASaverThatSeemsStuck) {
