@@ -43,6 +43,9 @@ That replaces holding the signal back from handlers when the batch node has no r
 
 A handler that calls `_exit` or raises the signal again still kills its rank at once. If enough do, there is no sealed snapshot, and the next run knows that.
 
+The hold itself used to end by a timer of 2 s, unless a flag had been seen ([bug 3642](bugs/3642-nfs-hides-the-emergency-saves-flag.md)). A first fix ended it by a look at the flags after those 2 s.
+That still took a missing flag for permission, and a busy server may need longer to create one. Now a round of the supervisor since the signal is the evidence that its script lives.
+
 ## Wrong guesses
 
 **That the seal makes the recovery needless.** A sealed range needs only one holder, so a job of three nodes no longer lowers its floor. But the seal is a view, and a job of two nodes loses its council with its batch node.

@@ -74,6 +74,7 @@ class SlurmTask {
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
   std::optional<JobStatus> ask_slurm_in_hold();
   void look_for_end();
+  bool has_supervisor_outlived_signal();
   bool await_loss_of_batch_node();
   bool stays_for_cut_off_script();
   void end_job();
@@ -114,6 +115,8 @@ class SlurmTask {
   uint32_t moves_ = 0;                             // That the slot had made when this node took it.
   std::optional<Clock::time_point> signalled_at_;  // By SIGTERM.
   Clock::time_point next_look_for_end_;
+  // When the last hold began, and Noticeboard::roster_touched() at the first look in it.
+  std::pair<Clock::time_point, std::filesystem::file_time_type> roster_in_hold_;
   bool is_terminated_ = false;  // Slurm is ending the job.
   std::string last_error_;
 };

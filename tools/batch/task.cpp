@@ -188,7 +188,8 @@ void SlurmTask::run_round() {
       roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
   // A node that was cut off is the last to try.
   const uint32_t least = roster_->term + (roster_->cut_off == node_ ? 2 : 1);
-  if (!supervisor_ && term >= least && board_.claim_term(term)) {
+  // In a hold, its rounds would tell the other tasks that the script still runs.
+  if (!supervisor_ && term >= least && !signals_.is_holding() && board_.claim_term(term)) {
     // The terms that it skips are closed too, so that their supervisors stand down.
     for (uint32_t skipped = roster_->term + 1; skipped < term; ++skipped) {
       static_cast<void>(board_.claim_term(skipped));

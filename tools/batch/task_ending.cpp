@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kLooksInHold = 10;  // In each period, while the ranks' SIGTERM is held.
 constexpr core::Duration kLongestHoldForAnswer = SignalRelay::kLongestHoldInDoubt;
-// By then the nodes that ask Slurm have raised a flag, if they have got the signal too.
+// The least hold, as a node that has taken over from the script goes on until it has asked Slurm.
 constexpr core::Duration kTimeToRaiseFlag = 2s;
 constexpr core::Duration kQuickAnswer = 500ms;
 // A rank that ends so soon after a SIGTERM has done as it was told, and is not restarted.
@@ -76,7 +76,15 @@ std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
   return std::nullopt;
 }
 
-// A hold ends only by a look at the flags, however slow the file system or rare the looks.
+// Slurm kills the script before it signals the tasks. So a later round shows that no save is due.
+bool SlurmTask::has_supervisor_outlived_signal() {
+  const Clock::time_point began = signals_.hold_began();
+  const std::filesystem::file_time_type touched = board_.roster_touched();
+  if (roster_in_hold_.first != began) roster_in_hold_ = {began, touched};
+  return touched != roster_in_hold_.second;
+}
+
+// A hold ends only by what a look finds, however slow the file system or rare the looks.
 void SlurmTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
   const bool is_in_doubt =
@@ -89,12 +97,13 @@ void SlurmTask::look_for_end() {
   is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
                    board_.is_raised(Noticeboard::kScriptEnded);
   if (!is_holding) return;
+  const bool needs_no_save = has_supervisor_outlived_signal() && now >= flags_due;
   // Read first, as it is lowered only after kRequeued has been raised.
   const bool is_asking = now < signals_.hold_began() + kLongestHoldForAnswer &&
                          board_.is_raised(Noticeboard::kAskingSlurm);
   if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
     signals_.prolong_hold();
-  } else if (is_terminated_ || (!is_asking && now >= flags_due)) {
+  } else if (is_terminated_ || (!is_asking && needs_no_save)) {
     signals_.end_hold();
   }
 }

@@ -9,7 +9,7 @@ A preloaded library stands in for a busy file server: asking for a flag takes 1 
 import tempfile
 
 import compiled
-from sealed_save import set_down_under
+from sealed_save import WRITES_ONCE, set_down_under
 from slurm import CONTROL
 
 BUSY_SERVER = r"""
@@ -25,11 +25,7 @@ int stat(const char* path, struct stat* status) {
   return syscall(SYS_newfstatat, AT_FDCWD, path, status, 0);
 }
 """
-RANK = """
-with holdfast.open(retry_for=30) as store:
-    count(store), start(store), time.sleep(300)
-"""
 
 with tempfile.TemporaryDirectory() as folder:
     server = compiled.library(folder + "/busy.so", BUSY_SERVER, f"-DSECONDS={int(not CONTROL)}")
-    set_down_under(RANK, 6, write_seconds=6, preload=server)
+    set_down_under(WRITES_ONCE, 6, write_seconds=6, preload=server)

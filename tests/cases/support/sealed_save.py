@@ -30,7 +30,11 @@ with holdfast.attach("holdfast-1", retry_for=30) as store:
 """
 DRAIN = "holdfast drain --dir holdfast-1 n0 --force; await grep -q 'restarted empty' slurm-1.out"
 
-# Each handler writes once, 2 s after the signal.
+WRITES_ONCE = """
+with holdfast.open(retry_for=30) as store:
+    count(store), start(store), time.sleep(300)
+"""
+# Each handler writes once, `pause` seconds after the signal.
 WRITES_IN_HANDLER = """
 told = []
 signal.signal(signal.SIGTERM, lambda *_: told.append(1))
