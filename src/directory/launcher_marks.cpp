@@ -18,6 +18,7 @@ constexpr const char* kUnusedMark = "unused";
 constexpr const char* kElsewhereMark = "elsewhere";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
+constexpr const char* kPeriodicSuffix = ".periodic";
 constexpr const char* kPassedOverSuffix = ".passed-over";
 constexpr const char* kUnsavedMark = "unsaved";
 constexpr std::string_view kLeftMark = "left.";
@@ -103,8 +104,9 @@ std::vector<std::string> LauncherMarks::directories_elsewhere(uint32_t size) con
 }
 
 void LauncherMarks::mark_running(const RunningLaunch& launch) const {
-  mark(kRunningMark, fmt::format("{} {} {} {} {:d}", launch.job.id, launch.job.run, launch.stage,
-                                 launch.turn, launch.is_chained));
+  mark(kRunningMark,
+       fmt::format("{} {} {} {} {:d} {:d}", launch.job.id, launch.job.run, launch.stage,
+                   launch.turn, launch.is_chained, launch.forbids_going_back));
 }
 void LauncherMarks::forget_running() const { forget(kRunningMark); }
 
@@ -112,7 +114,8 @@ std::optional<RunningLaunch> LauncherMarks::running_launch() const {
   if (directory_.empty() || !is_marked(kRunningMark)) return std::nullopt;
   std::ifstream file(directory_ / kMarksFolder / kRunningMark);
   RunningLaunch launch;
-  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained;
+  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained >>
+      launch.forbids_going_back;
   return file ? std::optional(launch) : std::nullopt;
 }
 
@@ -237,6 +240,14 @@ void note_open_store(const std::filesystem::path& file) {
 
 bool has_noted_open_store(const std::filesystem::path& file) {
   return std::ifstream(file.native() + kOpenStoreSuffix).is_open();
+}
+
+void note_periodic_saves(const std::filesystem::path& file) {
+  const std::ofstream mark(file.native() + kPeriodicSuffix, std::ios::app);
+}
+
+bool has_noted_periodic_saves(const std::filesystem::path& file) {
+  return std::ifstream(file.native() + kPeriodicSuffix).is_open();
 }
 
 void note_resume_passed_over(const std::filesystem::path& file) {

@@ -20,7 +20,8 @@ struct RunningLaunch {
   BatchJob job;
   std::string stage;
   std::string turn;
-  bool is_chained = false;  // HOLDFAST_RESTORE names its series.
+  bool is_chained = false;          // HOLDFAST_RESTORE names its series.
+  bool forbids_going_back = false;  // As kNoGoingBackVariable does.
 };
 
 class LauncherMarks {
@@ -112,6 +113,9 @@ std::vector<std::pair<uint64_t, std::string>> noted_series(const std::filesystem
 // Whether `open` has succeeded for any of them. One whose restore failed has not used the snapshot.
 void note_open_store(const std::filesystem::path& file);
 bool has_noted_open_store(const std::filesystem::path& file);
+// The program or a wrapper may set HOLDFAST_SNAPSHOT_EVERY, where `launch` does not see it.
+void note_periodic_saves(const std::filesystem::path& file);
+bool has_noted_periodic_saves(const std::filesystem::path& file);
 // A store has left a requeue's snapshot to another. It is unused if no other has opened.
 void note_resume_passed_over(const std::filesystem::path& file);
 bool has_resume_gone_unused(const std::filesystem::path& file);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,12 +24,14 @@ struct ExitPlan {
   std::string directory;  // The launch's HOLDFAST_DIR.
   std::string file;       // For its LaunchExit.
   std::string series;
+  std::string notes;                          // As in RunPlaces.
   std::vector<core::Tenant> earlier_tenants;  // Those of the series when the launch began.
-  HOLDFAST_FIELDS(directory, file, series, earlier_tenants)
+  HOLDFAST_FIELDS(directory, file, series, notes, earlier_tenants)
 };
 
 // Removes the launch's mark, and writes its LaunchExit. A failure to write is ignored.
 void record_exit(const ExitPlan& plan, bool have_ranks_ended);
+std::optional<LaunchExit> read_exit(const std::filesystem::path& file);
 
 uint64_t newest_whole_number(const std::filesystem::path& series);  // 0 if it has no snapshot.
 

@@ -171,11 +171,6 @@ void SlurmTask::run_round() {
   if (roster_->exit_code || is_terminated_) return;
   if (!has_slot_) take_slot();
   if (!is_lead()) return;
-  // No rank would be killed with the batch node, so handlers could close the store before it is
-  // saved. The leads' ranks are enough to keep it open.
-  if (std::ranges::count(roster_->slots, orders_.batch_node, &Slot::node) == 0) {
-    signals_.hold_from_handlers_too();
-  }
   const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
   const bool has_new_slot = slot != roster_->slots.end() && slot->moves != moves_;
   if (has_slot_ && (has_new_slot || std::ranges::count(roster_->evicted, node_) > 0)) {
@@ -193,7 +188,8 @@ void SlurmTask::run_round() {
       roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
   // A node that was cut off is the last to try.
   const uint32_t least = roster_->term + (roster_->cut_off == node_ ? 2 : 1);
-  if (!supervisor_ && term >= least && board_.claim_term(term)) {
+  // In a hold, its rounds would tell the other tasks that the script still runs.
+  if (!supervisor_ && term >= least && !signals_.is_holding() && board_.claim_term(term)) {
     // The terms that it skips are closed too, so that their supervisors stand down.
     for (uint32_t skipped = roster_->term + 1; skipped < term; ++skipped) {
       static_cast<void>(board_.claim_term(skipped));

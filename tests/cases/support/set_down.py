@@ -16,10 +16,15 @@ with holdfast.open(retry_for=30) as store:
 """
 
 
+def ends_job_with(node):
+    """Whether this Slurm ends a job when that node of it is set down."""
+    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
+    return node == "n0" and release < "25.11"
+
+
 def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
     """Gives the verdict. The job may go on or run again, but must have its counter."""
-    release = subprocess.run(["slurmd", "-V"], capture_output=True, text=True).stdout.split()[1]
-    ends_job = node == "n0" and release < "25.11"
+    ends_job = ends_job_with(node)
     # Ranks of a job that Slurm is ending must not finish, however long its save takes.
     pause = "await is_requeued" if ends_job else "sleep 3"
     output = play(
@@ -37,6 +42,8 @@ def set_down(node, settings, nodes=6, closes_at_sigterm=False, wrapper=""):
         give_up("the job neither went on nor ran again")
     if ends_job and "REQUEUED" not in output:
         give_up("this Slurm did not end the job with its batch node, so no save was needed")
+    if "may be missing" in output:
+        verdict("the save was not marked as the store's last")
     verdict(f"FINDS {nodes}" not in output and "the job ran again without its acknowledged writes")
 
 
