@@ -157,12 +157,15 @@ HOLDFAST_API holdfast_result holdfast_open_snapshot(const char* path, holdfast_s
  */
 HOLDFAST_API holdfast_result holdfast_close(holdfast_store* store, double timeout);
 /* Hands this rank's copies to others and stops. They see it as down at once. For as long as none
- * can take its copies, it serves on, as in holdfast_close. A process that exits with the store open
+ * can take its copies, or the others are on under three nodes or two domains, it serves on, as in
+ * holdfast_close. So they must not wait for it to return. A process that exits with the store open
  * does the same. If the wait is interrupted, the rank goes on leaving. */
 HOLDFAST_API void holdfast_leave(holdfast_store* store);
 /* The same for a program that has failed and must end. If the hand-over is not done in 5 s, it
  * stops as soon as it has no council seat, each of its copies has another holder that is up, and no
- * last snapshot is being saved. So does a process that exits with a status other than 0.
+ * last snapshot is being saved. So does a process that exits with a status other than 0. If that
+ * leaves under three nodes or two domains, reads go on, and writes are UNAVAILABLE until the rank
+ * is started again or you run `holdfast recover`.
  *
  * After such an exit, a close in an exit handler or a static destructor leaves too. So does a close
  * in a handler that was added late, if the exiting thread is not the one that opened, as it cannot
@@ -201,8 +204,9 @@ HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ran
  * - council: seats, and how many are up. A failover needs a majority. short_of_seats: it has yet
  *   to take in ranks with which it would outlast more crashes, so the job is not safe.
  * - ranges: short_of_copies, filling (serving while older keys are copied), in_one_domain,
- *   unavailable, lost, in_doubt (perhaps lost), refusing_values, fewest_copies, missing_copies. A
- *   copy counts only if its rank has just answered.
+ *   unavailable, lost, in_doubt (perhaps lost), refusing_values (for lack of room),
+ *   refusing_writes (as too many ranks have gone), fewest_copies, missing_copies. A copy counts
+ *   only if its rank has just answered.
  * - survives: how many more nodes may die with no loss, and whether any_domain may.
  *   five_percent_loss_chance is an upper bound for five_percent_nodes dying at once.
  * - repair: copies_under_way, bytes_per_second.

@@ -50,6 +50,17 @@ bool is_held_by_full_rank(Cluster& cluster, const Process& leaver) {
   });
 }
 
+// Whether the leaver waits, and no set of the ranks that stay would span the floor.
+bool is_needed_by_floor(const Cluster& cluster, const Process& leaver) {
+  const View& view = cluster.view();
+  if (view.state(leaver.rank()).departure != Departure::kWaiting) return false;
+  Members staying;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
+  }
+  return !view.spans_floor(staying);
+}
+
 // Counts the copies that were refused for want of room, and the rewrites that may have been.
 struct RefusalsOfRoom {
   explicit RefusalsOfRoom(const Cluster& cluster)
@@ -208,15 +219,18 @@ void Aftermath::recover_if_needed() {
   recover(false, lost);
 }
 
-bool Aftermath::survivors_span_floor() {
+Members Aftermath::survivors() {
   Members survivors;
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     const Member member = cluster_.view().member(rank);
     const Process* process = cluster_.find(member);
-    if (process != nullptr && !process->leaving()) survivors.push_back(member);
+    const bool waits = cluster_.view().state(rank).departure == Departure::kWaiting;
+    if (process != nullptr && (!process->leaving() || waits)) survivors.push_back(member);
   }
-  return cluster_.view().meets_floor(survivors);
+  return survivors;
 }
+
+bool Aftermath::survivors_span_floor() { return cluster_.view().meets_floor(survivors()); }
 
 void Aftermath::restart_the_dead() {
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
@@ -252,15 +266,8 @@ bool Aftermath::restart_awaits_word() {
 // memory.
 void Aftermath::act_on_lack_of_hardware() {
   const uint64_t pleas = cluster_.count("no_room_while_silent");
-  Members everyone;
-  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-    if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
-  }
-  if (!survivors_span_floor()) restart_the_dead();
-  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone) ||
-      restart_awaits_word()) {
-    recover(false);
-  }
+  if (!cluster_.view().spans_floor(survivors())) restart_the_dead();
+  if (std::exchange(pleas_for_room_, pleas) != pleas || restart_awaits_word()) recover(false);
 }
 
 void Aftermath::probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted) {
@@ -293,6 +300,13 @@ void Aftermath::demand_usable() {
   });
 }
 
+// As SIGTERM does to `holdfast serve`.
+void Aftermath::make_go(Process& leaver) {
+  if (leaver.must_go()) return;
+  cluster_.announce(fmt::format("leave {}, though the floor needs it", leaver.rank().value));
+  leaver.call({.op = Op::kLeave, .argument = kMustGo}, [](const std::optional<Outcome>&) {});
+}
+
 void Aftermath::demand_everyone_back() {
   const Instant began = cluster_.now();
   RefusalsOfRoom at_half_time(cluster_);
@@ -302,13 +316,14 @@ void Aftermath::demand_everyone_back() {
     act_on_lack_of_hardware();
     const View& view = cluster_.view();
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-      const Process* process = cluster_.find(view.member(rank));
+      Process* process = cluster_.find(view.member(rank));
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
       }
       if (process->leaving() && at_half_time.still_hold(cluster_, *process)) {
         throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
+      if (process->leaving() && is_needed_by_floor(cluster_, *process)) make_go(*process);
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
       if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
       if (process->peer().view().epoch() != view.epoch()) {

@@ -52,6 +52,8 @@ class Aftermath {
   // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
+  [[nodiscard]] Members survivors();  // Those that run, and stay or wait.
+  void make_go(Process& leaver);
   void erase_lost_blocks();
   void stop_if_ended() const;
   [[nodiscard]] bool restart_awaits_word();

@@ -79,8 +79,20 @@ void ViewAgreement::on_view(const Process& process) {
                                                 describe(process.member()), image.epoch.value));
 }
 
-void ListRules::on_call(const Process& /*at*/, const Call& call, const Outcome* /*outcome*/) {
+void ListRules::on_call(const Process& /*at*/, const Call& call, const Outcome* outcome) {
   recovered_ = recovered_ || call.op == Op::kRecover;
+  const bool is_users_write = is_write(call.op) && call.op < Op::kRestore;
+  if (!is_users_write || outcome == nullptr || outcome->status != Status::kOk) return;
+  const RangeId range = cluster_.layout().range_of(call.key);
+  const auto found = is_short_.find({range, generation_of(outcome->version)});
+  if (found == is_short_.end() || !found->second) return;
+  throw Violation("floor", fmt::format("{} was acknowledged below it, in range {}", describe(call),
+                                       range.value));
+}
+
+void ListRules::on_views_lost() {
+  last_ = cluster_.shared_view();
+  is_short_.clear();
 }
 
 // Counted here, and not by View, so that a mistake there cannot hide itself.
@@ -109,11 +121,48 @@ Floor ListRules::floor_in(const View& view) const {
     floor = lower_of(floor, {std::max(least_hardware_->nodes, view.floor().nodes),
                              std::max(least_hardware_->domains, view.floor().domains)});
   }
-  Members staying;
-  for (Rank rank; rank.value < launch.size(); rank = rank.next()) {
-    if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
+  return floor;
+}
+
+// What the ranks span that the job has yet to let go.
+Floor ListRules::left_in(const View& view) const {
+  Members left;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.state(rank).departure < Departure::kConfirmed) left.push_back(view.member(rank));
   }
-  return lower_of(floor, spanned_by(staying, view));
+  return spanned_by(left, view);
+}
+
+// Only a rank that has to go may leave the job less than its floor.
+void ListRules::check_leavers(const View& view) const {
+  const Floor floor = lower_of(floor_in(view), left_in(*last_));
+  if (view.epoch() != last_->epoch().next() || lower_of(left_in(view), floor) == floor) return;
+  std::optional<Member> in_good_order;
+  for (const Process& process : cluster_.processes()) {
+    const Member who = process.member();
+    if (last_->is_current(who) && !view.is_current(who)) return;  // It may have moved.
+    if (!view.is_current(who) || !last_->state(who.rank).counts_for_floor() ||
+        view.state(who.rank).counts_for_floor()) {
+      continue;
+    }
+    if (process.must_go() || view.state(who.rank).drained) return;
+    in_good_order = who;
+  }
+  if (!in_good_order) return;
+  throw Violation("floor", fmt::format("view {} lets {} go, though the floor needs it",
+                                       view.epoch().value, describe(*in_good_order)));
+}
+
+// A thin list has rules of its own, unless the job too is below its floor.
+void ListRules::note_short_lists(const View& view) {
+  const Floor floor = floor_in(view);
+  const bool is_job_short = lower_of(left_in(view), floor) != floor;
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    const RangeState& range = view.range(id);
+    const bool is_short =
+        (!range.thin || is_job_short) && lower_of(spanned_by(range.list(), view), floor) != floor;
+    is_short_.try_emplace({id, range.generation}, true).first->second &= is_short;
+  }
 }
 
 // Whether `who` was listed only to keep the log of a thin range, for copies that have all ended or
@@ -149,7 +198,10 @@ void ListRules::on_view(const Process& /*process*/) {
   const Floor at_launch = full_floor(cluster_.layout());
   if (view.floor() == at_launch && last_->floor() == at_launch) least_hardware_.reset();
   least_hardware_ = lower_of(least_hardware_.value_or(at_launch), spanned_by(all, view));
-  const Floor floor = lower_of(floor_in(view), floor_in(*last_));
+  check_leavers(view);
+  note_short_lists(view);
+  const Floor floor = lower_of(lower_of(floor_in(view), floor_in(*last_)),
+                               lower_of(left_in(view), left_in(*last_)));
   const Floor risen{view.floor().nodes > last_->floor().nodes ? view.floor().nodes : 0,
                     view.floor().domains > last_->floor().domains ? view.floor().domains : 0};
   for (RangeId id; id.value < layout.size(); id = id.next()) {

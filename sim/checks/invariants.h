@@ -22,25 +22,30 @@ class ViewAgreement final : public Observer {
   std::map<Epoch, uint64_t> digests_;
 };
 
-// Every list spans three nodes and two domains by where its processes really run, or all that have
-// not left, unless the user has lowered the floor or it has only lost the dead; and a range's
-// generation rises whenever its list or primary changes.
+// Every list spans three nodes and two domains by where its processes really run, unless the user
+// has lowered the floor or it has only lost the dead. Ranks that had to go may leave it fewer, but
+// then it takes no write. A range's generation rises whenever its list or primary changes.
 class ListRules final : public Observer {
  public:
   explicit ListRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
   void on_call(const Process& at, const Call& call, const Outcome* outcome) override;
   void on_view(const Process& process) override;
-  void on_views_lost() override { last_ = cluster_.shared_view(); }
+  void on_views_lost() override;
 
  private:
   [[nodiscard]] Floor spanned_by(const Members& members, const View& view) const;
   [[nodiscard]] bool keeps_needless_log(RangeId id, Member who) const;
   [[nodiscard]] Floor floor_in(const View& view) const;
+  [[nodiscard]] Floor left_in(const View& view) const;
+  void check_leavers(const View& view) const;
+  void note_short_lists(const View& view);
 
   Cluster& cluster_;
   ViewPtr last_;
   bool recovered_ = false;
   std::optional<Floor> least_hardware_;
+  // Whether the list of a range in a generation was below the floor in every view that had it.
+  std::map<std::pair<RangeId, Generation>, bool> is_short_;
 };
 
 // A restart replaces a process that still runs only if that is suspended and holds no last copy.

@@ -204,6 +204,7 @@ class Eraser {
       const Outcome outcome = settled(outcomes[index], targets[index]->key);
       const Status status = outcome.status;
       if (outcome.is_lost && options_.knows_lost) throw Failure(HOLDFAST_LOST);
+      is_below_floor_ = is_refused_below_floor(outcome);
       if (status == Status::kOk || status == Status::kConflict || status == Status::kNotFound) {
         if (status == Status::kOk) ++erased_;
         failing_since_.reset();
@@ -221,9 +222,10 @@ class Eraser {
     if (!failing_since_) failing_since_ = Clock::now();
     if (-time_until(*failing_since_) > patience_) {
       throw Failure(HOLDFAST_UNAVAILABLE,
-                    fmt::format("erased {} keys, but others were unavailable for {} s; see "
+                    fmt::format("erased {} keys, but others were unavailable for {} s{}; see "
                                 "`holdfast status`, then erase the prefix again",
-                                erased_, patience_ / 1s));
+                                erased_, patience_ / 1s,
+                                is_below_floor_ ? ", as too many ranks have gone" : ""));
     }
     std::this_thread::sleep_for(20ms);
   }
@@ -233,6 +235,7 @@ class Eraser {
   Duration patience_;
   std::deque<StartedPage> started_;
   int64_t erased_ = 0;
+  bool is_below_floor_ = false;                     // By the last erase of a single key.
   std::optional<Clock::time_point> failing_since_;  // With no progress in between.
 };
 

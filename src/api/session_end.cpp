@@ -135,7 +135,7 @@ void Session::give_claims_back(Duration timeout, bool interruptible) {
       own.hurry_from(std::min(deadline, Clock::now() + kCallDeadline));
       return client_.held_claims().give_back(own, /*has_crashed=*/client_.has_seat());
     } catch (const CallFailed& failed) {
-      if (!ran_out_of_time(failed.outcome)) return;
+      if (!ran_out_of_time(failed.outcome) || is_refused_below_floor(failed.outcome)) return;
     } catch (const std::exception&) {
       return;
     }

@@ -55,6 +55,7 @@ class Guest final : public Machine {
     uint64_t answer_bytes = 0;       // If the gateway has said so.
     std::optional<Outcome> answer;   // While its value is on the way.
     bool is_settling = false;        // A write with retry_for that a lost gateway may have made.
+    bool was_below_floor = false;    // Its last answer was such a refusal.
     bool has_heard_not_yet = false;  // See GuestNotYet.
     bool has_had_parts = false;      // A second try waits for the whole value.
   };

@@ -341,7 +341,8 @@ void Guest::finish(CallId id, Outcome&& outcome) {
   if (flight.is_out && (!answered || status == Status::kCancelled || pending.answer)) {
     gateway_->send(GuestDone{id});
   }
-  if (!answered && !outcome.is_lost && !flight.is_held) {
+  if (pending.was_below_floor && status == Status::kUnavailable) outcome.number = kBelowFloor;
+  if (!answered && !outcome.is_lost && !is_refused_below_floor(outcome) && !flight.is_held) {
     failed_at_ = reactor_.now();
     GuestLine& own = line(flight.large.charge > 0 || pending.call.value.large());
     if (own.size() > 0) own.triage.on_late(reactor_.now());

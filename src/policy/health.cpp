@@ -111,6 +111,7 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
   uint32_t filling = 0;
   uint32_t lost = 0;
   uint32_t refusing_values = 0;
+  uint32_t below_floor = 0;
   size_t missing = 0;
   size_t fewest_copies = layout.copies();
   size_t fewest_domains = layout.copies();
@@ -120,6 +121,7 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
     filling += static_cast<uint32_t>(view.is_filling(range));
     lost += view.has_lost_keys(range) ? 1 : 0;
     refusing_values += view.stores_values(range) ? 0 : 1;
+    below_floor += view.is_below_floor(range) ? 1 : 0;
     unavailable += copies.serves ? 0 : 1;
     short_of_copies += copies.is_short ? 1 : 0;
     in_one_domain += copies.is_in_one_domain ? 1 : 0;
@@ -138,6 +140,7 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
                       {"refusing_values", refusing_values}, {"fewest_copies", fewest_copies},
                       {"missing_copies", missing}};
   health["ranges"]["filling"] = filling;
+  health["ranges"]["refusing_writes"] = below_floor;
   health["ranges"]["in_doubt"] = outage_of(view).in_doubt;
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
                         {"any_domain", domains_known(layout) && fewest_domains >= 2},

@@ -69,19 +69,33 @@ Members with_leavers(const View& view, RangeId range, const Members& list, Membe
   return view.meets_floor(longer) ? trimmed_to_floor(view, longer, list.size()) : list;
 }
 
-// `wanted`, and each of `present` for as long as nobody takes its place. One that is leaving stays
-// only if the floor needs it.
-Members with_unreplaced(const View& view, Members wanted, const Members& present) {
-  for (const bool leaving : {false, true}) {
-    if (leaving && view.meets_floor(wanted)) break;
-    for (const Member member : present) {
-      if (view.is_leaving(member.rank) == leaving && wanted.size() < view.layout().copies() &&
-          on_new_node(view.layout(), wanted, member)) {
-        wanted.push_back(member);
-      }
-    }
+// `list`, and each of `others` on a node that it lacks, as far as a list has places.
+Members joined(const Layout& layout, Members list, const Members& others) {
+  for (const Member member : others) {
+    if (list.size() < layout.copies() && on_new_node(layout, list, member)) list.push_back(member);
   }
-  return wanted;
+  return list;
+}
+
+// `wanted`, and each of `present` for as long as nobody takes its place. Leavers stay only if the
+// floor needs them. Those that have yet to confirm their departure then come first.
+Members with_unreplaced(const View& view, RangeId range, const Members& wanted,
+                        const Members& present, absl::FunctionRef<bool(Member)> can_learn) {
+  const Layout& layout = view.layout();
+  const auto stays = [&](Member who) { return !view.is_leaving(who.rank); };
+  Members list = joined(layout, wanted, those_that(present, stays));
+  if (view.meets_floor(list)) return list;
+  if (needs_leavers(view, range)) {
+    const auto waits = [&](Member who) {
+      const RankState& state = view.state(who.rank);
+      return state.counts_for_floor() && !state.drained;
+    };
+    const Members kept = joined(layout, list, those_that(present, waits));
+    Members longer = with_leavers(view, range, kept, {},
+                                  [&](Member who) { return waits(who) && can_learn(who); });
+    if (view.meets_floor(longer)) return longer;
+  }
+  return joined(layout, std::move(list), present);
 }
 
 bool has_any_in_force(const RanksUntil& ranks, Time now) {
@@ -151,6 +165,16 @@ bool Repair::lacks_room() const {
          has_any_in_force(full_, context.now);
 }
 
+bool Repair::awaits_members() const {
+  const View& view = *services_.context.view;
+  return !view.serves(term_.range) || (!state().thin && !view.meets_floor(state().list()));
+}
+
+bool Repair::may_reach_floor() const {
+  const Context& context = services_.context;
+  return context.now >= plan_at_ || context.view->spans_floor(next_.list);
+}
+
 bool Repair::can_take_copy(Rank rank, bool skips_slow) {
   return !is_in_force(full_, rank) && !(skips_slow && is_in_force(slow_, rank));
 }
@@ -190,12 +214,16 @@ Members Repair::choose_list(bool skips_slow) {
   const View& view = *services_.context.view;
   const Members wanted = wanted_ranks(skips_slow, /*lacks_spare=*/false);
   const Members up = those_that(state().list(), [&](Member who) { return view.is_up(who); });
-  if (!view.serves(term_.range) || view.is_filling(term_.range)) {
+  if (awaits_members() || view.is_filling(term_.range)) {
     return quickest_list(up, wanted, skips_slow);
   }
-  Members list = with_unreplaced(view, wanted, up);
+  const auto can_learn = [&](Member who) {
+    return contains(up, who) || can_take_copy(who.rank, skips_slow);
+  };
+  Members list = with_unreplaced(view, term_.range, wanted, up, can_learn);
   if (can_lose_any_one(view, list)) return list;
-  return with_unreplaced(view, wanted_ranks(skips_slow, /*lacks_spare=*/true), up);
+  return with_unreplaced(view, term_.range, wanted_ranks(skips_slow, /*lacks_spare=*/true), up,
+                         can_learn);
 }
 
 // The list that brings the range's rows back to the floor with the least copying.
@@ -220,10 +248,10 @@ Members Repair::quickest_list(const Members& up, const Members& wanted, bool ski
                       can_learn);
 }
 
-// Until the range serves, its new members are sent no rows.
+// Until the range takes writes, its new members are sent no rows.
 Repair::Step Repair::step_to(Members list, bool skips_slow) {
-  const bool serves = services_.context.view->serves(term_.range);
-  const Sequence first = serves ? own_first() : replica_.committed() + 1;
+  const bool only_joins = awaits_members() && services_.context.view->meets_floor(list);
+  const Sequence first = only_joins ? replica_.committed() + 1 : own_first();
   Members learners = those_that(list, [&](Member who) {
     return state().first_of(who) > first && can_take_copy(who.rank, skips_slow);
   });

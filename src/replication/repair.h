@@ -37,6 +37,8 @@ class Repair {
   [[nodiscard]] size_t learners() const { return copies_.size(); }
   // Whether the list is short, and stays so until a rank that has refused a copy has more room.
   [[nodiscard]] bool lacks_room() const;
+  // Whether the next list spans the floor, or is about to be chosen.
+  [[nodiscard]] bool may_reach_floor() const;
 
  private:
   // A list to ask for, and the copies that it needs first.
@@ -52,6 +54,8 @@ class Repair {
     return services_.context.view->range(term_.range);
   }
   [[nodiscard]] Sequence own_first() const { return services_.own_first(term_.range); }
+  // Whether calls wait for a new list: a member is down, or a restart can bring it to the floor.
+  [[nodiscard]] bool awaits_members() const;
   // These two have the range planned again when their answer changes.
   bool is_in_force(const RanksUntil& ranks, Rank rank);
   bool can_take_copy(Rank rank, bool skips_slow);

@@ -52,10 +52,10 @@ enum class Standing : uint8_t {
 // How far a rank has come in leaving a job that runs on.
 enum class Departure : uint8_t {
   kNone,
-  kAsked,  // Its copies and its seat go to others.
-  // It has seen a view that says so, but waits for the job's end or save. A suspension confirms it.
-  kWaiting,
-  kConfirmed,  // It has seen such a view, and the floor no longer counts on it.
+  kAsked,      // Its copies and its seat go to others, as far as the floor allows.
+  kWaiting,    // It has seen a view that says so. The first view whose floor can spare it confirms
+               // it.
+  kConfirmed,  // The floor no longer counts on it. A rank that has to go asks for this itself.
   // It is out: it was drained, or its program has failed and each list has another holder.
   kReleased,
   kLast = kReleased,
@@ -208,7 +208,7 @@ struct RangeState {
                   given_up_before, kept_from, emptied)
 };
 
-// The least that the holders that are up must span for a range to serve.
+// The least that the holders that are up must span for a range to take writes.
 struct Floor {
   uint32_t nodes = 0;
   uint32_t domains = 0;

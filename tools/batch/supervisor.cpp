@@ -160,7 +160,7 @@ void Supervisor::add_safety(StoreNews& news, const core::ViewImage& image) {
   if (!saves_.is_to_requeue()) return;
   const core::ViewPtr view = core::View::from_image(image, layout_);
   layout_ = view->shared_layout();
-  news.is_sound = core::read_safety(*store_, view).is_usable();
+  news.is_sound = core::read_safety(*store_, view).is_readable();
 }
 
 StoreNews Supervisor::ask_store() {

@@ -37,6 +37,7 @@ std::string help_of_gauge(const std::string& name) {
       {"ranges_unavailable", "Ranges that cannot answer"},
       {"ranges_lost", "Ranges whose every copy is gone"},
       {"ranges_refusing_values", "Ranges that store no values for lack of room for a copy"},
+      {"ranges_refusing_writes", "Ranges that serve only reads, as too many ranks have gone"},
       {"ranges_fewest_copies", "Copies of the weakest range"},
       {"ranges_missing_copies", "Copies that repair has yet to make"},
       {"ranges_filling", "Ranges that serve while their older keys are copied"},

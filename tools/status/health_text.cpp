@@ -48,7 +48,9 @@ std::string headline_of_blocks(const HealthReport& health) {
         "say so with `holdfast recover`.",
         blocks("unavailable"));
   }
-  if (health["ranges"]["refusing_values"] != 0) return "";
+  if (health["ranges"]["refusing_values"] != 0 || health["ranges"]["refusing_writes"] != 0) {
+    return "";
+  }
   if (health["blocks"]["unsafe"] != 0) {
     return fmt::format("DEGRADED: every key is usable, but {} are short of fragments.",
                        blocks("unsafe"));
@@ -77,6 +79,12 @@ std::string headline(const HealthReport& health) {
   }
   if (health["job"]["restoring"] == true) {
     return "UNAVAILABLE: the job has yet to load all of its snapshot.";
+  }
+  if (health["ranges"]["refusing_writes"] != 0 && health["ranges"]["unavailable"] == 0) {
+    return fmt::format(
+        "UNAVAILABLE: {} can be read, but refuse writes, as the ranks that have gone left too few "
+        "nodes or domains. Start them again, or accept fewer copies with `holdfast recover`.",
+        ranges("refusing_writes"));
   }
   if (health["verdict"] == "unavailable") {
     const bool majority = 2 * count(health, "council", "up") > count(health, "council", "seats");

@@ -19,8 +19,11 @@ bool is_first_seat_up(const View& view, Member who) {
   return first != seats.end() && *first == who;
 }
 
+// Its seat alone must not keep a leaver that the lists can do without.
 bool can_serve_on(const View& view, Rank leaver) {
-  return may_be_listed(view.state(leaver)) && !view.has_handed_over(view.member(leaver));
+  const RankState& state = view.state(leaver);
+  return may_be_listed(state) && ((state.counts_for_floor() && !state.drained) ||
+                                  !view.ranges_of(view.member(leaver)).empty());
 }
 
 }  // namespace

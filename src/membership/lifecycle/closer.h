@@ -68,12 +68,13 @@ class Closer {
   RecordCheck record_check_{context_};
   Hearsay hearsay_{context_};
   std::vector<Pending> pending_;
-  Time report_at_ = kNever;   // A hand-over that lasts this long says so.
-  Time part_by_ = kNever;     // While a drained rank waits for its open writes.
-  Time release_at_ = kNever;  // When a rank that has failed asks to go without one.
+  Time report_at_ = kNever;         // A hand-over that lasts this long says so.
+  Time part_by_ = kNever;           // While a drained rank waits for its open writes.
+  Time release_at_ = kNever;        // When a rank that has failed asks to go without one.
+  Time awaits_end_until_ = kNever;  // As a leaver, in case the whole job is ending.
   bool finished_ = false;
-  std::optional<Time> waits_since_;  // As a leaver, for the job to end or be saved.
   bool leaving_ = false;
+  bool must_go_ = false;  // Even if the floor needs it.
   bool left_ = false;
   bool awaits_rewrites_ = false;  // It has handed over all but its fragments.
   bool saw_closing_ = false;

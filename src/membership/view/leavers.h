@@ -1,30 +1,14 @@
 #pragma once
 
-#include <set>
-
 #include "membership/view/view.h"
 
 // Ranks that are leaving still run, and a job that has too few others may use them.
 namespace holdfast::core {
 
-constexpr size_t kSafeNodes = 3;
 // The fewest nodes whose council outlives two crashes.
 constexpr size_t kNodesForTwoCrashes = 5;
 // Ranks that leave within this time of each other are ending the job.
 constexpr Duration kTimeToEnd = std::chrono::seconds(5);
-
-// Those that leavers would leave up, counted to the three on which a write is otherwise
-// acknowledged. Failures alone do not shrink a job, as they do not lower its floor.
-inline size_t nodes_left_in(const View& view) {
-  std::set<NodeId> nodes;
-  bool has_leavers = false;
-  for (Rank rank; rank.value < view.layout().size() && nodes.size() < kSafeNodes;
-       rank = rank.next()) {
-    if (view.takes_roles(rank)) nodes.insert(view.layout().node_of(rank));
-    has_leavers = has_leavers || view.is_leaving(rank);
-  }
-  return has_leavers ? nodes.size() : std::min<size_t>(view.layout().node_count(), kSafeNodes);
-}
 
 // Whether those ranks are enough for one that meets the floor.
 inline bool suffice_for_list(const View& view, RangeId range, absl::FunctionRef<bool(Rank)> ranks) {

@@ -70,6 +70,13 @@ bool Safety::is_council_short() const {
 }
 
 Safety::State Safety::state() const {
+  for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
+    if (view_.is_below_floor(range)) return std::max(state_of_reads(), State::kUnavailable);
+  }
+  return state_of_reads();
+}
+
+Safety::State Safety::state_of_reads() const {
   State worst = State::kSafe;
   const auto note = [&](bool applies, State state) {
     if (applies) worst = std::max(worst, state);

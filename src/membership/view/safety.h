@@ -29,6 +29,7 @@ class Safety {
 
   [[nodiscard]] State state() const;
   [[nodiscard]] bool is_usable() const { return state() < State::kUnavailable; }
+  [[nodiscard]] bool is_readable() const { return state_of_reads() < State::kUnavailable; }
   // Whether some key is lost, if the ranks in `dead`, which is sorted, never come back.
   [[nodiscard]] bool is_any_lost(std::span<const Rank> dead = {}) const;
   [[nodiscard]] bool is_all_lost(std::span<const Rank> dead) const;
@@ -53,6 +54,7 @@ class Safety {
   [[nodiscard]] int64_t spare_fragments_without(std::span<const Member> going) const;
 
  private:
+  [[nodiscard]] State state_of_reads() const;
   [[nodiscard]] bool answers(Member who) const;
   [[nodiscard]] bool has_all_counts(std::optional<size_t> ranges_asked) const;
   [[nodiscard]] bool may_run(Member who, std::span<const Rank> dead) const;

@@ -281,16 +281,26 @@ bool View::lacks_only_the_dead(RangeId id) const {
   return all_listed(range(id), [&](Member who) { return is_up(who) || is_dead(who); });
 }
 
+bool View::spans_floor(std::span<const Member> holders) const {
+  return !holders.empty() && lower_of(span_of(holders), floor_) == floor_;
+}
+
 bool View::meets_floor(std::span<const Member> holders) const {
-  const auto spans = [&](std::span<const Member> members, Floor floor) {
-    return !members.empty() && lower_of(span_of(members), floor) == floor;
-  };
-  if (spans(holders, floor_)) return true;
+  if (spans_floor(holders)) return true;
   if (!staying_) return false;
   Members stay;
   std::ranges::copy_if(holders, std::back_inserter(stay),
-                       [&](Member who) { return !is_leaving(who.rank); });
-  return spans(stay, lower_of(floor_, *staying_));
+                       [&](Member who) { return state(who.rank).counts_for_floor(); });
+  const Floor least = lower_of(floor_, *staying_);
+  return !stay.empty() && lower_of(span_of(stay), least) == least;
+}
+
+// A list that is thin only for lack of room must take erases, or no room would come free.
+bool View::is_below_floor(RangeId id) const {
+  const RangeState& state = range(id);
+  if (state.thin && (!staying_ || lower_of(*staying_, floor_) == floor_)) return false;
+  return serves(id) &&
+         !(state.fillers.empty() ? spans_floor(state.holders) : spans_floor(state.list()));
 }
 
 std::vector<RangeId> View::ranges_of(Member who) const {

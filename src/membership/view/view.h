@@ -184,9 +184,12 @@ class View {
   // Whether the last snapshot reads the range from its primary, though the range does not serve.
   [[nodiscard]] bool is_saved_unserved(RangeId id) const;
   [[nodiscard]] bool lacks_only_the_dead(RangeId id) const;  // The rest of its list is up.
-  // Ranks whose departure is confirmed do not count towards the floor, so a list that spans all the
-  // nodes and domains that stay meets it.
+  // Whether they may be a range's list. Where ranks that had to go have left the job too few nodes
+  // or domains, it is enough to span all that stay. Such a list serves only reads.
   [[nodiscard]] bool meets_floor(std::span<const Member> holders) const;
+  [[nodiscard]] bool spans_floor(std::span<const Member> holders) const;  // With no such allowance.
+  // Whether the range refuses writes, until restarts widen its list or a recovery lowers the floor.
+  [[nodiscard]] bool is_below_floor(RangeId id) const;
   // The ranges that list `who`, or keep it in reserve. Takes time in proportion to the job.
   [[nodiscard]] std::vector<RangeId> ranges_of(Member who) const;
 
@@ -211,6 +214,7 @@ class View {
   void apply_closing(const Change& change);
   void begin_era(Epoch last_of_old);
   void apply_departures(const Change& change);
+  void confirm_spare_leavers();
   void apply_drain(const Drain& drain);
   void apply_joins(const Change& change, absl::FunctionRef<void(Member, bool is_gone)> set_dead);
   [[nodiscard]] Site site_of_joiner(const Join& join, const std::vector<Move>& moves) const;
@@ -230,8 +234,6 @@ class View {
   void index_depleted();
   void remember(const Change& change);
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
-  // The same without the ranks whose departure is confirmed, unless no others count.
-  [[nodiscard]] Floor span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) const;
   [[nodiscard]] Members those_up(std::span<const Member> members) const;
   [[nodiscard]] Floor span_of(std::span<const Member> members) const;
 

@@ -94,6 +94,7 @@ void View::apply(const Change& change) {
   }
   if (recovering) waive_floor();
   raise_floor();
+  confirm_spare_leavers();
   for (const GuestLife& life : change.lives) apply_life(life);
   apply_closing(change);
   last_holders_.reset();
@@ -179,12 +180,40 @@ void View::apply_departures(const Change& change) {
     leaver.finished = leaver.finished || !leaver.drained;
     depart(leaver, leave.step, epoch_);
   }
-  // It may never speak again, and the floor would count on it for good.
-  for (RankState& each : ranks_) {
-    if (each.departure == Departure::kWaiting && each.standing != Standing::kUp) {
-      each.departure = Departure::kConfirmed;
+}
+
+// The view decides this, since leavers that each judged for themselves could all count on another.
+// So all but the fewest go, and one that is only paused is still needed when it returns.
+void View::confirm_spare_leavers() {
+  const auto waits = [](const RankState& each) { return each.departure == Departure::kWaiting; };
+  if (std::ranges::none_of(ranks_, waits)) return;
+  std::vector<uint32_t> in_node(layout_->node_count());
+  std::vector<uint32_t> in_domain(layout_->domain_count());
+  Floor span;
+  const auto add = [&](Rank rank) {
+    if (!is_up(rank)) return;
+    span.nodes += in_node[layout_->node_of(rank).value]++ == 0 ? 1 : 0;
+    span.domains += in_domain[layout_->domain_of(rank).value]++ == 0 ? 1 : 0;
+  };
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!is_leaving(rank) || waits(state(rank))) add(rank);
+  }
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!waits(state(rank))) continue;
+    uint32_t& node_mates = in_node[layout_->node_of(rank).value];
+    uint32_t& domain_mates = in_domain[layout_->domain_of(rank).value];
+    if (is_up(rank)) {
+      span.nodes -= --node_mates == 0 ? 1 : 0;
+      span.domains -= --domain_mates == 0 ? 1 : 0;
+    }
+    if ((node_mates == 0 && span.nodes < floor_.nodes) ||
+        (domain_mates == 0 && span.domains < floor_.domains)) {
+      add(rank);
+    } else {
+      ranks_[rank.value].departure = Departure::kConfirmed;
     }
   }
+  index_departures();
 }
 
 void View::apply_drain(const Drain& drain) {
@@ -247,26 +276,20 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
   moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
 }
 
-Floor View::span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) const {
-  const Floor span =
-      span_of_ranks([&](const RankState& each) { return counts(each) && each.counts_for_floor(); });
-  return span.nodes > 0 ? span : span_of_ranks(counts);
-}
-
-// A floor that counted a rank that is leaving could not be met once it has gone.
+// A floor that counted a rank whose departure is confirmed could not be met once it has gone.
 void View::lower_floor() {
-  floor_ = lower_of(floor_, span_of_stayers([](const RankState& state) {
-                      return state.standing != Standing::kDead;
-                    }));
+  const auto survives = [](const RankState& each) { return each.standing != Standing::kDead; };
+  const Floor staying = span_of_ranks(
+      [&](const RankState& each) { return survives(each) && each.counts_for_floor(); });
+  floor_ = lower_of(floor_, staying.nodes > 0 ? staying : span_of_ranks(survives));
 }
 
-// The floor follows the weakest list back up, so no list is ever below it.
+// The floor follows the weakest list back up, so no list is ever below it. It does not rise for a
+// leaver's sake.
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
   if (floor_ == weakest) return;
-  weakest = lower_of(weakest, span_of_stayers([](const RankState& state) {
-                       return state.standing == Standing::kUp;
-                     }));
+  weakest = lower_of(weakest, span_of_ranks([](const RankState& each) { return !each.is_down(); }));
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     if (is_lost({index})) continue;  // Only a reset changes it, and that lists the best there are.
     const Members list = ranges_[index].list();
