@@ -267,7 +267,14 @@ bool Aftermath::restart_awaits_word() {
 void Aftermath::act_on_lack_of_hardware() {
   const uint64_t pleas = cluster_.count("no_room_while_silent");
   if (!cluster_.view().spans_floor(survivors())) restart_the_dead();
-  if (std::exchange(pleas_for_room_, pleas) != pleas || restart_awaits_word()) recover(false);
+  Members everyone;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    everyone.push_back(cluster_.view().member(rank));
+  }
+  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().spans_floor(everyone) ||
+      restart_awaits_word()) {
+    recover(false);
+  }
 }
 
 void Aftermath::probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted) {

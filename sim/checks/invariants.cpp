@@ -114,14 +114,8 @@ Floor ListRules::spanned_by(const Members& members, const View& view) const {
 
 Floor ListRules::floor_in(const View& view) const {
   const Layout& launch = cluster_.layout();
-  Floor floor = recovered_
-                    ? view.floor()
-                    : Floor{std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
-  if (least_hardware_ && !recovered_) {
-    floor = lower_of(floor, {std::max(least_hardware_->nodes, view.floor().nodes),
-                             std::max(least_hardware_->domains, view.floor().domains)});
-  }
-  return floor;
+  if (recovered_) return view.floor();
+  return {std::min(3U, launch.node_count()), std::min(2U, launch.domain_count())};
 }
 
 // What the ranks span that the job has yet to let go.
@@ -192,12 +186,6 @@ void ListRules::on_view(const Process& /*process*/) {
   // Generations go back to those of the view that a new era follows.
   if (view.has_abandoned(last_->epoch())) return on_views_lost();
   const Layout& layout = view.layout();
-  // Restarts that leave the job too little hardware lower the floor to that, until it rises again.
-  Members all;
-  for (Rank rank; rank.value < layout.size(); rank = rank.next()) all.push_back(view.member(rank));
-  const Floor at_launch = full_floor(cluster_.layout());
-  if (view.floor() == at_launch && last_->floor() == at_launch) least_hardware_.reset();
-  least_hardware_ = lower_of(least_hardware_.value_or(at_launch), spanned_by(all, view));
   check_leavers(view);
   note_short_lists(view);
   const Floor floor = lower_of(lower_of(floor_in(view), floor_in(*last_)),

@@ -23,8 +23,9 @@ class ViewAgreement final : public Observer {
 };
 
 // Every list spans three nodes and two domains by where its processes really run, unless the user
-// has lowered the floor or it has only lost the dead. Ranks that had to go may leave it fewer, but
-// then it takes no write. A range's generation rises whenever its list or primary changes.
+// has lowered the floor or it has only lost the dead. Ranks that moved or had to go may leave it
+// fewer, but then it takes no write. A range's generation rises whenever its list or primary
+// changes.
 class ListRules final : public Observer {
  public:
   explicit ListRules(Cluster& cluster) : cluster_(cluster), last_(cluster.shared_view()) {}
@@ -43,7 +44,6 @@ class ListRules final : public Observer {
   Cluster& cluster_;
   ViewPtr last_;
   bool recovered_ = false;
-  std::optional<Floor> least_hardware_;
   // Whether the list of a range in a generation was below the floor in every view that had it.
   std::map<std::pair<RangeId, Generation>, bool> is_short_;
 };

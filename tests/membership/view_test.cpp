@@ -214,14 +214,23 @@ TEST(View, TheFloorRisesOverLostRanges) {
   EXPECT_EQ(View::advance(view, {.recoveries = {{.reset_lost = true}}})->floor(), (Floor{3, 2}));
 }
 
-TEST(View, TheFloorIsNeverAboveWhatTheLayoutCanGive) {
+TEST(View, ARestartThatLeavesOneDomainServesOnlyReadsUntilARecovery) {
   std::vector<Site> sites = uniform_sites(7, 1, 6);
   ViewPtr view = View::launch(std::make_shared<Layout>(sites, 4), std::vector<Address>(7));
   Join join = claim_on(*view, {{6}}, 1);
   join.site = {"spare", sites[0].domain};
   view = View::advance(view, restarts({join}));
+  EXPECT_EQ(view->floor(), (Floor{3, 2}));
+  for (RangeId id; id.value < 7; id = id.next()) {
+    EXPECT_TRUE(view->serves(id));
+    EXPECT_TRUE(view->is_below_floor(id));
+  }
+  view = View::advance(view, {.recoveries = {Recovery{}}});
   EXPECT_EQ(view->floor(), (Floor{3, 1}));
-  for (RangeId id; id.value < 7; id = id.next()) EXPECT_TRUE(view->serves(id));
+  for (RangeId id; id.value < 7; id = id.next()) {
+    EXPECT_TRUE(view->serves(id));
+    EXPECT_FALSE(view->is_below_floor(id));
+  }
 }
 
 TEST(View, GrantsDrainsOnlyWhileEveryRangeCanHaveAllItsCopies) {

@@ -85,8 +85,10 @@ TEST(Leavers, GoThoughOneFailsWhileTheyWaitForTheSave) {
     job.pass(2s);
     job.faults.apply(fault, {{2}}, kForGood);
     job.pass(40s);
-    for (const auto& each : left) EXPECT_TRUE(each->has_value());
+    // The floor needs one of them.
+    EXPECT_EQ(std::ranges::count_if(left, [](const auto& each) { return each->has_value(); }), 2);
     EXPECT_EQ(job.get({0}), "old");
+    EXPECT_EQ(job.finish(job.start({0}, Op::kPut, "new")).status, Status::kOk);
   }
 }
 

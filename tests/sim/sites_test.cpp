@@ -52,14 +52,17 @@ TEST(Leave, EveryHolderAtOnceHandsOverFirst) {
   EXPECT_EQ(job.get(job.client()), "kept");
 }
 
-TEST(Leave, TheLastRankCarriesOnAlone) {
+TEST(Leave, TheLastRankCarriesOnAloneOnlyAfterARecovery) {
   Script job(Script::job(9, 4));
   job.put("kept");
   const Ranks others = job.faults.all_but({job.client()});
   Departures departures(job.cluster);
-  departures.leave(others, kForGood);
+  departures.leave(others, kForGood, /*after_error=*/true);
   job.until([&] { return all_gone(job, others); });
   EXPECT_EQ(job.get(job.client()), "kept");
+  EXPECT_EQ(job.put("refused").status, Status::kUnavailable);
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kRecover, encode(Recovery{}))).status,
+            Status::kOk);
   EXPECT_EQ(job.put("more").status, Status::kOk);
 }
 

@@ -82,8 +82,9 @@ std::string headline(const HealthReport& health) {
   }
   if (health["ranges"]["refusing_writes"] != 0 && health["ranges"]["unavailable"] == 0) {
     return fmt::format(
-        "UNAVAILABLE: {} can be read, but refuse writes, as the ranks that have gone left too few "
-        "nodes or domains. Start them again, or accept fewer copies with `holdfast recover`.",
+        "UNAVAILABLE: {} can be read, but refuse writes, as ranks have gone or moved, and too few "
+        "nodes or domains are left. Start them again on others, or accept fewer copies with "
+        "`holdfast recover`.",
         ranges("refusing_writes"));
   }
   if (health["verdict"] == "unavailable") {

@@ -296,11 +296,15 @@ class Store:
         self._ending.cancel()
 
     def leave(self) -> None:
-        """Hands this rank's copies over and stops, without waiting for the others to finish."""
+        """Hands this rank's copies over and stops.
+
+        If the others are on under three nodes or two domains, it serves on until they have
+        finished. So they must not wait for it to return.
+        """
         self._leave(after_error=False)
 
     def leave_after_error(self) -> None:
-        """Leaves, but after 5 s only waits until it holds no range's last copy."""
+        """Leaves even if writes need it. After 5 s it only waits while it has a last copy."""
         self._leave(after_error=True)
 
     def _leave(self, after_error: bool) -> None:

@@ -68,19 +68,15 @@ void View::apply(const Change& change) {
   const std::optional<Floor> stayed = staying_;
   const std::vector<Member> moved = apply_standings(change);
   const bool recovering = !change.recoveries.empty();
-  const Floor old_floor = floor_;
   if (recovering) lower_floor();
-  // Restarts elsewhere may have left the job too few nodes or domains for any list to meet it.
-  floor_ = lower_of(floor_, full_floor(*layout_));
-  const bool rechecks_all = recovering || floor_ != old_floor;
-  if (!moved.empty() || rechecks_all) {
+  if (!moved.empty() || recovering) {
     std::vector<bool> rank_moved(ranks_.size());
     for (const Member who : moved) rank_moved[who.rank.value] = true;
     for (RangeState& range : ranges_) {
       const bool affected = std::ranges::any_of(range.list(), [&](Member who) {
         return rank_moved[who.rank.value] && std::ranges::binary_search(moved, who);
       });
-      const bool dropped = (affected || rechecks_all) && drop_suspended(range);
+      const bool dropped = (affected || recovering) && drop_suspended(range);
       if (affected || dropped) range.generation = range.generation.next();
     }
   }
@@ -316,7 +312,9 @@ void View::index_suspended() {
 void View::index_departures() {
   const auto stays = [](const RankState& each) { return each.counts_for_floor(); };
   staying_.reset();
-  if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
+  if (!layout_->moves().empty() || !std::ranges::all_of(ranks_, stays)) {
+    staying_ = span_of_ranks(stays);
+  }
 }
 
 void View::remember(const Change& change) {

@@ -2,12 +2,13 @@
 
 Four of six ranks leave a job that saves itself. One of the four is killed two seconds later.
 
-Promise: docs/snapshots.md: ranks that leave "wait up to 30 s". In the control none is killed.
+Promise: docs/recovery.md: only the leavers that a write needs serve on, which here is one.
+In the control none is killed.
 """
 
 import time
 
-from job import CONTROL, run
+from job import CONTROL, run, together
 
 
 def scenario(job):
@@ -20,10 +21,13 @@ def scenario(job):
     if not CONTROL:
         victim.kill()
     end = time.monotonic() + 40
-    if all(rank.done(max(end - time.monotonic(), 0)) for rank in others):
-        return None
-    print(job.tool("status")[1])
-    return "`leave` has not returned after 40 s"
+    while sum(not rank.done(0.1) for rank in others) > 1:
+        if time.monotonic() > end:
+            print(job.tool("status")[1])
+            return "`leave` has not returned after 40 s"
+    assert ranks[0]("put", "key", b"later") > 0
+    assert together(ranks[:2], "store.close()") == [None, None]
+    return not all(rank.done(10) for rank in others) and "`leave` outlasts the job"
 
 
 run(scenario)

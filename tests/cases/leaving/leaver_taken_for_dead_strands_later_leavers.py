@@ -40,12 +40,16 @@ def attempt(job):
         for rank in CUT_OFF:
             ranks[rank].start("leave")
     assert all(ranks[rank].answer() is None for rank in CUT_OFF)
-    for rank in OTHERS:
-        if rank not in STAYING:
-            ranks[rank].start("leave")
-            if ranks[rank].answer(10) is not None:
-                print(job.tool("status")[1])
-                return f"no rank crashed and the network is whole, but rank {rank}'s leave hangs"
+    assert ranks[1]("put", "key", b"value") > 0
+    going = [rank for rank in OTHERS if rank not in STAYING]
+    for rank in going:
+        # A write needs the last one, so that goes only if it has to.
+        ranks[rank].start("leave_after_error" if rank == going[-1] else "leave")
+        if ranks[rank].answer(10) is not None:
+            print(job.tool("status")[1])
+            return f"no rank crashed and the network is whole, but rank {rank}'s leave hangs"
+    if job.status()["ranges"]["unavailable"] != 0 or ranks[1]("get", "key")[0] != b"value":
+        return "the two ranks that stay serve no reads"
     return None
 
 

@@ -1,7 +1,7 @@
 """One crash in a SAFE job loses a write that ranks which still run hold, if those are leavers.
 
-One of six ranks crashes, and is repaired. Four leave, but serve on, as a write still needs three
-nodes. The sixth stores its result, and crashes. The four then exit without a last snapshot.
+One of six ranks crashes, and is repaired. Four leave, but two serve on, as a write still needs three
+nodes. The sixth stores its result, and crashes. The two then exit without a last snapshot.
 
 Promise: an acknowledged put survives any two crashes, and the last snapshot "needs only one holder
 of each range". In the control the four call `close`.
@@ -21,7 +21,7 @@ def scenario(job):
     for rank in others:
         rank.start("store.close()" if CONTROL else "store.leave()")
     if not CONTROL:
-        until(lambda: job.tool("get", "result", "--snapshot", saved)[0] == 2, "the leavers' save")
+        until(lambda: sum(rank.done(0.1) for rank in others) == 2, "two leavers to go")
         end = time.monotonic() + 10  # They must not give up their seats now.
         while "council   1 of 1" not in job.tool("status")[1] and time.monotonic() < end:
             pass

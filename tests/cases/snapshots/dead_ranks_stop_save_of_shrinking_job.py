@@ -1,9 +1,9 @@
 """Leavers shrink a job to one node with no save, if two other ranks have crashed before.
 
-Two of seven ranks crash, and are repaired. Four leave, and serve on until `recover` names the dead.
-The death of the last rank then loses all that the job has ever stored.
+Two of seven ranks crash, and are repaired. Four leave, and `recover` names the dead.
+The death of the last rank at work then loses all that the job has ever stored.
 
-Promise: docs/snapshots.md: "The job also saves before ranks that leave shrink it to two nodes, or one."
+Promise: docs/recovery.md: the leavers that a write needs serve on until the job closes.
 In the control only one rank crashes, and five leave.
 """
 
@@ -16,7 +16,7 @@ SIZE, DEAD = 7, 1 if CONTROL else 2
 def scenario(job):
     def recover_frees_leavers():
         job.tool("recover", "--dead", ",".join(f"n{n}" for n in range(SIZE - DEAD, SIZE)))
-        return all(rank.done(1) for rank in leavers)
+        return sum(rank.done(1) for rank in leavers) >= len(leavers) - 2
 
     saved = job.root + "/saved"
     last, *others = job.ranks(SIZE, snapshot_dir=saved)
@@ -28,8 +28,8 @@ def scenario(job):
     for rank in leavers:
         rank.start("store.leave()")
     until(recover_frees_leavers, "the leavers to go")
-    assert {rank.answer() for rank in leavers} == {None}
     last.kill()
+    assert {rank.answer() for rank in leavers} == {None}
     found = job.tool("get", "key", "--snapshot", saved)
     return found != (0, "acknowledged") and "no snapshot has the key"
 

@@ -1,26 +1,23 @@
-"""A job that has shrunk to one node does not save what three had acknowledged, so one death loses it.
+"""A job that failed ranks have shrunk to one node cannot save what three had acknowledged.
 
-In the control its last rank closes.
+It takes no writes, but must take a snapshot, and its last one. In the control no rank fails.
 """
 
-import time
-
-from job import CONTROL, run
+from job import CONTROL, run, together
 
 
 def scenario(job):
-    saved = job.root + "/saved"
-    last, *leavers = job.ranks(3, snapshot_dir=saved)
+    saved, taken = job.root + "/saved", job.root + "/taken"
+    last, *others = job.ranks(3, snapshot_dir=saved)
     assert last("put", "key", b"acknowledged") > 0
-    for rank in leavers:
-        rank.must("store.leave()")
-    if CONTROL:
-        last.must("store.close()")
-    for _ in range(60):
-        if job.tool("get", "key", "--snapshot", saved) == (0, "acknowledged"):
-            return None
-        time.sleep(0.5)
-    return "after 30 s no snapshot has the write"
+    for rank in [] if CONTROL else others:
+        rank.must("store.leave_after_error()")
+    print(job.tool("snapshot", taken))
+    print(together([last, *others] if CONTROL else [last], "store.close()"))
+    for path in taken, saved:
+        if job.tool("get", "key", "--snapshot", path) != (0, "acknowledged"):
+            return f"{path} lacks the write"
+    return None
 
 
 run(scenario)
