@@ -10,6 +10,7 @@
 #include "replication/replica.h"
 #include "sim/checks/fragments.h"
 #include "sim/describe.h"
+#include "sim/faults/departures.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {
@@ -307,13 +308,6 @@ void Aftermath::demand_usable() {
   });
 }
 
-// As SIGTERM does to `holdfast serve`.
-void Aftermath::make_go(Process& leaver) {
-  if (leaver.must_go()) return;
-  cluster_.announce(fmt::format("leave {}, though the floor needs it", leaver.rank().value));
-  leaver.call({.op = Op::kLeave, .argument = kMustGo}, [](const std::optional<Outcome>&) {});
-}
-
 void Aftermath::demand_everyone_back() {
   const Instant began = cluster_.now();
   RefusalsOfRoom at_half_time(cluster_);
@@ -323,14 +317,14 @@ void Aftermath::demand_everyone_back() {
     act_on_lack_of_hardware();
     const View& view = cluster_.view();
     for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-      Process* process = cluster_.find(view.member(rank));
+      const Process* process = cluster_.find(view.member(rank));
       if (process == nullptr || cluster_.process(rank).state() == Process::State::kJoining) {
         return fmt::format("rank {} has not joined", rank.value);
       }
       if (process->leaving() && at_half_time.still_hold(cluster_, *process)) {
         throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
-      if (process->leaving() && is_needed_by_floor(cluster_, *process)) make_go(*process);
+      if (process->leaving() && is_needed_by_floor(cluster_, *process)) make_go(cluster_, rank);
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
       if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
       if (process->peer().view().epoch() != view.epoch()) {

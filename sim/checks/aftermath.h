@@ -53,7 +53,6 @@ class Aftermath {
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   [[nodiscard]] Members survivors();  // Those that run, and stay or wait.
-  void make_go(Process& leaver);
   void erase_lost_blocks();
   void stop_if_ended() const;
   [[nodiscard]] bool restart_awaits_word();

@@ -28,4 +28,7 @@ class Departures final : Observer {
   bool restarts_stopped_ = false;
 };
 
+// Has a leaver go even if the floor needs it, as `holdfast serve` does after SIGTERM.
+void make_go(Cluster& cluster, Rank leaver);
+
 }  // namespace holdfast::sim

@@ -340,7 +340,9 @@ Repair::Step Repair::step_to_thin() {
            (handed_over && state().first_of(who) > *handed_over &&
             !is_in_force(starved_, who.rank) && !is_in_force(slow_, who.rank));
   });
-  if (learners.empty() && std::ranges::is_permutation(list, state().list())) return {};
+  if (state().thin && learners.empty() && std::ranges::is_permutation(list, state().list())) {
+    return {};
+  }
   return {std::move(list), std::move(learners), handed_over.value_or(replica_.committed() + 1),
           /*is_thin=*/true};
 }
@@ -358,7 +360,7 @@ Repair::Step Repair::choose_step() {
   if (!recall.learners.empty() && (has_begun || !view.meets_floor(list))) return recall;
   if (view.meets_floor(list)) return step_to(std::move(list), skips_slow);
 
-  if (has_any_in_force(full_, context.now) && (!serves || state().thin)) {
+  if (has_any_in_force(full_, context.now) && (awaits_members() || state().thin)) {
     if (Step thin = step_to_thin(); thin.is_thin) return thin;
     if (!serves || view.awaits_reserve(term_.range)) plead_for_room();
   }
@@ -375,7 +377,7 @@ void Repair::plan() {
   const bool ends_thinness =
       state().thin && !view.has_log_only_members(term_.range) && view.meets_floor(next_.list);
   if (copies_can_wait(view, term_.range) ||
-      (!ends_thinness && next_.learners.empty() &&
+      (!ends_thinness && !next_.is_thin && next_.learners.empty() &&
        std::ranges::is_permutation(next_.list, state().list()))) {
     next_ = {};
   }

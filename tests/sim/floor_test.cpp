@@ -141,6 +141,23 @@ TEST(Floor, IsNotLoweredByARestartOnANodeThatTheJobHas) {
   EXPECT_EQ(test.put("new").status, Status::kOk);
 }
 
+// Otherwise no room could ever come free.
+TEST(Floor, TakesErasesIfTheRestartedRankHasNoRoomForACopy) {
+  FloorOfJob test(Script::job(3, 0));
+  const std::string value(10'000, 'v');
+  for (int key = 0; key < 300; ++key) {
+    const Call put{Op::kPut, std::to_string(key), Value::copy_of(value)};
+    ASSERT_EQ(test.job.finish(test.job.start({0}, put)).status, Status::kOk);
+  }
+  test.leave({{2}}, kAfterError);
+  test.job.pass(3s);
+  test.job.cluster.restart({2});
+  test.job.cluster.process({2}).memory().limit(500'000);
+  test.job.pass(10s);
+  EXPECT_EQ(test.put("new").status, Status::kFull);
+  EXPECT_EQ(test.job.finish(test.job.start({0}, Op::kErase)).status, Status::kOk);
+}
+
 TEST(Floor, TakesAPatientWriteSoonAfterARestartHoweverSlowTheCopyIs) {
   FloorOfJob test(Script::job(3, 0));
   for (int key = 0; key < 600; ++key) {

@@ -68,6 +68,9 @@ class KeeperRaces : public KeeperExits {
 TEST_F(KeeperExits, AllRanksButOneCanLeaveAtOnce) {
   const Ranks others = faults.all_but({client()});
   departures.leave(others, kForGood);
+  until([&] { return std::ranges::count_if(cluster.processes(), &Process::live) == 3; });
+  EXPECT_TRUE(reads(client(), block(1)));
+  for (const Rank rank : others) make_go(cluster, rank);
   until([&] { return have_exited(others); });
   EXPECT_TRUE(reads(client(), block(1)));
 }
@@ -90,6 +93,7 @@ TEST_F(KeeperExits, ACommittedPutIsAnsweredThoughItsKeepersLeaveAndNoRewriteFits
 TEST_F(KeeperExits, AllRanksButOneCanLeaveInTurn) {
   for (const Rank rank : faults.all_but({client()})) {
     departures.leave({rank}, kForGood);
+    make_go(cluster, rank);
     until([&] { return have_exited({rank}); });
     ASSERT_TRUE(reads(client(), block(1)));
   }

@@ -117,9 +117,10 @@ TEST(Leavers, ThatServeOnKeepSeatsUnlessTheyHaveFailed) {
     leave.argument = how;
     for (Rank rank{1}; rank.value < 5; rank = rank.next()) job.start(rank, leave);
     job.pass(5900ms);
-    EXPECT_EQ(job.view().council().size(), how == kAfterError ? 1 : 5);
+    EXPECT_EQ(job.view().council().size(), how == kAfterError ? 1 : 3);
+    EXPECT_EQ(job.view().suspended().size(), how == kAfterError ? 5 : 3);
     for (Rank rank{1}; rank.value < 5; rank = rank.next()) {
-      EXPECT_EQ(job.view().is_up(rank), how != kAfterError);
+      EXPECT_EQ(job.view().is_up(rank), job.view().is_seated(job.view().member(rank)));
     }
   }
 }

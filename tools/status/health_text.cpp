@@ -84,7 +84,7 @@ std::string headline(const HealthReport& health) {
     return fmt::format(
         "UNAVAILABLE: {} can be read, but refuse writes, as ranks have gone or moved, and too few "
         "nodes or domains are left. Start them again on others, or accept fewer copies with "
-        "`holdfast recover`.",
+        "`holdfast recover --dead NODE...`.",
         ranges("refusing_writes"));
   }
   if (health["verdict"] == "unavailable") {
