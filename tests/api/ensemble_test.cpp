@@ -22,7 +22,7 @@ class Ensemble : public testing::Test {
   }
 
   core::TestJob job_{4};
-  std::vector<Store> stores_ =
+  core::Stores stores_ =
       job_.open_stores([](Options& options) { options.retry_for = Seconds(60); });
 };
 

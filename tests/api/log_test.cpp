@@ -14,7 +14,7 @@ class LogHandles : public testing::Test {
   }
 
   core::TestJob job_{3};
-  std::vector<Store> stores_ =
+  core::Stores stores_ =
       job_.open_stores([](Options& options) { options.retry_for = Seconds(60); });
 };
 

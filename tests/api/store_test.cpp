@@ -43,10 +43,6 @@ class Job : public testing::Test {
  protected:
   static constexpr int kRanks = 5;
 
-  void TearDown() override {
-    for (Store& store : ranks) store.leave();
-  }
-
   void close_all() {
     std::vector<std::jthread> closing;
     for (Store& store : ranks) {
@@ -58,7 +54,7 @@ class Job : public testing::Test {
   Store& other() { return ranks[1]; }
 
   core::TestJob job{kRanks};
-  std::vector<Store> ranks = job.open_stores();
+  core::Stores ranks = job.open_stores();
 };
 
 TEST_F(Job, OneRankReadsWhatAnotherWrote) {
@@ -219,7 +215,7 @@ TEST_F(Job, HandlesOutliveTheirStore) {
   Queue queue = store().queue().value();
   Cursor cursor = store().scan().value();
   Task task = store().start(Call::wait("never", 0, kForever)).value();
-  for (Store& rank : ranks) rank.leave();
+  ranks.leave();
   ranks.clear();
   EXPECT_EQ(queue.submit(Call::get("k")).status(), Status::kClosed);
   EXPECT_EQ(cursor.next().status(), Status::kClosed);
@@ -271,13 +267,12 @@ TEST_F(Job, ASettleThatIsNeverSentLeavesTheWriteUnknown) {
 // With retry_for, no get ends early and so makes room for the rest of the batch.
 TEST(LateBatch, ASettleThatABatchHasNoTimeForLeavesTheWriteUnknown) {
   core::TestJob job{5};
-  std::vector<Store> ranks =
-      job.open_stores([](Options& options) { options.retry_for = Seconds(2); });
+  core::Stores ranks = job.open_stores([](Options& options) { options.retry_for = Seconds(2); });
   for (size_t rank = 1; rank < ranks.size(); ++rank) core::crash(ranks[rank]);
   std::vector calls(5'000, Call::get("stuck"));
   calls.push_back(Call::settle(7).tagged(8));
   const std::vector<Result> results = ranks[0].batch(calls);
-  for (Store& store : ranks) store.leave();
+  ranks.leave();
   EXPECT_THAT(results.rbegin()[1].message(), HasSubstr("before this call started"));
   EXPECT_EQ(results.back().status(), Status::kUnknown);
   EXPECT_EQ(results.back().ticket(), 7);

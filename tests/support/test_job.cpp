@@ -35,7 +35,12 @@ Ranks TestJob::open(const Adjust& adjust, uint32_t first) const {
   return ranks;
 }
 
-std::vector<Store> TestJob::open_stores(const std::function<void(Options&)>& adjust) const {
+void Stores::leave() {
+  std::vector<std::jthread> leaving;
+  for (Store& store : *this) leaving.emplace_back([&store] { store.leave(); });
+}
+
+Stores TestJob::open_stores(const std::function<void(Options&)>& adjust) const {
   std::vector<std::future<Store>> opening;
   for (int rank = 0, size = static_cast<int>(size_); rank < size; ++rank) {
     Options options{.dir = dir(),
@@ -48,7 +53,7 @@ std::vector<Store> TestJob::open_stores(const std::function<void(Options&)>& adj
     opening.push_back(
         std::async(std::launch::async, [options] { return Store::open(options).value(); }));
   }
-  std::vector<Store> opened;
+  Stores opened;
   for (auto& store : opening) opened.push_back(store.get());
   return opened;
 }

@@ -22,6 +22,16 @@ inline Adjust within(Duration open_timeout) {
   return [open_timeout](RankConfig& config) { config.open_timeout = open_timeout; };
 }
 
+// The ranks of one job. They leave together, as the last ones to leave wait for the others.
+class Stores : public std::vector<Store> {
+ public:
+  Stores() = default;
+  Stores(Stores&&) = default;
+  ~Stores() { leave(); }
+
+  void leave();
+};
+
 // A directory, and ranks that meet in it on loopback, as threads of this process.
 class TestJob {
  public:
@@ -35,8 +45,7 @@ class TestJob {
   // Leaves the places before `first` empty.
   [[nodiscard]] Ranks open(const Adjust& adjust = nullptr, uint32_t first = 0) const;
   // The same through the public API, which also reads the settings.
-  [[nodiscard]] std::vector<Store> open_stores(
-      const std::function<void(Options&)>& adjust = nullptr) const;
+  [[nodiscard]] Stores open_stores(const std::function<void(Options&)>& adjust = nullptr) const;
 
  private:
   tools::ScratchDirectory scratch_;

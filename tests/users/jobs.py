@@ -203,6 +203,22 @@ class JobTest(Test):
         self.addCleanup(self.leave, self.store)
         return self.store
 
+    def await_leavers(self, code):
+        """All other ranks end with `code`. Unless they have failed, writes need two of them."""
+        wanted = [code] * (self.size - (3 if code == 0 else 1))
+        end = time.monotonic() + 60
+        while len(codes := self.exit_codes()) < len(wanted) and time.monotonic() < end:
+            time.sleep(0.05)
+        self.assertEqual(codes, wanted)
+
+    def exit_codes(self):
+        return [process.returncode for process in self.ranks.values() if process.poll() is not None]
+
+    def close_with_leavers(self, code):
+        self.store.close()
+        codes = [process.wait(60) for process in self.ranks.values()]
+        self.assertEqual(codes, [code] * (self.size - 1))
+
     def signal(self, number, *ranks):
         for rank in ranks:
             self.ranks[rank].send_signal(number)

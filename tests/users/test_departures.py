@@ -36,10 +36,14 @@ class Departures(JobTest):
         store = self.open(dict.fromkeys(range(1, self.size), program))
         store.put_many(PAIRS)
         store.put("go", b"")
-        self.assertEqual([process.wait(60) for process in self.ranks.values()], [code] * 8)
+        self.await_leavers(code)
         self.assertEqual(store.down_ranks(), list(range(1, self.size)))
         self.assert_every_key(store)
+        if code != 0:
+            self.assertRaisesRegex(holdfast.Unavailable, "too few nodes", store.put, "after", b"")
+            self.report("recover", "--dead", f"node[1-{self.size - 1}]")
         store.put("after", b"")
+        self.close_with_leavers(code)
 
     def test_ranks_that_exit_without_close_hand_over_first(self):
         self.end_all_but_this_rank(EXIT, 0)

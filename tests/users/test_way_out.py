@@ -28,10 +28,9 @@ class WayOutTest(JobTest):
         store = self.open(dict.fromkeys(range(1, self.size), program))
         store.put_many(PAIRS)
         store.put("go", b"")
-        codes = [process.wait(60) for process in self.ranks.values()]
-        self.assertEqual(codes, [code] * (self.size - 1))
+        self.await_leavers(code)
         self.assert_every_key(store)
-        store.close()
+        self.close_with_leavers(code)
 
 
 class HandOvers(WayOutTest):

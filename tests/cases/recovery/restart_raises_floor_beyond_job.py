@@ -15,7 +15,7 @@ def scenario(job):
     ranks = job.launch(SIZE, lambda r: {"domain": "A" if r < SIZE - 1 else "B"})
     keys = [f"k{i}" for i in range(200)]
     assert all(isinstance(v, int) for v in ranks[0]("put_many", [(k, b"v") for k in keys]))
-    assert ranks[-1]("leave") is None
+    assert ranks[-1]("leave_after_error") is None
     ranks[-1].kill()
     if not CONTROL:
         assert job.spawn(SIZE - 1, SIZE, "spare", domain="A").answer() == "open"
