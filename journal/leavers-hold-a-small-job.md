@@ -17,6 +17,8 @@ The options were weighed by reading. Only the chosen ones were built.
 
 In random jobs of 5 to 10 ranks that end with one or two crashes, 4 of 302 lost their last snapshot before, and 0 of 273 after.
 
+The wait for a save is gone: [the leavers that writes need now stay](only-recover-lowers-the-floor.md).
+
 ## Three checks made strict again
 
 A model that checked earlier changes to tests found these looser than what they replaced.

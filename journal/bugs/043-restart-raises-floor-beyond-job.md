@@ -1,6 +1,6 @@
 # After a restart in another domain, one crash left keys unavailable for good
 
-Rank: 2. Status: fixed. Tests: `cases.recovery.restart_raises_floor_beyond_job`, `membership.View.TheFloorIsNeverAboveWhatTheLayoutCanGive`.
+Rank: 2. Status: fixed. Tests: `cases.recovery.restart_raises_floor_beyond_job`, `membership.View.ARestartThatLeavesOneDomainServesOnlyReadsUntilARecovery`.
 
 **Found by** a model testing membership.
 
@@ -17,3 +17,5 @@ after a restart in place that the survivors never saw, two nodes could have take
 
 **Cost.** If a later restart gives the job that hardware back, a write needs it again only once every list has been widened, as after `recover`. `status` says `DEGRADED` until then.
 The simulator found that in seed 503497, and its check of lists now allows it in a job that has been short.
+
+**Since then** [only `recover` lowers the floor](../only-recover-lowers-the-floor.md). Such a job still fails over, repairs and serves reads, but refuses writes until a recovery ([bug 3660](3660-restart-lowers-floor-unasked.md)).

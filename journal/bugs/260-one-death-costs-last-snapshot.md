@@ -1,6 +1,6 @@
 # Once ranks had left, one death cost the job its last snapshot, though others held every key
 
-Rank: 1. Status: open. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`, `cases.snapshots.two_crashes_beside_leavers_lose_last_snapshot`, `sim.Leavers.KeepTheLastSnapshotThroughTheCrashOfTheLastTwoRanks`, `sim.Leavers.ThatHaveGoneCouldNotHaveWrittenWithTheDead`, `cases.snapshots.death_of_only_rank_left_loses_later_writes`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`, `cases.snapshots.two_crashes_beside_leavers_lose_last_snapshot`, `sim.Leavers.KeepTheLastSnapshotThroughTheCrashOfTheLastTwoRanks`, `sim.Leavers.ThatHaveGoneCouldNotHaveWrittenWithTheDead`, `cases.snapshots.death_of_only_rank_left_loses_later_writes`, `cases.leaving.failed_ranks_lower_the_floor`, `cases.leaving.shrunken_job_hides_why_writes_fail`, `cases.leaving.sigterm_to_needed_server_lowers_the_floor`, `sim.Floor.KeepsTheFewestLeaversHoweverCloseTogetherTheyLeave`, `sim.Floor.RefusesWritesOnceRanksHadToGoUntilARecovery`.
 
 **Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
 
@@ -43,8 +43,7 @@ Recovery was also refused for no reason, as it counted ranks that had left among
 
 **Cost.** In such a job, `leave` and an exit take 5 s longer, and the time of that save, unless the job ends meanwhile.
 
-**Open** for writes that a job of one or two nodes acknowledges after that save, which `death_of_only_rank_left_loses_later_writes` shows.
-Also for a death before a save that takes over 25 s is whole, and after ranks have left with an error, as those are promised to go after 5 s.
+**That left** the writes that a job of one or two nodes acknowledged after that save, a death before a slow save was whole, and ranks that had left with an error.
 
 **Tried for the rest.** Leavers stayed for as long as fewer than three nodes would be left. In a job of three, two ranks left, and the third put a key 35 s later and was killed. One run each:
 
@@ -55,6 +54,10 @@ Also for a death before a save that takes over 25 s is whole, and after ranks ha
 
 `killed_leaver_strands_other_leavers` then failed, and neither case named `death_of_only_rank_left` had ended after 110 s. So it turns the loss into a hang of any program that waits for a leaver, and was not kept.
 
-**Why no fix is whole.** The open case asks for three things: both leavers' calls return, a put then succeeds, and its value outlives the only process left. So the value must be on disk before it is acknowledged.
-The store has no log on disk, and a snapshot for each write would copy all data each time. The only other ways are to hold the leavers, as tried, or to refuse the put.
-Each breaks a promise: leavers wait at most 30 s, failed ranks 5 s, and a job that ranks have left takes writes on fewer than three nodes. The other two forms follow from those same limits.
+**Fourth fix.** [Only `recover` lowers the floor](../only-recover-lowers-the-floor.md). That try had hung because it held failed ranks too. The leavers that writes need now serve on until the job closes.
+A rank that has to go does so, and writes are then refused. So no write is acknowledged on under three nodes unasked, and the save after shrinking and its wait are deleted.
+
+`death_of_only_rank_left_loses_later_writes` and `failed_ranks_lower_the_floor` fail before and pass after.
+
+**No store could do more.** A job that two ranks have left after errors has its data on one node. If that dies too, no process is left, and only a write to disk before each acknowledgement would keep the data.
+P1 covers two failures, and counts such an exit as one.

@@ -1,0 +1,84 @@
+# Only `recover` lowers the floor
+
+## The problem
+
+A write needs three nodes in two domains: the floor. Three things lowered it with nobody's word: ranks that left, ranks that failed, and restarts on nodes that the job already had.
+So a job of three whose other ranks had left acknowledged writes on one node, and one death lost them ([bug 260](bugs/260-one-death-costs-last-snapshot.md)).
+Three fixes had narrowed that with saves and waits. None could close it, as no save covers the write that follows it.
+
+## The rule
+
+**A write takes effect only on a list that spans the floor, and only a recovery lowers that.**
+
+| Who goes | What follows |
+|---|---|
+| A rank that calls `leave`, or exits with 0 | It serves on while the floor needs it, as in `close` |
+| A rank that has failed, or `serve` after SIGTERM | It hands over and goes. Reads and snapshots go on. Writes are refused in the log, with their cause |
+| A drained rank | As before: no drain is granted that would leave fewer nodes than copies, or fewer domains than the floor, with or without `--force` |
+| A rank that is restarted on a node or in a domain that the job has | If too few are then left, writes are refused likewise |
+
+A list that is thin for lack of room still takes erases, as before, unless the whole job is below its floor.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Save after shrinking, and hold leavers up to 30 s for it | The third fix. It loses every later write, and all since the last snapshot if the ranks had failed. Deleted |
+| Hold every leaver | Tried in that fix. A failed rank then hangs, and with it a program that must end |
+| Refuse writes after any leave | Not built. A program whose ranks end at different times would lose its slowest rank's result |
+| A prototype: each leaver holds itself if the ranks that stay are too few, and primaries turn writes away | 5 of 200 seeds failed, and it had the faults below |
+| **The view keeps the fewest leavers, and the log refuses writes** | Chosen |
+
+### What the prototype lacked
+
+The first two are its measured behaviour. The others were found by reading it, and each now has a test in `tests/sim/floor_test.cpp`.
+
+- A refused write ended `Unknown` after 1.8 s. It now gets an entry in the log, as on a thin list, so no copy of it can land later, and the answer is certain after one round.
+- Every leaver waited if too few ranks stayed. In seed 119 four waited where two were enough.
+- Only nodes were counted for the refusal, so a job that had lost a domain wrote on in the other.
+- Any suspension confirmed a waiting leaver's departure. A pause of 0.3 s would have stopped a small job's writes for good.
+- A short list had to span all that stay without any leaver. With one leaver waiting and another rank failed, no list could, so reads would have stopped too.
+- `serve` left as after an error, which in a large job would have cut its hand-over short after 5 s. It has its own way now: it hands all over, and ignores only the floor.
+- After a restart, writes would have waited for a whole copy. The restarted rank now joins as a filler, as after a crash.
+
+### Wrong guesses
+
+**Each leaver can judge for itself.** That is safe only if it counts on no other leaver, and then all wait: 99 of 100 nodes, if they leave together.
+Counting on the others races: one confirms on a view in which it is spare, while the next, a view later, counts on it. So a leaver only reports that it has seen its request (`Departure::kWaiting`), and the view confirms it.
+That takes no more views than before.
+
+**A list below the floor can simply refuse.** Two of the first 6,000 fresh seeds, 3663776 and 3665353, then stuck. In both, ranks had 1 MiB, and most had failed and been restarted.
+The restarts had no room for one range, whose list refused erases too, so no room could come free. Such a list is now made thin, as after a crash. Both seeds pass.
+
+## The prototype's five seeds
+
+None had a wrong answer. In all five the protocol did what the prototype meant, and the simulator's model of a user did not know the new rule. Times are simulated.
+
+| Seed | Report | Trace |
+|---|---|---|
+| 119 | Rank 0 has not left | Four of five nodes leave at 1.56 s, and all four wait. The model runs `recover` whenever the ranks that are not leaving miss the floor, 2,392 times. That changes nothing, as waiting leavers count |
+| 71 | The same | A recovery at 10.08 s lowers the floor to two nodes in two domains, counting the leavers 0 and 4. The dead are restarted on one spare. Rank 0 waits on, through 2,037 calls of `recover` |
+| 88 | Rank 0 holds an old view | Ranks 3 and 1 of four leave at 4.0 s and 5.5 s, and wait. Each of 2,371 recoveries makes a view just before the check, so rank 0 is always one behind. The check never reaches the leavers |
+| 131 | The same | Six of ten ranks are leaving by 3.2 s, and wait. There follow 1,892 recoveries, and 1,914 views |
+| 197 | Range 0 does not serve | All but ranks 6 and 7, which share a node, have gone by 31.8 s. The range serves reads from `[6.1]`, and refuses the probe's write. The model restarts the dead only if the survivors cannot make a list, and they can |
+
+So four wait for a leaver, not two as first thought. The model now restarts the dead when the survivors cannot take writes. It ends a leaver that the floor needs as SIGTERM ends `serve`, and starts it again.
+Any other leaver must still go by itself.
+
+## What the simulator demands
+
+It counts nodes and domains by where its processes run, not by the view.
+
+- No write is acknowledged whose generation had a list below the floor.
+- No view lets a leaver go that the floor needs, unless that has to go.
+- The floor is that of the launch until a recovery. The check had allowed a lower one after restarts.
+
+RESULTS
+
+## Cost
+
+- The last leavers return only when the job closes. A program that waits for their processes hangs, with a line in the log after 30 s. So does one thread that holds all of a job's ranks and frees them in turn.
+- In a job of three nodes, one rank's exception stops writes until a restart or a recovery. Its crash already stopped them, and reads too.
+- A job of two domains whose last rank in one is restarted in the other needs `recover`.
+- Ranks that had to go no longer cause a save. If the last node then dies, the job goes back to its newest snapshot. That is a third failure, which no promise covers.
+- A rank that holds a ledger's claim took 25 s to close below the floor, as it tries to give the claim back. It does the same in any outage.
