@@ -60,7 +60,7 @@ None had a wrong answer. In all five the protocol did what the prototype meant, 
 | 71 | The same | A recovery at 10.08 s lowers the floor to two nodes in two domains, counting the leavers 0 and 4. The dead are restarted on one spare. Rank 0 waits on, through 2,037 calls of `recover` |
 | 88 | Rank 0 holds an old view | Ranks 3 and 1 of four leave at 4.0 s and 5.5 s, and wait. Each of 2,371 recoveries makes a view just before the check, so rank 0 is always one behind. The check never reaches the leavers |
 | 131 | The same | Six of ten ranks are leaving by 3.2 s, and wait. There follow 1,892 recoveries, and 1,914 views |
-| 197 | Range 0 does not serve | All but ranks 6 and 7, which share a node, have gone by 31.8 s. The range serves reads from `[6.1]`, and refuses the probe's write. The model restarts the dead only if the survivors cannot make a list, and they can |
+| 197 | Range 0 does not serve | All but rank 7 have failed and gone by 31.8 s, and rank 6 is restarted on its node. The range serves reads from `[6.1]`, and refuses the probe's write. The model restarts the dead only if the survivors cannot make a list, and they can |
 
 So four wait for a leaver, not two as first thought. The model now restarts the dead when the survivors cannot take writes. It ends a leaver that the floor needs as SIGTERM ends `serve`, and starts it again.
 Any other leaver must still go by itself.
@@ -73,7 +73,14 @@ It counts nodes and domains by where its processes run, not by the view.
 - No view lets a leaver go that the floor needs, unless that has to go.
 - The floor is that of the launch until a recovery. The check had allowed a lower one after restarts.
 
-RESULTS
+| Build | Seeds | Failures |
+|---|---|---|
+| The first whole one | 6,000 fresh, from 3660000 | 6. Two are the stuck lists above. The other four fail in the same way at 3d83c52e: 3660357, 3660604, 3661982 and 3664557 |
+| With thin lists | 21,000 fresh, from 3670000 | 4, which all fail in the same way at 3d83c52e: 3681659, 3682653, 3687361 and 3688085. Writes were refused below the floor in 321 seeds |
+| Without the refusal | 1 to 500 | 7, each an acknowledgement below the floor |
+| With one leaver too many let go | 1 to 500 | 4, each for that leaver |
+
+No seed lost a write or failed the check of its history.
 
 ## Cost
 

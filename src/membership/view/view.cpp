@@ -299,8 +299,8 @@ bool View::meets_floor(std::span<const Member> holders) const {
 bool View::is_below_floor(RangeId id) const {
   const RangeState& state = range(id);
   if (state.thin && (!staying_ || lower_of(*staying_, floor_) == floor_)) return false;
-  return serves(id) &&
-         !(state.fillers.empty() ? spans_floor(state.holders) : spans_floor(state.list()));
+  const bool spans = state.fillers.empty() ? spans_floor(state.holders) : spans_floor(state.list());
+  return !spans && serves(id);
 }
 
 std::vector<RangeId> View::ranges_of(Member who) const {

@@ -246,7 +246,7 @@ class View {
   std::vector<Rank> suspended_;
   std::vector<Member> council_;
   Floor floor_;
-  std::optional<Floor> staying_;    // What the others span, if any rank's departure is confirmed.
+  std::optional<Floor> staying_;    // What the ranks that stay span, if any has gone or moved.
   std::vector<Depleted> depleted_;  // By rank; empty if nothing is.
   bool wants_full_floor_ = false;   // Even if that takes more copies on the depleted.
   Kernel only_kernel_;

@@ -42,6 +42,33 @@ void depart(RankState& leaver, Departure step, Epoch epoch) {
   leaver.departure = std::max(leaver.departure, step);
 }
 
+// How a set of ranks is spread over nodes and domains.
+class Spread {
+ public:
+  explicit Spread(const Layout& layout)
+      : layout_(layout), in_node_(layout.node_count()), in_domain_(layout.domain_count()) {}
+
+  void add(Rank rank) {
+    if (in_node_[layout_.node_of(rank).value]++ == 0) ++span_.nodes;
+    if (in_domain_[layout_.domain_of(rank).value]++ == 0) ++span_.domains;
+  }
+  void remove(Rank rank) {
+    if (--in_node_[layout_.node_of(rank).value] == 0) --span_.nodes;
+    if (--in_domain_[layout_.domain_of(rank).value] == 0) --span_.domains;
+  }
+  // Whether `other` would bring the set closer to `floor`.
+  [[nodiscard]] bool needs(Rank other, Floor floor) const {
+    return (span_.nodes < floor.nodes && in_node_[layout_.node_of(other).value] == 0) ||
+           (span_.domains < floor.domains && in_domain_[layout_.domain_of(other).value] == 0);
+  }
+
+ private:
+  const Layout& layout_;
+  std::vector<uint32_t> in_node_;
+  std::vector<uint32_t> in_domain_;
+  Floor span_;
+};
+
 // A restarted leaver counts for the floor again. A fill that was planned without it must not end
 // below that, as the reserves would be let go.
 void replan_fills(const View& view, std::vector<RangeState>& ranges, const Change& change,
@@ -183,30 +210,17 @@ void View::apply_departures(const Change& change) {
 void View::confirm_spare_leavers() {
   const auto waits = [](const RankState& each) { return each.departure == Departure::kWaiting; };
   if (std::ranges::none_of(ranks_, waits)) return;
-  std::vector<uint32_t> in_node(layout_->node_count());
-  std::vector<uint32_t> in_domain(layout_->domain_count());
-  Floor span;
-  const auto add = [&](Rank rank) {
-    if (!is_up(rank)) return;
-    span.nodes += in_node[layout_->node_of(rank).value]++ == 0 ? 1 : 0;
-    span.domains += in_domain[layout_->domain_of(rank).value]++ == 0 ? 1 : 0;
-  };
+  Spread running(*layout_);
   for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
-    if (!is_leaving(rank) || waits(state(rank))) add(rank);
+    if (is_up(rank) && (!is_leaving(rank) || waits(state(rank)))) running.add(rank);
   }
   for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
     if (!waits(state(rank))) continue;
-    uint32_t& node_mates = in_node[layout_->node_of(rank).value];
-    uint32_t& domain_mates = in_domain[layout_->domain_of(rank).value];
-    if (is_up(rank)) {
-      span.nodes -= --node_mates == 0 ? 1 : 0;
-      span.domains -= --domain_mates == 0 ? 1 : 0;
-    }
-    if ((node_mates == 0 && span.nodes < floor_.nodes) ||
-        (domain_mates == 0 && span.domains < floor_.domains)) {
-      add(rank);
-    } else {
+    if (is_up(rank)) running.remove(rank);
+    if (!running.needs(rank, floor_)) {
       ranks_[rank.value].departure = Departure::kConfirmed;
+    } else if (is_up(rank)) {
+      running.add(rank);
     }
   }
   index_departures();
