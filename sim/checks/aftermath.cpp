@@ -10,6 +10,7 @@
 #include "replication/replica.h"
 #include "sim/checks/fragments.h"
 #include "sim/describe.h"
+#include "sim/faults/departures.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {
@@ -48,6 +49,17 @@ bool is_held_by_full_rank(Cluster& cluster, const Process& leaver) {
            (std::ranges::any_of(crew, is_full) ||
             std::ranges::any_of(view.range(range).list(), is_full, &Member::rank));
   });
+}
+
+// Whether the leaver waits, and no set of the ranks that stay would span the floor.
+bool is_needed_by_floor(const Cluster& cluster, const Process& leaver) {
+  const View& view = cluster.view();
+  if (view.state(leaver.rank()).departure != Departure::kWaiting) return false;
+  Members staying;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (!view.is_leaving(rank)) staying.push_back(view.member(rank));
+  }
+  return !view.spans_floor(staying);
 }
 
 // Counts the copies that were refused for want of room, and the rewrites that may have been.
@@ -208,15 +220,18 @@ void Aftermath::recover_if_needed() {
   recover(false, lost);
 }
 
-bool Aftermath::survivors_span_floor() {
+Members Aftermath::survivors() {
   Members survivors;
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
     const Member member = cluster_.view().member(rank);
     const Process* process = cluster_.find(member);
-    if (process != nullptr && !process->leaving()) survivors.push_back(member);
+    const bool waits = cluster_.view().state(rank).departure == Departure::kWaiting;
+    if (process != nullptr && (!process->leaving() || waits)) survivors.push_back(member);
   }
-  return cluster_.view().meets_floor(survivors);
+  return survivors;
 }
+
+bool Aftermath::survivors_span_floor() { return cluster_.view().meets_floor(survivors()); }
 
 void Aftermath::restart_the_dead() {
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
@@ -252,12 +267,12 @@ bool Aftermath::restart_awaits_word() {
 // memory.
 void Aftermath::act_on_lack_of_hardware() {
   const uint64_t pleas = cluster_.count("no_room_while_silent");
+  if (!cluster_.view().spans_floor(survivors())) restart_the_dead();
   Members everyone;
   for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-    if (!cluster_.view().is_leaving(rank)) everyone.push_back(cluster_.view().member(rank));
+    everyone.push_back(cluster_.view().member(rank));
   }
-  if (!survivors_span_floor()) restart_the_dead();
-  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().meets_floor(everyone) ||
+  if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().spans_floor(everyone) ||
       restart_awaits_word()) {
     recover(false);
   }
@@ -309,6 +324,7 @@ void Aftermath::demand_everyone_back() {
       if (process->leaving() && at_half_time.still_hold(cluster_, *process)) {
         throw BeyondRecovery("a rank serves on, as the others have no room for its copies");
       }
+      if (process->leaving() && is_needed_by_floor(cluster_, *process)) make_go(cluster_, rank);
       if (process->leaving()) return fmt::format("rank {} has not left", rank.value);
       if (!view.is_up(rank)) return fmt::format("rank {} is suspended", rank.value);
       if (process->peer().view().epoch() != view.epoch()) {

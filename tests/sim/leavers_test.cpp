@@ -85,8 +85,10 @@ TEST(Leavers, GoThoughOneFailsWhileTheyWaitForTheSave) {
     job.pass(2s);
     job.faults.apply(fault, {{2}}, kForGood);
     job.pass(40s);
-    for (const auto& each : left) EXPECT_TRUE(each->has_value());
+    // The floor needs one of them.
+    EXPECT_EQ(std::ranges::count_if(left, [](const auto& each) { return each->has_value(); }), 2);
     EXPECT_EQ(job.get({0}), "old");
+    EXPECT_EQ(job.finish(job.start({0}, Op::kPut, "new")).status, Status::kOk);
   }
 }
 
@@ -115,9 +117,10 @@ TEST(Leavers, ThatServeOnKeepSeatsUnlessTheyHaveFailed) {
     leave.argument = how;
     for (Rank rank{1}; rank.value < 5; rank = rank.next()) job.start(rank, leave);
     job.pass(5900ms);
-    EXPECT_EQ(job.view().council().size(), how == kAfterError ? 1 : 5);
+    EXPECT_EQ(job.view().council().size(), how == kAfterError ? 1 : 3);
+    EXPECT_EQ(job.view().suspended().size(), how == kAfterError ? 5 : 3);
     for (Rank rank{1}; rank.value < 5; rank = rank.next()) {
-      EXPECT_EQ(job.view().is_up(rank), how != kAfterError);
+      EXPECT_EQ(job.view().is_up(rank), job.view().is_seated(job.view().member(rank)));
     }
   }
 }

@@ -42,6 +42,33 @@ void depart(RankState& leaver, Departure step, Epoch epoch) {
   leaver.departure = std::max(leaver.departure, step);
 }
 
+// How a set of ranks is spread over nodes and domains.
+class Spread {
+ public:
+  explicit Spread(const Layout& layout)
+      : layout_(layout), in_node_(layout.node_count()), in_domain_(layout.domain_count()) {}
+
+  void add(Rank rank) {
+    if (in_node_[layout_.node_of(rank).value]++ == 0) ++span_.nodes;
+    if (in_domain_[layout_.domain_of(rank).value]++ == 0) ++span_.domains;
+  }
+  void remove(Rank rank) {
+    if (--in_node_[layout_.node_of(rank).value] == 0) --span_.nodes;
+    if (--in_domain_[layout_.domain_of(rank).value] == 0) --span_.domains;
+  }
+  // Whether `other` would bring the set closer to `floor`.
+  [[nodiscard]] bool needs(Rank other, Floor floor) const {
+    return (span_.nodes < floor.nodes && in_node_[layout_.node_of(other).value] == 0) ||
+           (span_.domains < floor.domains && in_domain_[layout_.domain_of(other).value] == 0);
+  }
+
+ private:
+  const Layout& layout_;
+  std::vector<uint32_t> in_node_;
+  std::vector<uint32_t> in_domain_;
+  Floor span_;
+};
+
 // A restarted leaver counts for the floor again. A fill that was planned without it must not end
 // below that, as the reserves would be let go.
 void replan_fills(const View& view, std::vector<RangeState>& ranges, const Change& change,
@@ -68,19 +95,15 @@ void View::apply(const Change& change) {
   const std::optional<Floor> stayed = staying_;
   const std::vector<Member> moved = apply_standings(change);
   const bool recovering = !change.recoveries.empty();
-  const Floor old_floor = floor_;
   if (recovering) lower_floor();
-  // Restarts elsewhere may have left the job too few nodes or domains for any list to meet it.
-  floor_ = lower_of(floor_, full_floor(*layout_));
-  const bool rechecks_all = recovering || floor_ != old_floor;
-  if (!moved.empty() || rechecks_all) {
+  if (!moved.empty() || recovering) {
     std::vector<bool> rank_moved(ranks_.size());
     for (const Member who : moved) rank_moved[who.rank.value] = true;
     for (RangeState& range : ranges_) {
       const bool affected = std::ranges::any_of(range.list(), [&](Member who) {
         return rank_moved[who.rank.value] && std::ranges::binary_search(moved, who);
       });
-      const bool dropped = (affected || rechecks_all) && drop_suspended(range);
+      const bool dropped = (affected || recovering) && drop_suspended(range);
       if (affected || dropped) range.generation = range.generation.next();
     }
   }
@@ -94,6 +117,7 @@ void View::apply(const Change& change) {
   }
   if (recovering) waive_floor();
   raise_floor();
+  confirm_spare_leavers();
   for (const GuestLife& life : change.lives) apply_life(life);
   apply_closing(change);
   last_holders_.reset();
@@ -179,12 +203,27 @@ void View::apply_departures(const Change& change) {
     leaver.finished = leaver.finished || !leaver.drained;
     depart(leaver, leave.step, epoch_);
   }
-  // It may never speak again, and the floor would count on it for good.
-  for (RankState& each : ranks_) {
-    if (each.departure == Departure::kWaiting && each.standing != Standing::kUp) {
-      each.departure = Departure::kConfirmed;
+}
+
+// The view decides this, since leavers that each judged for themselves could all count on another.
+// So all but the fewest go, and one that is only paused is still needed when it returns.
+void View::confirm_spare_leavers() {
+  const auto waits = [](const RankState& each) { return each.departure == Departure::kWaiting; };
+  if (std::ranges::none_of(ranks_, waits)) return;
+  Spread running(*layout_);
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (is_up(rank) && (!is_leaving(rank) || waits(state(rank)))) running.add(rank);
+  }
+  for (Rank rank; rank.value < ranks_.size(); rank = rank.next()) {
+    if (!waits(state(rank))) continue;
+    if (is_up(rank)) running.remove(rank);
+    if (!running.needs(rank, floor_)) {
+      ranks_[rank.value].departure = Departure::kConfirmed;
+    } else if (is_up(rank)) {
+      running.add(rank);
     }
   }
+  index_departures();
 }
 
 void View::apply_drain(const Drain& drain) {
@@ -247,26 +286,20 @@ void View::admit(const Join& join, std::vector<Move>& moves) {
   moves.insert(std::ranges::lower_bound(moves, rank, {}, &Move::rank), {rank, std::move(site)});
 }
 
-Floor View::span_of_stayers(absl::FunctionRef<bool(const RankState&)> counts) const {
-  const Floor span =
-      span_of_ranks([&](const RankState& each) { return counts(each) && each.counts_for_floor(); });
-  return span.nodes > 0 ? span : span_of_ranks(counts);
-}
-
-// A floor that counted a rank that is leaving could not be met once it has gone.
+// A floor that counted a rank whose departure is confirmed could not be met once it has gone.
 void View::lower_floor() {
-  floor_ = lower_of(floor_, span_of_stayers([](const RankState& state) {
-                      return state.standing != Standing::kDead;
-                    }));
+  const auto survives = [](const RankState& each) { return each.standing != Standing::kDead; };
+  const Floor staying = span_of_ranks(
+      [&](const RankState& each) { return survives(each) && each.counts_for_floor(); });
+  floor_ = lower_of(floor_, staying.nodes > 0 ? staying : span_of_ranks(survives));
 }
 
-// The floor follows the weakest list back up, so no list is ever below it.
+// The floor follows the weakest list back up, so no list is ever below it. It does not rise for a
+// leaver's sake.
 void View::raise_floor() {
   Floor weakest = full_floor(*layout_);
   if (floor_ == weakest) return;
-  weakest = lower_of(weakest, span_of_stayers([](const RankState& state) {
-                       return state.standing == Standing::kUp;
-                     }));
+  weakest = lower_of(weakest, span_of_ranks([](const RankState& each) { return !each.is_down(); }));
   for (uint32_t index = 0; index < ranges_.size(); ++index) {
     if (is_lost({index})) continue;  // Only a reset changes it, and that lists the best there are.
     const Members list = ranges_[index].list();
@@ -293,7 +326,9 @@ void View::index_suspended() {
 void View::index_departures() {
   const auto stays = [](const RankState& each) { return each.counts_for_floor(); };
   staying_.reset();
-  if (!std::ranges::all_of(ranks_, stays)) staying_ = span_of_ranks(stays);
+  if (!layout_->moves().empty() || !std::ranges::all_of(ranks_, stays)) {
+    staying_ = span_of_ranks(stays);
+  }
 }
 
 void View::remember(const Change& change) {
