@@ -13,24 +13,6 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
-| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
-| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
-| [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
-| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
-| [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
-| [935](935-fortran-deferred-length-section.md) | 1 | Fortran takes the wrong elements for a section of a `character(:)` array |
-| [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
-| [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
-| [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
-| [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saves twice can stay a mix of both saves |
-| [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
-| [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
-| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
-| [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
-| [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
-| [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
-| [3541](3541-write-goes-on-in-dasks-given-thread-pool.md) | 1 | If Dask is given a `ThreadPool`, a Zarr write goes on after an error, and overwrites a later one |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -57,15 +39,12 @@ Numbers are not consecutive. All testers were models.
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 |
-| [224](224-single-blanks-shift-columns.md) | 3 | A topology table with single blanks was still read one column off |
 | [230](230-fortran-refuses-array-from-intrinsic.md) | 3 | Fortran may refuse an array that `a = cshift(b, 1)` has allocated |
 | [241](241-mpi4py-error-exit.md) | 3 | With mpi4py, a rank that calls `sys.exit(1)` counts as closing, not as down |
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
-| [647](647-one-domain-in-two-unicode-spellings.md) | 3 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output |
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
-| [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
@@ -92,11 +71,9 @@ Numbers are not consecutive. All testers were models.
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
-| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
-| [3544](3544-own-store-cannot-write-lost-chunk-by-index.md) | 3 | Through a program's own Zarr store, a lost chunk cannot be written by a list of indices |
 | [3560](3560-simulated-range-stays-short-of-a-copy.md) | 3 | In about 1 simulated seed in 5,000, a range stays short of a copy |
 
 ## Fixed
@@ -143,6 +120,7 @@ Numbers are not consecutive. All testers were models.
 | [39](039-version-given-out-twice.md) | 1 | After a forced recovery or a restore, a version could be given out again |
 | [40](040-floor-stays-low-after-reset.md) | 1 | After `--reset-lost`, a job that was safe again acknowledged writes on two nodes |
 | [41](041-recover-brings-back-erased-key.md) | 1 | `recover` brought an erased key back, without asking for its flag |
+| [42](042-record-is-not-rewritten.md) | 1 | A failed write of the job's record was never repeated, nor a deleted record written again |
 | [43](043-restart-raises-floor-beyond-job.md) | 2 | After a restart in another domain, one crash left keys unavailable for good |
 | [44](044-second-recover-waits.md) | 2 | A second `recover` waited for ever after one that never finished |
 | [45](045-recover-among-the-dead.md) | 2 | `recover` could time out among dozens of silent nodes |
@@ -301,6 +279,7 @@ Numbers are not consecutive. All testers were models.
 | [221](221-plan-leaves-no-room-after-loss.md) | 2 | `plan`'s memory setting left no room for the loss of a domain |
 | [222](222-status-safe-during-restore.md) | 1 | `status` said that every key was usable while the job still loaded its snapshot |
 | [223](223-status-watch-fails-at-end.md) | 3 | `status --watch` exited with 1 when a healthy job ended |
+| [224](224-single-blanks-shift-columns.md) | 1 | A topology table with single blanks was still read one column off |
 | [225](225-nested-subcommand-words.md) | 3 | `holdfast sim overload --load .5` was refused |
 | [231](231-guest-wait-ends-early.md) | 1 | A guest's wait ended up to 80 ms before its timeout |
 | [232](232-fortran-transposed-component.md) | 1 | Fortran stored the whole cells for `transpose(cells%depth)` |
@@ -312,6 +291,7 @@ Numbers are not consecutive. All testers were models.
 | [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
 | [239](239-handler-in-ensemble-call.md) | 2 | A Python signal handler hung in a call on the handle whose call it had interrupted |
 | [240](240-unknown-without-ticket.md) | 3 | A write that its caller gave up ended `Unknown` with no ticket |
+| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
 | [261](261-stage-is-mistaken-after-requeue.md) | 1 | After a requeue, a `launch` resumed from another stage's snapshot, or missed its own |
 | [262](262-second-open-goes-back.md) | 1 | After a requeue, a program's second `open` went back to the old snapshot |
 | [263](263-job-resumes-from-private-store.md) | 1 | After a requeue, the job resumed from the snapshot of a rank's private store |
@@ -322,6 +302,7 @@ Numbers are not consecutive. All testers were models.
 | [268](268-woken-rank-saves-over-next-run.md) | 1 | A woken rank of a dead run recovered by itself, and saved its old data as the newest snapshot |
 | [269](269-drained-close-succeeds-unsaved.md) | 3 | `close` succeeded on a rank that was drained in it, with no last snapshot |
 | [270](270-foreign-abstract-socket-is-trusted.md) | 2 | `launch` trusted abstract sockets of any user |
+| [271](271-batch-node-set-down.md) | 1 | Slurm 22.05 and 24.11 end a job whose batch node is set down, and all since its newest snapshot is lost |
 | [290](290-recover-trusts-unshared-directory.md) | 1 | `recover` trusted the notes of a directory that not all MPI ranks shared |
 | [291](291-empty-word-names-rank-0.md) | 2 | `recover --dead-ranks ""` declared rank 0 dead |
 | [292](292-late-drain-note-loses-the-spare.md) | 1 | A drain that ended after its ranks had moved made the healthy spare count as lost |
@@ -344,6 +325,7 @@ Numbers are not consecutive. All testers were models.
 | [380](380-barrier-left-out-restarted-rank.md) | 1 | A woken gatherer opened a barrier without a rank that was up |
 | [381](381-ledger-loop-ended-at-reset.md) | 1 | A guest's loop over a ledger ended at a reset, with tasks unfinished |
 | [382](382-guest-evicted-intact-step.md) | 1 | A put just after a reset erased the last intact checkpoint |
+| [383](383-retired-ledger-ran-again.md) | 1 | After a reset, a retired ledger lost its count or ran again |
 | [400](400-node-lost-after-close.md) | 1 | A job completed with 0, though a node was lost while its rank wrote its results |
 | [401](401-warning-to-script-ends-job.md) | 2 | A warning SIGTERM to the batch script ended the job unsaved |
 | [402](402-second-launch-uses-drained-node.md) | 3 | A script's second `launch` put ranks on a node that had been drained |
@@ -427,6 +409,7 @@ Numbers are not consecutive. All testers were models.
 | [621](621-submitted-job-inherits-requeues-snapshot.md) | 1 | A job that a requeued job's rank submitted started from the snapshot of before the requeue |
 | [622](622-repeated-open-after-failed-restore-is-empty.md) | 1 | After a requeue, an `open` that was repeated because its restore had failed got an empty store |
 | [623](623-early-leaver-blocks-resume.md) | 2 | A job did not resume from its snapshot if one of its ranks had ended before the others died |
+| [624](624-reused-job-id-resumes-old-job.md) | 1 | A requeued job resumed from the snapshot of an earlier job with the same ID |
 | [625](625-next-job-overtakes-last-save.md) | 1 | A job that started while its predecessor wrote its last snapshot started without that, and buried it |
 | [626](626-private-store-loads-series-spelt-otherwise.md) | 1 | A private store started from the job's series if its path was spelt in two ways |
 | [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
@@ -449,6 +432,7 @@ Numbers are not consecutive. All testers were models.
 | [644](644-notice-is-not-passed-on.md) | 2 | A rank whose two senders were cut off too never heard of the job's end |
 | [645](645-broken-link-blames-healthy-rank.md) | 3 | A large start with one blocked link failed only at its timeout, and named a healthy rank |
 | [646](646-numbered-racks-refused.md) | 3 | Tables with names like `Row 1 Rack #2`, or a rack `DO`, were refused |
+| [647](647-one-domain-in-two-unicode-spellings.md) | 1 | A domain that a table writes with two kinds of hyphen, accent or decimal counts as two |
 | [660](660-ticket-of-another-job.md) | 3 | `settle` took another job's ticket for one of its own |
 | [661](661-retry-for-ends-early.md) | 3 | A call with `retry_for` ended early on a rank that had been paused |
 | [662](662-cut-to-busy-caller.md) | 3 | Across a bad link to a primary that shares no range with it, a busy caller's small calls kept failing |
@@ -496,6 +480,7 @@ Numbers are not consecutive. All testers were models.
 | [749](749-launches-side-by-side-share-a-store.md) | 3 | Two launches that a script started side by side made one store out of ranks of both programs |
 | [750](750-living-leaver-blocks-resume.md) | 2 | A store whose ranks all die does not resume while a rank that has left it still runs |
 | [751](751-stop-takes-silent-servers-for-workers.md) | 1 | `serve --stop` took silent servers for ranks that still work, and exited with 0 before the last snapshot |
+| [760](760-words-for-no-domain.md) | 1 | `ibid`, `dito`, `undefined` and `not assigned` counted as domains |
 | [761](761-nested-series-starts-empty.md) | 1 | A second store whose series was a folder in the job's started empty in every run |
 | [762](762-private-store-loads-link.md) | 1 | A private store started with the job's keys if `HOLDFAST_RESTORE` was a link to one of its snapshots |
 | [763](763-guest-of-killed-job-makes-next-private.md) | 1 | A guest of a killed job opened the next job as a private store, which started empty and saved nothing |
@@ -567,7 +552,9 @@ Numbers are not consecutive. All testers were models.
 | [932](932-fortran-coarray-program-crashes.md) | 2 | A Fortran program under `-fcoarray` crashed in `put_many` and `get_many` |
 | [933](933-cpp-complex-int-passes-for-float.md) | 1 | C++ stored an array of `complex<int>` as one of `complex<float>` |
 | [934](934-fortran-refuses-extended-timeout.md) | 3 | Fortran refused a time of `real(10)` |
+| [935](935-fortran-deferred-length-section.md) | 1 | Fortran took the wrong elements for a section of a `character(:)` array |
 | [936](936-fortran-absent-start-crashes.md) | 2 | Under gfortran 15 without optimization, `get_array` and a checkpoint's `get` crashed |
+| [937](937-fortran-batch-of-strings-crashes-compiler.md) | 3 | gfortran 15 crashes while it compiles a `put_many` of strings |
 | [1000](1000-stall-grows-with-the-data.md) | 2 | After two crashes, keys were unusable for as long as their range took to copy |
 | [1001](1001-filler-listed-for-entries-it-lacked.md) | 1 | A filler was listed for log entries that it lacked |
 | [1002](1002-filler-taken-for-a-last-copy.md) | 2 | A dead filler was taken for a last copy, so its restart was refused |
@@ -585,6 +572,7 @@ Numbers are not consecutive. All testers were models.
 | [1103](1103-strided-array-outlasts-2s.md) | 3 | Python's `put` of an array that is not in C order took over 2 s |
 | [1104](1104-get-array-grows-heap.md) | 2 | A loop of `get_array` grew by 2 MiB a round |
 | [1105](1105-erase-array-has-no-version.md) | 3 | `erase_array` returned version 0 |
+| [1120](1120-bad-task-takes-the-store.md) | 1 | One task that always crashed its owner killed ranks until the store was gone |
 | [1121](1121-retired-ledger-looks-unfinished.md) | 1 | A retired ledger's results looked unfinished, and the manual's example failed after a pause |
 | [1122](1122-default-budget-exceeds-a-limit.md) | 2 | The default budget exceeded a limit that containers shared, or Slurm's, and ranks were killed |
 | [1123](1123-wide-node-shrinks-store-in-silence.md) | 3 | One node with more ranks shrank the store to a third, and nothing said so |
@@ -715,6 +703,8 @@ Numbers are not consecutive. All testers were models.
 | [2031](2031-paused-job-loses-its-series.md) | 1 | A job that is paused for over 5 s counts as ended, so a second store is let into its series of snapshots |
 | [2032](2032-requeued-launch-starts-empty.md) | 1 | After a requeue, `launch` says that it is resuming, yet its only store opens empty, and the job exits with 0 |
 | [2033](2033-second-store-ignores-its-own-snapshot.md) | 1 | A second store opens empty, with no error, although HOLDFAST_RESTORE names a snapshot that this store itself saved |
+| [2034](2034-second-job-takes-live-jobs-directory.md) | 1 | A job that is launched just after `holdfast.job` was deleted takes the directory of a job that still runs, for good |
+| [2035](2035-slow-save-is-cut-short-by-killwait.md) | 1 | When the batch node is set down and the save outlasts `KillWait`, the job resumes from an older snapshot and exits with 0 |
 | [2036](2036-closed-guest-keeps-its-task.md) | 2 | A guest that claims a task and then closes keeps it for the whole lease |
 | [2037](2037-forked-process-1-hangs-at-exit.md) | 2 | A rank's forked child hangs when it exits, if both are process 1 of their PID namespaces |
 | [2038](2038-guest-of-killed-job-misses-end-if-port-is-reused.md) | 2 | A guest of a killed job never gets `Closed` while another program listens on one rank's old port |
@@ -827,6 +817,7 @@ Numbers are not consecutive. All testers were models.
 | [2330](2330-late-followers-never-read-log.md) | 2 | Followers that are far behind in a log never get a record |
 | [2331](2331-results-that-grow-cannot-be-read.md) | 2 | A ledger's results cannot be read if the later ones are much larger |
 | [2332](2332-guest-never-reads-chunked-array.md) | 2 | A guest on a slow link never reads an array that has chunks |
+| [2333](2333-two-saves-of-a-step-are-mixed.md) | 1 | A step that every writer saved twice could stay a mix of both saves |
 | [2334](2334-snapshot-reader-follows-moved-link.md) | 3 | A snapshot's reader fails once the link that it was opened by is moved |
 | [2335](2335-guests-repeated-append-is-doubled.md) | 1 | A guest's repeated append can put its record in the log twice |
 | [2336](2336-tail-follower-carries-on-in-new-log.md) | 1 | A follower that began at a log's end carries on in the next log of that name |
@@ -912,6 +903,7 @@ Numbers are not consecutive. All testers were models.
 | [2545](2545-run-overlooks-unsaved-earlier-store.md) | 1 | `run` exits with 0 though the first of two stores left no last snapshot |
 | [2546](2546-named-snapshot-outranks-later-last-one.md) | 3 | A named snapshot is taken to be newer than its job's later last snapshot, which stops the chain |
 | [2547](2547-watch-fails-job-that-saved-in-the-end.md) | 3 | `status --watch` exits with 3, in silence, for a job that ended with its last snapshot |
+| [2548](2548-archived-series-lets-second-job-in.md) | 1 | Once a healthy job's snapshot has been moved to an archive, a second job takes its series |
 | [2549](2549-long-chain-passes-for-reset.md) | 3 | After 512 runs of a chain, a Zarr array's unwritten chunks are `Lost` |
 | [2550](2550-damaged-manifest-rolls-job-back.md) | 3 | One wrong bit in the newest manifest rolls a chain back |
 | [2551](2551-one-crash-beside-leavers-stops-all-keys.md) | 2 | One crash while most ranks hand over stops every key, though the leavers still run |
@@ -943,6 +935,7 @@ Numbers are not consecutive. All testers were models.
 | [2761](2761-second-try-at-restore-fails-job.md) | 3 | A saved job exits with 1 if its program tried `open` again after a failed restore |
 | [2762](2762-unreadable-manifest-fails-restore.md) | 2 | One node that cannot read the manifest makes the restore fail on every rank |
 | [2763](2763-woken-job-has-no-claim.md) | 1 | A job that keeps its series after a pause has no claim, so the next newcomer takes it |
+| [2764](2764-renamed-series-lets-second-job-in.md) | 1 | Once the snapshot directory of a healthy job has been moved, a second job takes its series |
 | [2765](2765-changed-note-after-token-fails-requeue.md) | 3 | A requeued job is refused though its comment still has its token |
 | [2766](2766-periodic-save-holds-up-emergency-save.md) | 1 | The save after a batch node is set down still waits for a slow disk, behind a periodic save |
 | [2767](2767-eviction-leaves-one-copy.md) | 1 | `launch` evicts returned holders down to one copy, so one crash loses a range |
@@ -951,6 +944,7 @@ Numbers are not consecutive. All testers were models.
 | [2901](2901-unavailable-block-put-has-happened.md) | 1 | A block's put ends `Unavailable`, though it has happened |
 | [2904](2904-shrunk-job-stays-degraded.md) | 3 | Once most ranks of most nodes have left, ranges stay short of a copy for good |
 | [2920](2920-read-beside-write-of-shard-gives-other-chunk.md) | 1 | A read beside a write of the same Zarr shard gives the elements of another chunk |
+| [2921](2921-failed-write-overwrites-later-one.md) | 1 | A Zarr write that has raised Full goes on, and overwrites a later write |
 | [2922](2922-lost-coordinate-selects-other-step.md) | 1 | If a reset takes a coordinate's metadata, xarray selects the values of another step |
 | [2923](2923-table-of-64-bit-ints-is-saved-rounded.md) | 1 | The 64-bit integers of a pandas table or masked column are saved rounded, with OK |
 | [2924](2924-guests-on-full-link-keep-moving.md) | 2 | Guests that fill their link keep leaving healthy gateways, and their puts fail |
@@ -968,6 +962,7 @@ Numbers are not consecutive. All testers were models.
 | [2945](2945-eviction-comes-after-spare-gave-up.md) | 2 | `launch` kills a returned rank after its spare has given up |
 | [2946](2946-killed-leaver-strands-other-leavers.md) | 2 | If one leaver is killed while they wait for the save, `leave` never returns in the others |
 | [2947](2947-replaced-member-stops-its-store.md) | 2 | A replaced member's `serve --stop` closes the store under its successor |
+| [3000](3000-emergency-save-is-never-synced.md) | 1 | The save after a batch node is set down reported success, and was never synced |
 | [3040](3040-suspended-primary-loses-rewritten-block.md) | 1 | A block is lost if its range changes while the primary has the last copy for a rewrite |
 | [3060](3060-scrub-never-rests.md) | 3 | A keeper with few fragments checks them ten times a second |
 | [3080](3080-fill-ends-below-floor.md) | 3 | A fill that ends just after leavers were restarted makes a list below the floor |
@@ -981,6 +976,7 @@ Numbers are not consecutive. All testers were models.
 | [3166](3166-masked-column-in-xarray-is-saved-rounded.md) | 1 | A masked column of 64-bit integers is saved rounded if xarray holds it |
 | [3167](3167-remade-group-hides-lost-coordinate.md) | 1 | A Zarr group that is made again after a reset hides the loss of a coordinate |
 | [3168](3168-resume-after-reset-waits-for-other-range.md) | 3 | After a reset, a resume waits out `retry_for` for a range that it does not need |
+| [3180](3180-ousted-job-takes-archived-series.md) | 1 | A job that has lost its series takes it from a healthy later job, once the directory is moved |
 | [3181](3181-second-job-takes-directory-after-first-rank-died.md) | 1 | Once a node's first rank has died, a second job on that node takes a healthy job's emptied directory |
 | [3182](3182-old-member-stops-store-before-first-call.md) | 2 | An old member's `serve --stop` closes the store if its successor has yet to make a call |
 | [3183](3183-rank-0-without-mount-starts-empty.md) | 1 | If rank 0's node has not mounted the series' file system, the job starts empty |
@@ -1016,8 +1012,35 @@ Numbers are not consecutive. All testers were models.
 | [3465](3465-lost-marks-let-old-member-stop-store.md) | 2 | A replaced member's `serve --stop` closes the store once the job's marks have been removed |
 | [3480](3480-down-range-stops-claims-of-new-ledgers.md) | 2 | While one range is down, processes with `retry_for` can claim in hardly any new ledger |
 | [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
+| [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
+| [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
 | [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |
 | [3501](3501-eviction-comes-after-spare-lost-power.md) | 2 | `launch` kills a returned rank though its spare has lost power |
 | [3540](3540-zarr-store-freezes-settings-of-dask.md) | 2 | `store.zarr` imports Dask, which fails at exit or for a malformed file, and fixes its settings too early |
+| [3541](3541-write-goes-on-in-dasks-given-thread-pool.md) | 1 | If Dask is given a `ThreadPool`, a Zarr write goes on after an error, and overwrites a later one |
 | [3543](3543-requeued-run-saves-in-emptied-series.md) | 1 | The earlier run of a requeued job saves its old state in the series, once that is moved |
+| [3544](3544-own-store-cannot-write-lost-chunk-by-index.md) | 3 | Through a program's own Zarr store, a lost chunk cannot be written by a list of indices |
 | [3545](3545-large-run-counts-rank-killed-before-close.md) | 3 | `run --respawn` of over 64 ranks exits with 137 if a rank is killed while the others wait in `close` |
+| [3600](3600-resume-passes-over-broken-snapshot.md) | 1 | A job resumed from an older snapshot, and exited with 0, if the newest had lost a file |
+| [3620](3620-cron-run-resumes-the-last-one.md) | 1 | Each run of a `scrontab` job resumed from the run before |
+| [3621](3621-launch-needs-submit-dir.md) | 2 | `launch` could not start in a job that had no `SLURM_SUBMIT_DIR` |
+| [3622](3622-ensemble-goes-back-unasked.md) | 1 | An ensemble whose servers had all died resumed from an older snapshot unasked |
+| [3623](3623-requeued-job-goes-back-unasked.md) | 1 | A requeued job went on without acknowledged writes, and exited with 0 |
+| [3640](3640-emergency-save-lacks-later-writes.md) | 1 | The save after a batch node is set down succeeds without the writes that are acknowledged after its instant |
+| [3641](3641-sealed-range-acknowledges-unsaved-tail.md) | 1 | A sealed store acknowledges a write that its last snapshot lacks, if a primary returns after its range is saved |
+| [3642](3642-nfs-hides-the-emergency-saves-flag.md) | 1 | On NFS, tasks do not see that the job is being saved, and let their ranks die |
+| [3643](3643-nfs-stat-makes-emergency-save-wait.md) | 1 | On NFS, the emergency save waits for the server to take its files |
+| [3660](3660-restart-lowers-floor-unasked.md) | 1 | After a restart on a node that the job already had, writes were acknowledged on fewer nodes |
+| [3680](3680-model-resumes-from-its-bad-step.md) | 1 | A model that went back past a bad checkpoint was later resumed from it |
+| [3681](3681-saved-put-ends-conflict.md) | 1 | A checkpoint's put said "not saved", though a successor had resumed from its step |
+| [3682](3682-repeat-joins-second-save.md) | 1 | The repeat of a failed put joined a faster writer's second save of the step |
+| [3700](3700-writers-of-one-chunk-lose-updates.md) | 1 | Zarr writers that share a chunk lose acknowledged writes |
+| [3701](3701-outdated-zarr-metadata-undoes-a-change.md) | 1 | A Zarr array or group with outdated metadata undoes another program's attributes or append |
+| [3720](3720-retire-after-reset-retires-nothing.md) | 1 | After a reset, `retire` succeeded and the ledger's tasks were handed out again |
+| [3721](3721-fortran-stores-addresses-of-components.md) | 1 | Fortran stored the address of an allocatable component |
+| [3780](3780-old-retired-ledger-runs-again.md) | 1 | After a reset, a ledger that e3f1ec6 had retired ran again |
+| [3781](3781-false-as-at-most-discards-all.md) | 1 | `at_most=False` discarded every step |
+| [3800](3800-making-a-zarr-member-hides-a-change.md) | 1 | After it has made a member, an outdated Zarr group undoes another program's attributes |
+| [3801](3801-outdated-zarr-shape-erases-appended-rows.md) | 1 | A Zarr array with an outdated shape erases rows that another program has appended |
+| [3802](3802-parallel-to-zarr-gets-conflict.md) | 2 | Zarr writers get `Conflict` for metadata, though they would undo nothing |
+| [3803](3803-refused-zarr-append-leaves-a-gap.md) | 2 | In format 2, a Zarr append that gets `Conflict` still adds its rows, with the fill value |
