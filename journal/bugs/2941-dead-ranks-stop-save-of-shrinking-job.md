@@ -11,3 +11,5 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.dead_ranks_stop_save_of_shrinkin
 **Fix.** Once any rank is leaving, `nodes_left_in` counts only ranks that are up.
 
 **Cost.** A job with leavers also tries a save when a failure leaves fewer than three other nodes up.
+
+**Since then** that save is gone. [The leavers that writes need serve on](../only-recover-lowers-the-floor.md), and save the job when the last rank dies. The case demands that.

@@ -16,3 +16,6 @@ Rank: 2. Status: fixed. Tests: `cases.leaving.killed_leaver_strands_other_leaver
 | Confirm one that is proved dead | There is no proof once its node has lost power |
 
 **Cost.** One more view for such leavers. One that is suspended for a moment no longer holds the floor and the council up for the rest of its wait.
+
+**Since then** [only `recover` lowers the floor](../only-recover-lowers-the-floor.md), and a suspension confirms no departure that the floor needs: a pause would have stopped writes for good.
+A leaver that is killed in its wait counts as any crashed rank. The view lets all others go but those that writes need, which in the case is one.
