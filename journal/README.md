@@ -18,6 +18,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [hot-keys](hot-keys.md) | Merged reads | [moving-blocks](moving-blocks.md): the tree for blocks |
 | [topology](topology.md) | Reading failure domains from files | |
 | [csv-tables](csv-tables.md) | Reading a spreadsheet's export, and comparing names | |
+| [ambiguous-tables](ambiguous-tables.md) | Refusing a topology table that reads two ways | |
 | [node-names](node-names.md) | Machines with one name | [restarts-in-numbers](restarts-in-numbers.md): containers |
 | [versions-of-an-era](versions-of-an-era.md) | Versions after a restore or a forced recovery | |
 
@@ -34,6 +35,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [guests-blocks](guests-blocks.md) | A guest pulls a block while its gateway does, from that one's memory | |
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
 | [serve-first](serve-first.md) | New members take writes before they have the rows | |
+| [bench-model](bench-model.md) | Going on without a late holder: its rules, and two models. Not built yet | |
 | [calls-beside-a-fill](calls-beside-a-fill.md) | Only a flood yields to repair, and a late block does not give way to others' delay | |
 | [busy-processors](busy-processors.md) | Blocks take turns on a busy node, and rest while small calls are slow | |
 | [codec](codec.md) | Reed-Solomon by one formula on ISA-L, and a stand-in for static programs | |
@@ -105,9 +107,11 @@ The last column names the entries that supersede a part of one. Read those first
 | [detours](detours.md) | One way round a bad link for every message | |
 | [erasing-recipes](erasing-recipes.md) | Erasing a ledger, checkpoints or a log that is in use | |
 | [ledger-keys](ledger-keys.md) | A ledger's ID in its keys | |
+| [ledgers-after-a-reset](ledgers-after-a-reset.md) | Telling a new ledger from a retired one after a reset | |
 | [gateway-room](gateway-room.md) | Sharing a gateway's memory among its guests | |
 | [memory-account](memory-account.md) | One account of a rank's memory, and when a write is `Full` | |
-| [leavers-hold-a-small-job](leavers-hold-a-small-job.md) | Leavers that take copies again after a crash | |
+| [leavers-hold-a-small-job](leavers-hold-a-small-job.md) | Leavers that take copies again after a crash | [only-recover-lowers-the-floor](only-recover-lowers-the-floor.md): the save after shrinking |
+| [only-recover-lowers-the-floor](only-recover-lowers-the-floor.md) | Leavers that writes need serve on, and a job below its floor refuses writes | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Calls a second before and after the fixes that follow 1a94ae0c | |
 | [paced-returns](paced-returns.md) | A chassis comes back through a full uplink | |
 
@@ -118,7 +122,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [startup](startup.md) | How 16,000 ranks meet | [few-neighbours](few-neighbours.md): gathering |
 | [network-choice](network-choice.md) | Choosing the job's network | |
 | [one-job](one-job.md) | One job in a directory | |
-| [claims-are-kept-up](claims-are-kept-up.md) | A running store keeps its claim on its series up | |
+| [path-is-no-identity](path-is-no-identity.md) | Two jobs in one directory | |
+| [claims-are-kept-up](claims-are-kept-up.md) | A running store keeps its claim on its series up | [first-claim-only](first-claim-only.md): all of it |
+| [first-claim-only](first-claim-only.md) | A store saves in a series only while its first claim stands | |
 | [restarts-and-eras](restarts-and-eras.md) | Restarts, eras and old values | [restarts-in-numbers](restarts-in-numbers.md): a council of two |
 | [restarts-in-numbers](restarts-in-numbers.md) | Restarts in numbers, on spares and in containers | [proof-of-loss](proof-of-loss.md): a rendezvous |
 | [closing-and-recovery](closing-and-recovery.md) | Ending a job, and rescuing one | [one-way-out](one-way-out.md): the roll call, and refusals |
@@ -146,7 +152,10 @@ The last column names the entries that supersede a part of one. Read those first
 | [checkpoint-counting](checkpoint-counting.md) | How a step of 16,000 parts becomes whole | |
 | [checkpoint-room](checkpoint-room.md) | Keeping room for the oldest unfinished step | |
 | [checkpoint-parts](checkpoint-parts.md) | Named fields, files, background puts, and another number of parts | |
+| [checkpoint-saves](checkpoint-saves.md) | Which save a put belongs to, and what it says when its life ends | |
+| [checkpoint-going-back](checkpoint-going-back.md) | How a model goes back past a bad checkpoint | |
 | [zarr](zarr.md) | The store for Zarr, xarray and Dask, and the assimilation example | |
+| [zarr-versions](zarr-versions.md) | A Zarr write replaces only the chunks and metadata that it began with | |
 | [slices](slices.md) | `stat`, byte ranges, and slices that are cut where the bytes are | |
 | [confined-handles](confined-handles.md) | Handles with a prefix, or that only read | |
 | [freeing-chunks](freeing-chunks.md) | A guarded put commits a large array, and one sweep frees chunks | |
@@ -159,14 +168,17 @@ The last column names the entries that supersede a part of one. Read those first
 | [late-writes](late-writes.md) | Repeated recipes, a write that outlives its range, and a wait that ended early | |
 | [tools](tools.md) | One launcher, one load and one director for all tools | |
 | [last-snapshot](last-snapshot.md) | Sealing a job for its last snapshot | |
-| [series](series.md) | Who may save and remove in a directory of snapshots, and which one a store resumes from | |
+| [series](series.md) | Who may save and remove in a directory of snapshots, and which one a store resumes from | [going-back](going-back.md): consent and tokens |
+| [going-back](going-back.md) | When a requeued job may resume, its token, and cron jobs | |
 | [slow-saves](slow-saves.md) | A save that advances is kept, and `status` knows how saves fare | |
 | [deferred-sigterm](deferred-sigterm.md) | Ranks outlive Slurm's SIGTERM until the job is saved | |
+| [sealed-emergency-save](sealed-emergency-save.md) | Why the emergency save seals the store first, and how ranks are kept until it ends | |
 | [stand-ins-for-leavers](stand-ins-for-leavers.md) | Resuming beside a rank that has left | |
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
 | [quick-build](quick-build.md) | Compiling in large units | |
-| [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | |
+| [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | [quick-tiers](quick-tiers.md): the order of the stages |
+| [quick-tiers](quick-tiers.md) | Two quick tiers of tests | |
 | [starved-host](starved-host.md) | Tests on a host that withholds its processors | |
 | [exact-values](exact-values.md) | What is stored is what was given | |
 | [zarr-store-is-its-handle](zarr-store-is-its-handle.md) | A Zarr store is its handle | |
