@@ -1,6 +1,6 @@
 # A requeued launch refused the snapshot that its own ranks had saved in a container
 
-Rank: 3. Status: fixed, and never released. Tests: `cases.series.wrapped_stage_is_refused_after_requeue`, `Requeue.AnAnonymousStore*`, `Requeue.ALaunchThatWasKilledWithItsJobResumesAcrossTheUpgradeInAnyDirectory`.
+Rank: 3. Status: fixed, and never released. Tests: `cases.series.wrapped_stage_is_refused_after_requeue`, `Requeue.AnAnonymousStore*`.
 
 **Found by** a model that [played batch scripts](../series.md#what-slurm-does-at-a-requeue) on the tests' Slurm.
 
@@ -10,7 +10,7 @@ Rank: 3. Status: fixed, and never released. Tests: `cases.series.wrapped_stage_i
 The simulated scripts let `launch` exit, so they did not show this.
 
 **Fix.** The task that learns from Slurm that the job is ending does both instead, as tasks have all of `KillWait`. The note also lists the stores that began to save in the series while the launch ran, which identifies one that hides its batch job too.
-Release 0.5.0 wrote no note, but the flags on its last noticeboard show that it was killed with its job.
+Release 0.5.0 wrote no note. It set no [token](../going-back.md) either, so a job that began under it is now refused.
 
 | Rejected | Why |
 |---|---|

@@ -191,6 +191,16 @@ TEST_F(GoingBack, AlsoIfTheJobsFoldersAreCleared) {
   EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
 }
 
+TEST_F(GoingBack, AlsoIfItsStoreMadeNoClaimEither) {
+  script.exported["HOLDFAST_SNAPSHOT_DIR"] = "";
+  die_unsaved(launch());
+  script.requeue();
+  script.token.is_of_earlier_run = true;
+  remove_all(folder.path() / "meet");
+  remove_all(folder.path() / "holdfast-1");
+  EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
+}
+
 TEST_F(GoingBack, ARunThatOpenedNoStoreHasLostNothing) {
   launch();
   script.requeue();

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "fake_script.h"
-#include "tools/batch/noticeboard.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -59,13 +58,6 @@ class Requeue : public testing::Test {
     }
     ASSERT_FALSE(files.empty());
     for (const std::filesystem::path& file : files) remove(file);
-  }
-
-  // As a step of the job's first run would.
-  void leave_board(uint32_t number, std::initializer_list<const char*> flags) const {
-    const Noticeboard board(board_path(folder.path() / "meet", "1", number));
-    ASSERT_TRUE(board.create({}));
-    for (const char* flag : flags) ASSERT_TRUE(board.raise(flag));
   }
 
   // Release 0.5.0 wrote none of these files.
@@ -329,32 +321,18 @@ TEST_F(Requeue, AScriptThatEndsInExecResumesAcrossTheUpgradeInAnyDirectory) {
   EXPECT_EQ(run(script.launch(orders), "own"), 1);
 }
 
-TEST_F(Requeue, ALaunchThatWasKilledWithItsJobResumesAcrossTheUpgradeInAnyDirectory) {
+TEST_F(Requeue, AStoreInItsOwnDirectoryThatNothingTiesToItsLaunchIsRefused) {
   run(named("model"), "own");
-  leave_board(0, {});  // Its first step did not start.
-  leave_board(1, {Noticeboard::kEnding});
   requeue_across_upgrade();
-  EXPECT_EQ(run(named("model"), "own"), 1);
-}
-
-TEST_F(Requeue, AStepAfterAnInterruptedLaunchOfTheLastReleaseIsRefused) {
-  run(named("ice"));
-  named("model");
-  leave_board(0, {Noticeboard::kEnding, Noticeboard::kScriptEnded});
-  script.fail();
-  run(script.step());
-  requeue_across_upgrade();
-  EXPECT_THAT([&] { named("model"); }, doubts(2));
+  EXPECT_THAT([&] { named("model"); }, doubts(1));
 }
 
 TEST_F(Requeue, AStepBetweenAFailedAndAKilledLaunchOfTheLastReleaseIsRefused) {
   run(named("ice"));
   named("land");
-  leave_board(0, {Noticeboard::kScriptEnded});
   script.fail();
   run(script.step());
   named("sea");
-  leave_board(1, {Noticeboard::kEnding});
   requeue_across_upgrade();
   EXPECT_THAT([&] { named("land"); }, doubts(2));
 }

@@ -108,7 +108,8 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, JobToken to
       job_(std::move(job)),
       token_(std::move(token)),
       list_(take_stage_list(folder, job_, token_, orders.submitted)),
-      index_(find_stage(list_.stages, invocation, job_.run).value_or(list_.stages.size())) {
+      index_(find_stage(list_.stages, invocation, job_.run).value_or(list_.stages.size())),
+      is_default_series_(places.is_default_series) {
   if (index_ == list_.stages.size()) {
     if (job_.run > first_run()) rule_out_doubt(invocation, places.restore);
     list_.stages.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
@@ -196,13 +197,14 @@ std::optional<core::SeriesEntry> EarlierRuns::newest_snapshot(
 bool EarlierRuns::had_no_store() const {
   const auto interrupted = std::span(own().runs).subspan(1, own().tries - 1);
   if (may_follow_unsaved_stage_ || last_with_store(interrupted) != nullptr) return false;
-  // If the list has been removed, only a claim is left to tell.
   const auto is_earlier = [&](const Stage& stage) { return stage.runs.back().run < job_.run; };
+  if (std::ranges::any_of(list_.stages, is_earlier)) return true;
+  // The list may have been removed. Then only a claim is left to tell, unless that went with it.
+  if (is_default_series_ && token_.is_of_earlier_run) return false;
   const auto is_of_job = [&](const core::Tenant& tenant) {
     return job_.supersedes(tenant.batch_job);
   };
-  return std::ranges::any_of(list_.stages, is_earlier) ||
-         std::ranges::none_of(unsaved_tenants(own().runs.front().series), is_of_job);
+  return std::ranges::none_of(unsaved_tenants(own().runs.front().series), is_of_job);
 }
 
 bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 
@@ -8,8 +9,9 @@
 namespace holdfast::tools {
 
 struct JobToken {
-  std::string text;      // Empty if the job has none.
-  bool is_cron = false;  // Of scrontab. Slurm starts each run of such a job by a requeue.
+  std::string text;                // Empty if the job has none.
+  bool is_cron = false;            // Of scrontab. Slurm starts each run of such a job by a requeue.
+  bool is_of_earlier_run = false;  // A launch of an earlier run put it in the comment.
 };
 
 // What the user must do about a job that has no token.
@@ -19,8 +21,8 @@ inline constexpr std::string_view kHowToGiveToken =
 
 // It is HOLDFAST_SUBMISSION, or else in the job's comment, where this puts one if that is empty.
 // Slurm lets nobody change a cron job, so its line in the table stands in. `job` is its name for
-// Slurm's commands. Throws if the job `is_requeued` and Slurm does not answer.
-JobToken ask_token(const std::string& job, bool is_requeued);
+// Slurm's commands. Throws if the job has been requeued and Slurm does not answer.
+JobToken ask_token(const std::string& job, uint32_t run);
 
 bool bears_token(const std::filesystem::path& folder, const JobToken& token);
 void leave_token(const std::filesystem::path& folder, const JobToken& token);  // It may fail.

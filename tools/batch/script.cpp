@@ -74,6 +74,10 @@ class Script {
     if (variable("SLURM_ARRAY_JOB_ID") == id) orders_.job += "_" + variable("SLURM_ARRAY_TASK_ID");
     first_status_ = ask_status(orders_.job);
     if (first_status_) {
+      // A script that traps SIGTERM goes on. Its interrupted stage must not pass for one that
+      // ended.
+      if (first_status_->state == "COMPLETING" || first_status_->state == "PENDING")
+        throw std::runtime_error("Slurm is ending the job, so nothing more can be launched");
       correct_restart_count(*first_status_);
       orders_.submitted = first_status_->submitted;
     }
@@ -165,8 +169,7 @@ class Script {
 
   void prepare_directory(const std::string& id) {
     const core::BatchJob job{id, orders_.restart_count + 1};
-    JobDirectory prepared =
-        prepare_job_directory(job, ask_token(orders_.job, job.run > 1), orders_);
+    JobDirectory prepared = prepare_job_directory(job, ask_token(orders_.job, job.run), orders_);
     orders_.restart_count = job.run - prepared.first_run;
     directory_ = std::move(prepared.path);
     run_name_ = prepared.run_name;

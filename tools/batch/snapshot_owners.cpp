@@ -6,7 +6,6 @@
 #include "config/launch_variables.h"
 #include "config/store_owner.h"
 #include "directory/launcher_marks.h"
-#include "tools/batch/noticeboard.h"
 
 namespace holdfast::tools {
 namespace {
@@ -130,8 +129,7 @@ SnapshotOwners::Answer SnapshotOwners::was_saved_in(const Turn& turn,
     return entry.number <= exit->second.newest_after ? Answer::kYes : Answer::kNo;
   }
   // No step followed in that run if the launch lasted until the requeue, or replaced the script.
-  if (has_jobs_id(entry) &&
-      (has_exited || is_whole_script(turn.stage->invocation) || was_killed_with_job(*turn.run))) {
+  if (has_jobs_id(entry) && (has_exited || is_whole_script(turn.stage->invocation))) {
     return Answer::kYes;
   }
   // Only `launch` gives a series to a store that does not save itself, and so has no tenant.
@@ -140,21 +138,6 @@ SnapshotOwners::Answer SnapshotOwners::was_saved_in(const Turn& turn,
   // A store that hides its job may be of the next run, unless the launch saw it.
   const bool was_seen = has_exited && std::ranges::count(exit->second.tenants, *tenant) > 0;
   return was_seen ? Answer::kYes : Answer::kInDoubt;
-}
-
-// Release 0.5.0 wrote no LaunchExit, but the last noticeboard of a run shows how that ended.
-bool SnapshotOwners::was_killed_with_job(const RunPlaces& run) const {
-  const auto is_later = [&](const Turn& other) {
-    return other.run->run == run.run && other.run->turn > run.turn;
-  };
-  if (std::ranges::any_of(turns_ | std::views::values, is_later)) return false;
-  const auto path_of = [&](uint32_t number) {
-    return board_path(directory_of(run), run_name({job_, run.run}), number);
-  };
-  uint32_t last = 0;
-  for (std::error_code ignored; exists(path_of(last + 1), ignored);) ++last;
-  const Noticeboard board(path_of(last));
-  return board.is_raised(Noticeboard::kEnding) && !board.is_raised(Noticeboard::kScriptEnded);
 }
 
 // Whether the launch has had stores in several directories, of which none is known to be the job's.

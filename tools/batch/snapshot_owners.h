@@ -42,7 +42,6 @@ class SnapshotOwners {
   void read_owners_in(const std::string& series);
   [[nodiscard]] bool has_rival(const Turn& turn, const core::SeriesEntry& entry) const;
   [[nodiscard]] Answer was_saved_in(const Turn& turn, const core::SeriesEntry& entry) const;
-  [[nodiscard]] bool was_killed_with_job(const RunPlaces& run) const;
   [[nodiscard]] Answer is_unlisted_of(const Stage& stage, const core::SeriesEntry& entry) const;
   [[nodiscard]] Answer is_same_stage(const Stage& stage, const std::string& key) const;
   [[nodiscard]] bool has_jobs_id(const core::SeriesEntry& entry) const;
