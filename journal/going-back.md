@@ -62,3 +62,27 @@ Most of `snapshot_owners` stays. It tells a job's stages apart when a wrapper hi
 Of the existing cases, 27 resumed from an operator's snapshot or from none with no consent, and now give it. One of them, `next_case_gets_failed_cases_data`, at first went on passing,
 as its verdict does not read the stage that was refused. So the passing cases' output was searched for refusals too, which found no other.
 A requeued launch makes one more call to Slurm, for whether it is a cron job. All was run on Slurm 22.05 only.
+
+## Second reading
+
+A model that had not written this read the rules for ways to start empty unasked, and found three. Each has a case that failed before its fix.
+
+| Bug | The script | Fix |
+|---|---|---|
+| [3860](bugs/3860-launch-in-ending-job-hides-lost-store.md) | Traps SIGTERM, and reaches its next launch as Slurm ends it | No launch starts in a job that is ending |
+| [3861](bugs/3861-retried-launch-passes-over-refusal.md) | Removes a broken snapshot, and tries again | Every refusal takes the launch off the list |
+| [3862](bugs/3862-cleared-folders-hide-lost-store.md) | Deletes the job's folders | The token in Slurm's comment shows that a launch has run |
+
+The first guess for 3861 was that a bare retry passes over a broken snapshot. It does not: three tries were all refused.
+For 3862, the token could count whatever the series. That would refuse a new stage with its own directory in each script that tidies up, so it counts only with the default series.
+
+Twelve more jobs behaved as the manual says: eight were preempted by another partition, three were arrays whose three tasks were requeued, and one was a cron job that closed on SIGTERM.
+The four that had a sealed snapshot resumed with every write, unasked. The two with a period logged their loss, and the other six exited with 1.
+
+The 26 scripts that gained consent were also run on two builds that were broken on purpose: one took the series' newest snapshot, whoever's it was, and one took none. At least 16 failed on one of them.
+The others look for faults elsewhere, and the output of each shows that it still resumes.
+
+`was_killed_with_job` went, as a job of 0.5.0 has no token. The nine modules now have 1,865 lines. `EarlierRecord` stays: it reads the record that an earlier release left in a `HOLDFAST_DIR`,
+without which a new job there is refused. What is left of `snapshot_owners` serves wrappers, which the manual promises.
+
+Left as it is: a cron job starts afresh if the run after an interrupted one never reaches `launch`. Slurm does not say whether that run was interrupted too, or had nothing to do.
