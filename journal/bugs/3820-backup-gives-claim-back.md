@@ -1,0 +1,14 @@
+# A backup gave an ousted job its claim back, and it saved over its successor
+
+Rank: 1. Status: fixed. Tests: `cases.series.backup_gives_ousted_job_its_claim_back`.
+
+**Found by** a model testing series, at e67960d4. No release had it: at 3d83c52e the first job's `close` fails.
+
+**How it showed.** A running job's directory was backed up. The job was paused, and a second took the series and closed well. The backup was copied over the directory.
+The first job woke and closed well, and readers got its state, with no word of the second's.
+
+**Cause.** [The rule](../first-claim-only.md) assumed that nothing makes a claim again. A copy does.
+
+**Fix.** A claim is also lost once the series has another store's snapshot with a higher number than any that this store began with. The first job then saves detached, and the next resume is refused.
+
+**Cost.** Each look at the claim lists the series. A job is also detached if a later snapshot of another store is put back while it runs.
