@@ -59,3 +59,17 @@ Resuming was never affected: in ten runs that took turns between the builds, two
 - One hidden folder stays in the series.
 
 NFS and Lustre were not run.
+
+## Second reading
+
+A model that had not written this tried it on real processes, on one host.
+
+| Tried | Result |
+|---|---|
+| 200 random orders of up to 16 starts, pauses, kills, saves, closes, moves and copies of a backup over the directory, with jobs of one rank | 3 lost a job's saved write in silence ([bug 3820](bugs/3820-backup-gives-claim-back.md)). With the fix none did: 89 had every write, 71 were refused, and 40 saved nothing. None was refused without a move under a job or a start beside a paused one |
+| 49 kinds of damage to the newest snapshot, through `get`, Python's `open_snapshot`, a restore and a resume that keeps one snapshot | None gave an older value. The 22 that touched its keys or name were errors, and pruned nothing. The 27 in its labels gave the newest value |
+| A respawn, and a requeue, after another job had carried the series on | Both saved over that job's work ([bug 3821](bugs/3821-restarted-job-saves-over-successor.md)) |
+| Another user's claim | It worked, but not with the sticky bit ([bug 3822](bugs/3822-sticky-series-refuses-colleague.md)) |
+| A start on a disk with no inode left | It took the last job's claim, and saved in the series once there was room |
+
+The wrong guess behind the first two bugs was that a claim says everything. A copy can bring one back, and a restart makes a new one, so both must also look at what others have saved.

@@ -32,6 +32,8 @@ A guest or restart that `run` or `launch` started accepts only that launcher's s
 2. The guest sees the same files and messages as in that other history, in which it must reach the second job. So it does here.
 3. It then gets true answers from the one store that its path names. The first job's keys stay in the first job, and nothing is reported as saved that is not.
 
+A first job that has lost most of its council stays unseen too. Its record is gone and it can decide nothing, which is just how a job looks that the user has given up, and whose successor must serve its guests.
+
 The first test checks each of these, and that both jobs can be reached afterwards. A job that runs notices at its next look at the record, once a second. No rate would close that gap, as a pause may come between any two looks.
 
 | Way | Why not |

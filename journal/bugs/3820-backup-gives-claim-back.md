@@ -9,6 +9,7 @@ The first job woke and closed well, and readers got its state, with no word of t
 
 **Cause.** [The rule](../first-claim-only.md) assumed that nothing makes a claim again. A copy does.
 
-**Fix.** A claim is also lost once the series has another store's snapshot with a higher number than any that this store began with. The first job then saves detached, and the next resume is refused.
+**Fix.** A claim is also lost once the series has another store's snapshot with a higher number than any that this store began with.
+After a rollback by hand a successor draws old numbers, so the same goes for a snapshot of any store that is no ancestor, and whose claim is there too. The first job then saves detached, and the next resume is refused.
 
-**Cost.** Each look at the claim lists the series. A job is also detached if a later snapshot of another store is put back while it runs.
+**Cost.** Each look at the claim lists the series. A job is also detached if a later snapshot of another store, or an unrelated store's claim and snapshot, is put back while it runs.

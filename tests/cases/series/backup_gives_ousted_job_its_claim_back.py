@@ -1,31 +1,44 @@
 """A backup is copied over a snapshot directory, and a job that had lost it saves over its successor.
 
-The backup has the first job's claim. In the control it is not copied back.
+The backup has the first job's claim. In a second trial the series is rolled back, so that the
+successor draws an old number. In the control it is not copied back.
 """
 
+import glob
 import shutil
 import signal
 
 import detached
 from saving import CONTROL, HOLDFAST, main, until
 
-SECOND = "import holdfast\nwith holdfast.open() as store: store.put('state', b'second')"
+OTHER = "import holdfast\nwith holdfast.open() as store: store.put('state', b'%s')"
 
 
-def scenario(place):
+def trial(place, rolls_back):
+    place.dir, place.saved = f"{place.root}/job-{rolls_back}", f"{place.root}/saved-{rolls_back}"
+    backup = place.saved + "-backup"
+
+    def other(name):
+        program = place.python(OTHER % name)
+        job = place.rank(0, 1, program, dir=f"{place.dir}-{name}", **place.saving())
+        assert job.wait(60) == 0, job.output()
+
+    other("earlier")
     first = place.rank(0, 1, [HOLDFAST, "serve"], **place.saving())
     until(lambda: place.tool("put", "state", "first")[0] == 0, "a put")
-    assert place.tool("snapshot")[0] == 0
-    shutil.copytree(place.saved, place.root + "/backup")
+    if rolls_back:
+        shutil.rmtree(*glob.glob(place.saved + "/snapshot-*"))
+    else:
+        assert place.tool("snapshot")[0] == 0
+    shutil.copytree(place.saved, backup)
     first.send_signal(signal.SIGSTOP)
-    second = place.rank(0, 1, place.python(SECOND), dir=place.root + "/second", **place.saving())
-    assert second.wait(60) == 0, second.output()
+    other("second")
     if not CONTROL:
-        shutil.copytree(place.root + "/backup", place.saved, dirs_exist_ok=True)
+        shutil.copytree(backup, place.saved, dirs_exist_ok=True)
     first.send_signal(signal.SIGCONT)
     if (stop := place.tool("serve", "--stop"))[0] != 0:
         return f"the first job could not save: {stop[1]}"
     return detached.judge(place, place.saved, "state", {"first", "second"})
 
 
-main(scenario)
+main(lambda place: trial(place, False) or trial(place, True))
