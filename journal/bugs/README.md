@@ -1044,3 +1044,9 @@ Numbers are not consecutive. All testers were models.
 | [3801](3801-outdated-zarr-shape-erases-appended-rows.md) | 1 | A Zarr array with an outdated shape erases rows that another program has appended |
 | [3802](3802-parallel-to-zarr-gets-conflict.md) | 2 | Zarr writers get `Conflict` for metadata, though they would undo nothing |
 | [3803](3803-refused-zarr-append-leaves-a-gap.md) | 2 | In format 2, a Zarr append that gets `Conflict` still adds its rows, with the fill value |
+| [3820](3820-backup-gives-claim-back.md) | 1 | A backup gave an ousted job its claim back, and it saved over its successor |
+| [3821](3821-restarted-job-saves-over-successor.md) | 1 | A respawned or requeued job saved over the work of a job that had run meanwhile |
+| [3822](3822-sticky-series-refuses-colleague.md) | 3 | A shared snapshot directory with the sticky bit refused the next user's job |
+| [3860](3860-launch-in-ending-job-hides-lost-store.md) | 1 | A script that trapped SIGTERM made its requeued job start empty, unasked |
+| [3861](3861-retried-launch-passes-over-refusal.md) | 1 | A launch that had refused a broken snapshot started empty when its script tried again |
+| [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
