@@ -8,7 +8,6 @@
 #include "api/scope.h"
 #include "api/session.h"
 #include "base/memory_reserve.h"
-#include "policy/sigterm_hold.h"
 #include "runtime/caller_state.h"
 
 // What the files of the C API share.
@@ -24,16 +23,6 @@ struct holdfast_store {
 
 namespace holdfast::core {
 
-// Writes fail in a store that is sealed for its emergency save, and a program may abort for that.
-// So a rank is told of such a failure only when the save no longer needs it.
-inline holdfast_result after_hold(const holdfast_result& result) {
-  if (result.status == HOLDFAST_UNAVAILABLE || result.status == HOLDFAST_UNKNOWN ||
-      result.status == HOLDFAST_CANCELLED) {
-    outlast_hold();
-  }
-  return result;
-}
-
 // Runs the body of a C function, so that no exception leaves it. A body with no result is OK.
 template <class Body>
 holdfast_result guarded(const Body& body) {
@@ -47,10 +36,10 @@ holdfast_result guarded(const Body& body) {
       body();
       return result_of(HOLDFAST_OK);
     } else {
-      return after_hold(body());
+      return body();
     }
   } catch (const std::exception&) {
-    return after_hold(result_of_exception());
+    return result_of_exception();
   }
 }
 

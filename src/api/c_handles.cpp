@@ -153,7 +153,6 @@ holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results
           count = queue->queue.take(room);
           return count > 0 || queue->queue.uncollected() == 0;
         });
-    std::ranges::for_each(room.first(count), after_hold);
     return in_time ? result_with_size(count) : result_of(HOLDFAST_TIMEOUT);
   });
 }

@@ -100,6 +100,7 @@ void SignalRelay::work() {
       hold_.compare_exchange_strong(in_doubt, Hold::kNone);
     }
     if (is_holding()) continue;
+    exit_guard_.reset();
     hold_sign_.turn(false);
     for (const Kin& kin : std::exchange(spared_, {})) {
       if (getpgid(kin.id) == kin.group) kill(kin.id, SIGTERM);
@@ -132,6 +133,23 @@ void SignalRelay::begin_hold() {
   if (is_holding()) return;
   hold_began_ = Clock::now();
   hold_ = Hold::kInDoubt;
+  if (exit_guard_) return;
+  try {
+    exit_guard_.emplace([this](const ExitGuard::Watch& watch) { guard_ranks(watch); });
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): no thread is to be had.
+  }
+}
+
+// If Slurm has signalled them too, their handlers already run. So those that need no search go
+// first.
+void SignalRelay::guard_ranks(const ExitGuard::Watch& watch) {
+  std::unique_lock lock(mutex_);
+  const std::vector<pid_t> started = ranks_;
+  lock.unlock();
+  std::ranges::for_each(started, watch);
+  for (const Kin& kin : all_processes()) {
+    if (kin.group == group() || std::ranges::count(started, kin.group) > 0) watch(kin.id);
+  }
 }
 
 void SignalRelay::pass_sigterm_to_handlers() {

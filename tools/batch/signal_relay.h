@@ -5,10 +5,12 @@
 #include <chrono>
 #include <csignal>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "runtime/secret_switch.h"
+#include "tools/system/exit_guard.h"
 #include "tools/system/process.h"
 #include "tools/system/process_tree.h"
 
@@ -23,7 +25,7 @@ sigset_t relayed_signals();
 //
 // SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
 // it only afterwards. Ranks that get it sooner wait for the hold themselves before they die, close
-// or leave (policy/sigterm_hold.h).
+// or leave (policy/sigterm_hold.h). An ExitGuard keeps those that end themselves in any other way.
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.
@@ -54,6 +56,7 @@ class SignalRelay {
   void work();
   void pass_on(int number);
   void begin_hold();
+  void guard_ranks(const ExitGuard::Watch& watch);
   void pass_sigterm_to_handlers();
   std::vector<pid_t> strays();
   void signal_groups(int number);
@@ -66,6 +69,7 @@ class SignalRelay {
   std::vector<pid_t> ranks_;  // Under mutex_.
   std::vector<Kin> spared_;
   core::SecretSwitch hold_sign_;
+  std::optional<ExitGuard> exit_guard_;  // During a hold.
   std::atomic<Clock::time_point> hold_began_;
   std::atomic<Hold> hold_ = Hold::kNone;
   std::atomic<bool> has_sigterm_ = false;

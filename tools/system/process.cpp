@@ -141,8 +141,9 @@ int Process::finish() {
 
 std::optional<int> Process::exit_code() {
   siginfo_t ended{};
+  // The stops of a child that an ExitGuard traces are reported too.
   if (id_ != 0 && waitid(P_PID, id_, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 &&
-      ended.si_pid != 0) {
+      ended.si_pid != 0 && ended.si_code != CLD_TRAPPED) {
     exit_code_ = shell_code_of(leads_group_ ? finish() : wait());
   }
   return exit_code_;

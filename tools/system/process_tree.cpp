@@ -44,6 +44,20 @@ bool stop_children_of(std::set<pid_t>& tree, const auto& is_orphan) {
   return tree.size() > known;
 }
 
+// The word that follows `label`. Empty if the process is gone.
+std::string status_of(pid_t id, std::string_view label) {
+  std::ifstream status("/proc/" + std::to_string(id) + "/status");
+  std::string value;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) std::istringstream(line.substr(label.size())) >> value;
+  }
+  return value;
+}
+
+bool mask_has(pid_t id, std::string_view label, int signal) {
+  return ((std::strtoull(status_of(id, label).c_str(), nullptr, 16) >> (signal - 1)) & 1) != 0;
+}
+
 }  // namespace
 
 // All are stopped first: one that runs could fork, and one that has died has no children to find.
@@ -112,13 +126,13 @@ bool has_thread(pid_t id, std::string_view name_prefix) {
   return false;
 }
 
-bool has_handler(pid_t id, int signal) {
-  std::ifstream status("/proc/" + std::to_string(id) + "/status");
-  uint64_t caught = 0;
-  for (std::string word; status >> word;) {
-    if (word == "SigCgt:") status >> std::hex >> caught;
-  }
-  return ((caught >> (signal - 1)) & 1) != 0;
+bool has_handler(pid_t id, int signal) { return mask_has(id, "SigCgt:", signal); }
+
+bool ignores(pid_t id, int signal) { return mask_has(id, "SigIgn:", signal); }
+
+bool is_child(pid_t id) {
+  return status_of(id, "PPid:") == std::to_string(getpid()) &&
+         status_of(id, "Tgid:") == std::to_string(id);
 }
 
 }  // namespace holdfast::tools

@@ -29,6 +29,8 @@ std::vector<pid_t> ancestors();    // Of this process, nearest first. Likewise.
 // As the process was started with it. Empty if it had none, or /proc does not tell.
 std::string variable_of(pid_t id, std::string_view name);
 bool has_handler(pid_t id, int signal);
+bool ignores(pid_t id, int signal);
+bool is_child(pid_t id);  // Of this process. False for any thread but its first.
 std::optional<std::set<uint32_t>> socket_inodes_of(pid_t id);  // Nothing if they are hidden.
 bool has_thread(pid_t id, std::string_view name_prefix);       // Other than its first.
 

@@ -16,12 +16,12 @@ with holdfast.open(retry_for=30) as store:
     if store.rank == 1: print("FINDS", store.add("ready", 0), flush=True)
 """
 TRAP = "" if CONTROL else "trap 'kill $child' TERM"
-# Ranks of a job that Slurm is ending must not finish, however long its save takes.
-PAUSE = "await is_requeued" if ends_job_with("n0") else "sleep 3"
+# If Slurm ends the job, only what its next run finds counts.
+FOUND = "false" if ends_job_with("n0") else "grep -qs FINDS holdfast-1/rank-1.out"
 output = play(
     f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=6 job.sbatch bash wrapper.sh
     await test -e ready; sleep 3; scontrol update nodename=n0 state=down reason=dimm
-    {PAUSE}; touch go; await eval 'is_requeued || grep -qs FINDS holdfast-1/rank-1.out'
+    sleep 3; touch go; await eval 'is_requeued || {FOUND}'
     if is_requeued; then release_requeued; fi; await job_has_ended; cat holdfast-1/launch.out""",
     {
         "rank.py": RANK,

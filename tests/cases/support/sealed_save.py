@@ -44,6 +44,16 @@ with holdfast.open(retry_for=30) as store:
     time.sleep({pause})
     count(store)
 """
+# The same, and then it ends its process by `ending`, with the store open.
+ENDS_IN_HANDLER = """
+def on_sigterm(*_):
+    time.sleep({pause}), count(store)
+    {ending}
+signal.signal(signal.SIGTERM, on_sigterm)
+store = holdfast.open(retry_for=30)
+start(store), time.sleep(300)
+"""
+RAISES_AGAIN = "signal.signal(signal.SIGTERM, signal.SIG_DFL), signal.raise_signal(signal.SIGTERM)"
 
 
 def set_down_under(
@@ -55,9 +65,11 @@ def set_down_under(
     has_guest=False,
     write_seconds=0,
     preload="",
+    meanwhile="true",
 ):
     """Gives the verdict. At least so many `writers` must have been answered, and the requeued job
-    must have all that any was told. `write_seconds` is how long the save takes."""
+    must have all that any was told. `write_seconds` is how long the save takes, and the
+    commands `meanwhile` run once the node is down. A rank that creates `late` fails the case."""
     delay = f"for (int s = {write_seconds}; s;) s = sleep(s)"
     with tempfile.TemporaryDirectory() as folder:
         wrapper = shlex.join(slow_disk.on_write(types.SimpleNamespace(root=folder), delay))
@@ -67,8 +79,9 @@ def set_down_under(
             await test -e ready; {DRAIN if drains else "true"}
             {'"$PYTHON" guest.py 2>/dev/null & await test -s count-guest' if has_guest else "true"}
             sleep 2; touch slow; scontrol update nodename=n0 state=down reason=dimm
+            {meanwhile}
             await is_requeued; rm slow; release_requeued; await job_has_ended
-            cat holdfast-1/launch.out""",
+            cat holdfast-1/launch.out; test ! -e late || echo LATE""",
             {"rank.py": PROLOGUE + program, "guest.py": PROLOGUE + GUEST},
             ["KillWait=20", *settings],
             timeout=120,
@@ -85,5 +98,6 @@ def set_down_under(
         (lost > 0 and f"{lost} acknowledged adds are lost")
         or ("resuming from" not in output and "the job did not resume")
         or ("may be missing" in output and "the save was not marked as the store's last")
+        or ("LATE" in output and "a call blocked for longer than it may")
         or (len(counts) < writers and f"only {len(counts)} of {writers} writers were answered")
     )
