@@ -24,7 +24,7 @@ These were reasoned, not tried:
 | Trace the ranks | No debugger could attach |
 | Keep the script alive, or the ranks outside Slurm's tracking | The script gets SIGKILL, and a process cannot leave its cgroup |
 
-The hold has since come to end only on evidence that no save is due, and to cover `close`, `leave` and failed calls: see [the sealed emergency save](sealed-emergency-save.md).
+The hold has since come to end only on evidence that no save is due, and to cover every way in which a rank ends itself, for which it is traced during the hold alone: see [the sealed emergency save](sealed-emergency-save.md).
 
 **What it replaces.** The task no longer searches its descendants for wrappers of ranks that have no handler.
 

@@ -31,7 +31,7 @@ Handlers of SIGTERM write a program's final state, so they get 3 s. But three ca
 ## Keeping the ranks until the save has ended
 
 The wait and the seal each give a program a new reason to end before it is saved. A handler closes within its 3 s. A write fails about 2 s after the seal, and a C++ program that does not catch that aborts.
-So the hold on SIGTERM now covers a rank's other ways out: `close`, `leave`, `exit`, and the return of `Unavailable`, `Unknown` or `Cancelled`.
+So the hold on SIGTERM now covers a rank's other ways out: `close`, `leave` and `exit`. At first it also held back the return of `Unavailable`, `Unknown` and `Cancelled`, which [the second reading](#second-reading) replaced.
 
 That replaces holding the signal back from handlers when the batch node has no rank. It gave those handlers no time to write, and did nothing where Slurm signals the ranks itself.
 
@@ -40,8 +40,6 @@ That replaces holding the signal back from handlers when the batch node has no r
 | A first view that only forbids closing, before the seal | A handler closes in milliseconds, and the saver must first ask Slurm what the signal means |
 | Let a refused write wait in the protocol until the save is reported | In a job of three nodes, calls fail from the batch node's death on, before any view says why |
 | Hold `Timeout` too | A handler that polls would lose its 3 s |
-
-A handler that calls `_exit` or raises the signal again still kills its rank at once. If enough do, there is no sealed snapshot, and the next run knows that.
 
 The hold itself used to end by a timer of 2 s, unless a flag had been seen ([bug 3642](bugs/3642-nfs-hides-the-emergency-saves-flag.md)). A first fix ended it by a look at the flags after those 2 s.
 That still took a missing flag for permission, and a busy server may need longer to create one. Now a round of the supervisor since the signal is the evidence that its script lives.

@@ -11,4 +11,4 @@ At 3d83c52e the first five cases lose 574, 85,332, 5, 10,335 and 45 acknowledged
 
 **Fix.** Handlers of SIGTERM get 3 s. The store is then sealed for good, and saved as its last snapshot. See [the sealed emergency save](../sealed-emergency-save.md).
 
-**Cost.** The save begins 3 s later, or a third of `KillWait` if that is less. For as long as a task holds SIGTERM, its ranks' `close`, `leave` and failed calls do not return.
+**Cost.** The save begins 3 s later, or a third of `KillWait` if that is less. For as long as a task holds SIGTERM, its ranks do not end.

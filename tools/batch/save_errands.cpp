@@ -53,6 +53,13 @@ void replace_lost_council(const Noticeboard& board, const Orders& orders, const 
       .await();
 }
 
+void wait_for_handlers(std::chrono::steady_clock::time_point began) {
+  const auto left = std::chrono::ceil<core::Duration>(began + kTimeForHandlers -
+                                                      std::chrono::steady_clock::now());
+  const core::Duration kill_wait = ask_kill_wait(left).value_or(core::Duration::max());
+  std::this_thread::sleep_until(began + std::min(kTimeForHandlers, kill_wait / 3));
+}
+
 }  // namespace
 
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
@@ -64,12 +71,10 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
 }
 
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                      std::chrono::steady_clock::time_point signalled_at, std::string_view why) {
+                      std::optional<std::chrono::steady_clock::time_point> handlers_began,
+                      std::string_view why) {
   Errand errand(requeue_command(orders.job));
-  const auto left = std::chrono::ceil<core::Duration>(signalled_at + kTimeForHandlers -
-                                                      std::chrono::steady_clock::now());
-  const core::Duration kill_wait = ask_kill_wait(left).value_or(core::Duration::max());
-  std::this_thread::sleep_until(signalled_at + std::min(kTimeForHandlers, kill_wait / 3));
+  if (handlers_began) wait_for_handlers(*handlers_began);
   Launch hasty_save = save_command(board, orders.series);
   hasty_save.command.emplace_back("--hasty");
   Errand save(std::move(hasty_save));

@@ -55,8 +55,10 @@ class SaveErrands {
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
 
 // For a job that Slurm is ending. Asks it to run the job again, gives handlers of SIGTERM their
-// time, seals the store and saves it without the batch node. Waits for both.
+// time if told when they began, seals the store and saves it without the batch node. Waits for
+// both.
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                      std::chrono::steady_clock::time_point signalled_at, std::string_view why);
+                      std::optional<std::chrono::steady_clock::time_point> handlers_began,
+                      std::string_view why);
 
 }  // namespace holdfast::tools

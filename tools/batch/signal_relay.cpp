@@ -136,7 +136,9 @@ void SignalRelay::begin_hold() {
   if (exit_guard_) return;
   try {
     exit_guard_.emplace([this](const ExitGuard::Watch& watch) { guard_ranks(watch); });
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): no thread is to be had.
+    guards_ranks_ = !exit_guard_->has_missed_rank();
+  } catch (const std::system_error&) {
+    guards_ranks_ = false;  // No thread is to be had.
   }
 }
 

@@ -44,6 +44,8 @@ class SignalRelay {
   static constexpr std::chrono::seconds kLongestHoldInDoubt{20};
   [[nodiscard]] bool is_holding() const { return hold_ != Hold::kNone; }
   [[nodiscard]] std::chrono::steady_clock::time_point hold_began() const { return hold_began_; }
+  // Whether the ranks cannot end themselves in this hold.
+  [[nodiscard]] bool guards_ranks() const { return guards_ranks_; }
   void prolong_hold();
   void end_hold() { hold_ = Hold::kNone; }
 
@@ -72,6 +74,7 @@ class SignalRelay {
   std::optional<ExitGuard> exit_guard_;  // During a hold.
   std::atomic<Clock::time_point> hold_began_;
   std::atomic<Hold> hold_ = Hold::kNone;
+  std::atomic<bool> guards_ranks_ = false;
   std::atomic<bool> has_sigterm_ = false;
   std::atomic<bool> is_stopped_ = false;
   std::thread thread_;

@@ -48,7 +48,9 @@ void SlurmTask::take_sigterm() {
   if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
       board_.raise(Noticeboard::kRequeued)) {
     signals_.prolong_hold();
-    requeue_and_save(board_, orders_, *roster_, *signalled_at_,
+    // If handlers could end their ranks, to give them time would risk the whole store.
+    requeue_and_save(board_, orders_, *roster_,
+                     signals_.guards_ranks() ? signalled_at_ : std::nullopt,
                      "Slurm has ended the job with its batch script");
     signals_.end_hold();
     static_cast<void>(board_.raise(Noticeboard::kSaveEnded));

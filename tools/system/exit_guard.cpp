@@ -55,8 +55,10 @@ bool is_about_to_end(pid_t thread) {
 // All calls must come from one thread, whose end lets the rest of the traced threads go.
 class Tracer {
  public:
-  void watch(pid_t process) {
-    if (!has_thread(process, kThreadOfRank)) return;
+  // Returns false for a rank of which no thread can be traced.
+  bool watch(pid_t process) {
+    if (!watched_.insert(process).second || !has_thread(process, kThreadOfRank)) return true;
+    const size_t known = traced_.size();
     std::error_code error;
     for (std::filesystem::directory_iterator each(fmt::format("/proc/{}/task", process), error);
          each != std::filesystem::directory_iterator(); each.increment(error)) {
@@ -70,6 +72,7 @@ class Tracer {
       traced_.insert(thread);
       ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
     }
+    return traced_.size() > known;
   }
 
   // Waits for news of a thread, or for a signal. Returns false if no thread is left.
@@ -112,7 +115,8 @@ class Tracer {
     }
   }
 
-  std::set<pid_t> traced_;
+  std::set<pid_t> watched_;         // Processes.
+  std::set<pid_t> traced_;          // Threads.
   std::map<pid_t, intptr_t> kept_;  // With the signal that each is yet to take, or 0.
 };
 
@@ -130,7 +134,7 @@ ExitGuard::ExitGuard(const std::function<void(const Watch&)>& choose) {
     sigaddset(&wakes, kWakesTracer);
     pthread_sigmask(SIG_UNBLOCK, &wakes, nullptr);
     Tracer tracer;
-    choose([&](pid_t process) { tracer.watch(process); });
+    choose([&](pid_t process) { has_missed_rank_ |= !tracer.watch(process); });
     chosen.set_value();
     while (!is_lifted_ && tracer.follow()) continue;
     tracer.release();

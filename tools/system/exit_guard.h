@@ -23,7 +23,10 @@ class ExitGuard {
   ExitGuard& operator=(const ExitGuard&) = delete;
   ~ExitGuard();  // Each waiting thread goes on with what it was about to do.
 
+  [[nodiscard]] bool has_missed_rank() const { return has_missed_rank_; }
+
  private:
+  bool has_missed_rank_ = false;
   std::atomic<bool> is_lifted_ = false;
   std::atomic<bool> has_ended_ = false;
   std::thread thread_;

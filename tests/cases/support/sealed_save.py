@@ -5,6 +5,7 @@ import shlex
 import tempfile
 import types
 
+import compiled
 import slow_disk
 from slurm import give_up, play, verdict
 
@@ -101,3 +102,13 @@ def set_down_under(
         or ("LATE" in output and "a call blocked for longer than it may")
         or (len(counts) < writers and f"only {len(counts)} of {writers} writers were answered")
     )
+
+
+def set_down_untraced(handler, allows_ptrace):
+    """The same for ranks that have written once, and whose handlers run that statement and call
+    `_exit`. A preloaded library refuses `ptrace`, as some sites do."""
+    source = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
+    handles = f"def end(*_): {handler}; os._exit(0)\nsignal.signal(signal.SIGTERM, end)"
+    with tempfile.TemporaryDirectory() as folder:
+        preload = "" if allows_ptrace else compiled.library(folder + "/no_ptrace.so", source)
+        set_down_under(handles + WRITES_ONCE, 6, preload=preload)

@@ -1,0 +1,12 @@
+"""Where `ptrace` is forbidden, handlers that call `_exit` at once leave no emergency save.
+
+In the control it is allowed.
+"""
+
+# Needs: slurm.
+# Expected to fail: bug 3842.
+
+from sealed_save import set_down_untraced
+from slurm import CONTROL
+
+set_down_untraced("pass", allows_ptrace=CONTROL)
