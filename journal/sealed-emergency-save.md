@@ -78,3 +78,33 @@ It passes 10,000 simulated jobs, and the suite runs 100. Rules were removed one 
 | The saver's check of the cut's generation | 0 | `Save.ALastSnapshotAcceptsNoCutFromBeforeTheSeal` demands it |
 
 The last two matter only while a primary, its followers and the gateway all lack the seal, which these faults did not bring about.
+
+## Second reading
+
+A model that had not written the change tested it on Slurm 22.05, and found two faults.
+
+**Handlers that end their own rank left no save** ([bug 3840](bugs/3840-handlers-that-end-their-ranks-leave-no-save.md)), and **failed calls blocked** ([bug 3841](bugs/3841-failed-call-blocks-after-sigterm.md)).
+Both came from guarding a rank only where its program passes through the library. The rule is now that a rank cannot end itself during a hold. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Also save at once, unsealed | It misses quick handlers, and the job would need consent to resume |
+| Seal and save at once, and lift the seal for a handler's write | That handler then calls `_exit`, and its acknowledged write is lost |
+| Catch SIGABRT in the library | It covers an uncaught exception, but not `_exit` |
+| Trap `exit_group` with seccomp | Every child would inherit the filter, and a signal that is raised again passes it |
+| **Trace the program's threads for the length of the hold** | Chosen. The library's threads run on, and debuggers are shut out only for seconds |
+
+Where the saver's task may not trace, it seals at once, since the store matters more than a handler's last write. Ranks that are untraced and quicker than the save remain lost ([bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md)).
+
+| Tried with the guard | Result |
+|---|---|
+| Handlers write, and end by `_exit`, `abort`, `raise`, `kill`, `exec`, a segmentation fault, an exception, or `_exit` in a new thread | All saved, with every acknowledged write |
+| The handler is `_exit` itself, and Slurm signals the ranks | Saved in 1 run of 4, on a crowded machine |
+| Ranks and a guest put coded blocks, one rank also checkpoints in the background, and a second node is killed, paused or rebooted around the seal | 7 runs, no acknowledged write lost |
+| Time limit, preemption and `scontrol requeue`, with handlers that raise the signal again | One run each. The job completed in 2 to 4 s, in the right state |
+| After a warning SIGTERM, the job is suspended, or a traced rank is killed | One run each. The job ended with the handlers' exit code |
+
+Not tried: a site with Yama, and the death of the saver's own node, after which by reading no other node saves.
+
+**The changed case.** As it stood at 3d83c52e, `forwarding_wrapper_beats_save_when_batch_node_is_set_down` passed in 1 run of 6, and could not judge the others. It stopped waiting when the doomed run printed its count, 3 s after the signal.
+Its timing is now the original again, and only the next run's count ends the wait. Sealing at once when no rank has a handler would let the old form pass. But the saver sees only its own node, and would take the time of handlers elsewhere.
