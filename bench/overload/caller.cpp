@@ -10,7 +10,6 @@
 #include <set>
 #include <thread>
 
-#include "bench/overload/burst.h"
 #include "bench/overload/chores.h"
 #include "bench/overload/load.h"
 #include "bench/valkey_target.h"
@@ -67,7 +66,6 @@ class Caller {
     const std::string verb = order.at("do");
     if (verb == "load") return offer(order, keys_for(order), *target_for(order));
     if (verb == "batches") return run_batches(store_, keys_for(order), order);
-    if (verb == "burst") return run_burst(store_, keys_for(order), order);
     if (verb == "fill") return fill_and_thin(store_, order);
     if (verb == "snapshot") return save_snapshot(store_, order);
     if (verb == "leave") {

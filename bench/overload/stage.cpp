@@ -25,7 +25,6 @@ class Stage {
     if (verb == "launch") return launch(order);
     if (verb == "one_range") return keys_in_one_range(order.at("prefix"), order.at("count"));
     if (verb == "ranges") return ranges();
-    if (verb == "holders") return holders_of(order.at("keys"));
     if (verb == "start") {
       tools::Launch launch{order.at("command"), order.at("environment")};
       place({order.at("node")}, launch);
@@ -79,18 +78,6 @@ class Stage {
 
   [[nodiscard]] core::Placement launch_holders(core::RangeId range) const {
     return core::place(layout_.value(), range, [](core::Rank) { return true; });
-  }
-
-  // For each key, the ranks that hold it at launch, its primary first.
-  [[nodiscard]] Json holders_of(const std::vector<std::string>& keys) const {
-    Json holders = Json::array();
-    for (const std::string& key : keys) {
-      Json& ranks = holders.emplace_back();
-      for (const core::Rank rank : launch_holders(layout_.value().range_of(key))) {
-        ranks.push_back(rank.value);
-      }
-    }
-    return {{"holders", holders}};
   }
 
   // For each range, one of its keys and the nodes that hold it at launch.

@@ -14,12 +14,12 @@ constexpr Span kLongestBlockWait = 2min;
 }  // namespace
 
 BlockLoad::BlockLoad(Cluster& cluster, Clients& clients, harness::History& history,
-                     const Stock& stock, const Load& small, uint64_t seed)
+                     const Stock& stock, IsExcused is_excused, uint64_t seed)
     : cluster_(cluster),
       clients_(clients),
       history_(history),
       stock_(stock),
-      small_(small),
+      is_excused_(std::move(is_excused)),
       dice_(seed),
       flood_(
           cluster, first_ranks(cluster.layout().size()),
@@ -54,7 +54,8 @@ void BlockLoad::continue_burst(Process& process, size_t burst, uint32_t blocks_l
   const Answer served = [=, this, &process](const std::optional<Outcome>& outcome) {
     if (!outcome || outcome->status != Status::kOk) return;
     bursts_[burst].bytes += put.value.size();
-    if (!small_.is_excused(process.rank())) bursts_[burst].ended = cluster_.now();
+    bursts_[burst].blocks += put.value.is_block() ? 1 : 0;
+    if (!is_excused_(process.rank(), bursts_[burst].began)) bursts_[burst].ended = cluster_.now();
     continue_burst(process, burst, blocks_left - 1);
   };
   ++unanswered_;
@@ -65,7 +66,7 @@ void BlockLoad::call_until_served(Process& process, uint64_t block, const Call& 
                                   const Answer& served) {
   Answer answer = [=, this, &process](std::optional<Outcome> outcome) {
     const Span waited = cluster_.now() - began;
-    const bool counts = outcome && !small_.is_excused(process.rank());
+    const bool counts = outcome && !is_excused_(process.rank(), began);
     // A rank that is cut off for good gives up.
     if (outcome && outcome->status != Status::kOk && (counts || waited <= kLongestBlockWait)) {
       if (outcome->is_lost || outcome->status == Status::kNotFound || waited > kLongestBlockWait) {

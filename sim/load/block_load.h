@@ -13,11 +13,14 @@ class BlockLoad {
     Instant began;
     Instant ended;  // With the last put of a healthy rank.
     uint64_t bytes = 0;
+    uint64_t blocks = 0;  // The values that were too large for the log.
   };
 
-  // `small` says which ranks are healthy.
+  // Whether a fault has struck the rank since then, so that a call of its own does not count.
+  using IsExcused = std::function<bool(Rank, Instant)>;
+
   BlockLoad(Cluster& cluster, Clients& clients, harness::History& history, const Stock& stock,
-            const Load& small, uint64_t seed);
+            IsExcused is_excused, uint64_t seed);
 
   // Open-loop calls on random blocks. Half are puts.
   void set_rate(double calls_per_second) { flood_.pour(calls_per_second); }
@@ -39,7 +42,7 @@ class BlockLoad {
   Clients& clients_;
   harness::History& history_;
   const Stock& stock_;
-  const Load& small_;
+  IsExcused is_excused_;
   Dice dice_;
   Flood flood_;
   uint64_t puts_ = 0;

@@ -26,6 +26,21 @@ Report report_of(const Experience& experience) {
           {"stall_ms", milliseconds_of(experience.stall)}};
 }
 
+Report report_of(const BlockLoad& blocks, const Cluster& cluster) {
+  Report report = report_of(blocks.experience());
+  for (const BlockLoad::Burst& burst : blocks.bursts()) {
+    report["bursts"].push_back({{"bytes", burst.bytes},
+                                {"blocks", burst.blocks},
+                                {"seconds", seconds_of(burst.ended - burst.began)}});
+  }
+  for (const char* name :
+       {"block_coded", "scatter_by_origin", "scatter_by_primary", "block_stored_whole",
+        "block_rewritten", "rewrite_failed", "fragment_refused"}) {
+    report[name] = cluster.count(name);
+  }
+  return report;
+}
+
 uint64_t total(Cluster& cluster, uint64_t Stats::*count) {
   uint64_t sum = 0;
   for (const Process& process : cluster.processes()) sum += process.stats().*count;

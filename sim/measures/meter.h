@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sim/cluster.h"
+#include "sim/load/block_load.h"
 #include "sim/load/load.h"
 #include "sim/measures/scale.h"
 
@@ -11,6 +12,8 @@ namespace holdfast::sim {
 inline double milliseconds_of(Span span) { return std::round(seconds_of(span) * 1e6) / 1e3; }
 
 Report report_of(const Experience& experience);
+// With its bursts, and how often the job has coded, scattered and rewritten a block.
+Report report_of(const BlockLoad& blocks, const Cluster& cluster);
 
 // The sum of one of Stats' counts over every process there has been.
 uint64_t total(Cluster& cluster, uint64_t Stats::*count);

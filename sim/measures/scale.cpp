@@ -52,7 +52,9 @@ class ScaleRun {
         clients_(cluster_, history_, Load::workload_for(cluster_.layout()), dice_.next()),
         aftermath_(cluster_, clients_, dice_.next()),
         load_(cluster_, clients_, dice_.next()),
-        blocks_(cluster_, clients_, history_, stock_, load_, ~options.seed),
+        blocks_(
+            cluster_, clients_, history_, stock_,
+            [this](Rank rank, Instant /*since*/) { return load_.is_excused(rank); }, ~options.seed),
         footprint_(cluster_, options.memory_mebibytes << 20),
         survey_(cluster_),
         lists_(cluster_) {
@@ -101,6 +103,7 @@ class ScaleRun {
     const Instant began = cluster_.now();
     const uint64_t requests = total(cluster_, &Stats::requests_sent);
     const uint64_t calls = total(cluster_, &Stats::reads) + total(cluster_, &Stats::writes);
+    const uint64_t sent = cluster_.network().counts().bytes;
     Span length = span_of(options_.seconds);
     for (const harness::Fault& fault : options_.faults) {
       cluster_.agenda().after(fault.at, [this, fault] { strike(fault); });
@@ -128,11 +131,13 @@ class ScaleRun {
         static_cast<double>(total(cluster_, &Stats::requests_sent) - requests) /
         static_cast<double>(total(cluster_, &Stats::reads) + total(cluster_, &Stats::writes) -
                             calls);
+    report["seconds"] = seconds_of(cluster_.now() - began);
+    report["bytes_between_nodes"] = cluster_.network().counts().bytes - sent;
     report["bytes_lost"] = bytes_lost_;
     report["repair_bytes"] = total(cluster_, &Stats::repair_bytes_sent);
     report["views"] = cluster_.view().epoch().value;
     report.update(survey_.routes());
-    report_blocks();
+    report_["blocks"] = report_of(blocks_, cluster_);
   }
 
   void step() {
@@ -156,18 +161,6 @@ class ScaleRun {
       }
     }
     report_["faults"].back()["blocks_rebuilt_by_s"] = seconds_of(cluster_.now() - struck_at_);
-  }
-
-  void report_blocks() {
-    Report& report = report_["blocks"] = report_of(blocks_.experience());
-    for (const BlockLoad::Burst& burst : blocks_.bursts()) {
-      report["bursts"].push_back(
-          {{"bytes", burst.bytes}, {"seconds", seconds_of(burst.ended - burst.began)}});
-    }
-    for (const char* name : {"scatter_by_origin", "scatter_by_primary", "block_stored_whole",
-                             "block_rewritten", "rewrite_failed", "fragment_refused"}) {
-      report[name] = cluster_.count(name);
-    }
   }
 
   void begin_peak() {

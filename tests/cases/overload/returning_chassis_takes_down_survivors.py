@@ -19,30 +19,11 @@ import time
 import numpy
 
 from stressed import CONTROL, Keys, MiB, option, run, say
+from uplinks import give_uplinks, limit_uplinks
 
 SMALL, PROBES, BLOCKS, OWN = 1, 2, 3, 3
 NODES, PER_NODE, DOMAINS = option("nodes", 32), option("ranks", 5), option("domains", 4)
 PACKETS, CUT = option("packets", 6000), option("cut", 34)
-
-
-def give_uplinks(job):
-    for domain in range(DOMAINS):
-        job.switch.ip(
-            f"link add chassis{domain} type bridge",
-            f"link set chassis{domain} up",
-            f"link add down{domain} type veth peer name up{domain}",
-            f"link set down{domain} master hub up",
-            f"link set up{domain} master chassis{domain} up",
-            *(f"link set port{n} master chassis{domain}" for n in range(domain, NODES, DOMAINS)),
-        )
-
-
-def limit_uplinks(job):
-    """Each way carries so many packets a second, or as many times 1,514 bytes."""
-    rate = PACKETS * 1514
-    shape = f"root stab mpu 1514 tbf rate {rate}bps burst 80000 limit {rate * option('queue', 300) // 1000}"
-    devices = [f"{way}{domain}" for way in ("up", "down") for domain in range(DOMAINS)]
-    job.sh(None, "tc", "-batch", "-", text="".join(f"qdisc add dev {d} {shape}\n" for d in devices))
 
 
 def packets_into_chassis():
@@ -69,7 +50,7 @@ def scenario(job):
     )
     job.fill(small)
     job.fill(blocks, at_once=24)
-    limit_uplinks(job)
+    limit_uplinks(job, PACKETS, option("queue", 300))
     inside = job.ranks_of(range(1, NODES, DOMAINS))
     outside = job.living(inside)
     for ranks, shift in ((outside, 0), (inside, OWN)):

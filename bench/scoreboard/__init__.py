@@ -1,0 +1,1 @@
+"""Fixed loads by which changes of pacing, repair and failover are judged."""
