@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable
 
 from recorded import BLOCK, CONFLICT, FILL, OFFERED, SMALL, Keys
-from uplinks import give_uplinks, limit_uplinks
+from uplinks import free_uplinks, give_uplinks, limit_uplinks
 
 from .scene import MIB, Figures
 from .stage import Mark, Stage
@@ -247,6 +247,6 @@ def chassis_return(stage: Stage) -> Figures:
         shares.append(sum(served) / len(served))
     figures = {"served_in_worst_5_s": min(shares), **stage.of_calls(back, back + seconds)}
     figures |= stage.of_reactions()
-    limit_uplinks(job, 1_000_000, 300)
+    free_uplinks(job)
     stage.read_back()
     return figures

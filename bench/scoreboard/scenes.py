@@ -197,6 +197,7 @@ WEAK = "--processor-slowdown 24"  # Cores are then about two thirds busy, instea
 STORM = f"{WEAK} --slow-nodes 2 --freeze-gap 15 --fault partition:domain=1@2+4"
 CODED = "--copies 0 --block-megabytes 20"
 SILENT_CHASSIS = "--seconds 3 --fault power:domain=1@0.5"
+FULL_JOB = "--nodes 2000 --nodes-per-domain 64 --check-one-in 16"
 # The layout of fragments depends on nodes and chassis, so one rank a node is enough.
 LARGE_STORE = "--nodes 2000 --ranks-per-node 1 --block-megabytes 50 --peak-calls 1"
 
@@ -269,7 +270,7 @@ LARGE = [
         "sim-silent-chassis-16000",
         "large",
         "A chassis of 64 nodes loses power, among 16,000 ranks on weak nodes",
-        Simulated("noise", f"--nodes 2000 --nodes-per-domain 64 {SILENT_CHASSIS} --seconds 1.5"),
+        Simulated("noise", f"{FULL_JOB} {SILENT_CHASSIS} --seconds 1.5"),
         {"small_stall_ms": 150},
         4 * HOURS,
     ),

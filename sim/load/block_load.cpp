@@ -7,19 +7,20 @@
 namespace holdfast::sim {
 namespace {
 
-constexpr uint64_t kOneBlockCheckedIn = 16;
 constexpr Span kBlockRetryPause = 10ms;
 constexpr Span kLongestBlockWait = 2min;
 
 }  // namespace
 
 BlockLoad::BlockLoad(Cluster& cluster, Clients& clients, harness::History& history,
-                     const Stock& stock, IsExcused is_excused, uint64_t seed)
+                     const Stock& stock, IsExcused is_excused, uint64_t seed,
+                     uint32_t checked_share)
     : cluster_(cluster),
       clients_(clients),
       history_(history),
       stock_(stock),
       is_excused_(std::move(is_excused)),
+      checked_share_(checked_share),
       dice_(seed),
       flood_(
           cluster, first_ranks(cluster.layout().size()),
@@ -86,7 +87,7 @@ void BlockLoad::call_until_served(Process& process, uint64_t block, const Call& 
     --unanswered_;
     served(std::move(outcome));
   };
-  if (block % kOneBlockCheckedIn != 0) return process.call(call, std::move(answer));
+  if (block % checked_share_ != 0) return process.call(call, std::move(answer));
   if (!history_.has_key(call.key)) {
     history_.end(history_.begin(process.member(), stock_.put_of(block), Time{}),
                  {.status = Status::kOk, .version = make_version(Stock::kGeneration, block)},

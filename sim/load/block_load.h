@@ -6,7 +6,7 @@
 namespace holdfast::sim {
 
 // Gets and overwrites of a stock's blocks, from all ranks. Each is repeated until it succeeds.
-// Every call on a fixed sample of the blocks goes into the history.
+// Every call on one block in `checked_share` goes into the history.
 class BlockLoad {
  public:
   struct Burst {
@@ -20,7 +20,7 @@ class BlockLoad {
   using IsExcused = std::function<bool(Rank, Instant)>;
 
   BlockLoad(Cluster& cluster, Clients& clients, harness::History& history, const Stock& stock,
-            IsExcused is_excused, uint64_t seed);
+            IsExcused is_excused, uint64_t seed, uint32_t checked_share = 16);
 
   // Open-loop calls on random blocks. Half are puts.
   void set_rate(double calls_per_second) { flood_.pour(calls_per_second); }
@@ -43,6 +43,7 @@ class BlockLoad {
   harness::History& history_;
   const Stock& stock_;
   IsExcused is_excused_;
+  uint32_t checked_share_;
   Dice dice_;
   Flood flood_;
   uint64_t puts_ = 0;

@@ -92,7 +92,11 @@ class Examples(JobTest):
 
     def test_every_option_on_every_page_exists(self):
         """This also covers the commands that are too long or too large to run here."""
-        names = ["sim overload", *re.findall(r"^  ([a-z]+)  ", shell(HOLDFAST, "--help"), re.M)]
+        names = [
+            "sim overload",
+            "sim noise",
+            *re.findall(r"^  ([a-z]+)  ", shell(HOLDFAST, "--help"), re.M),
+        ]
         helps = {name: shell(HOLDFAST, *name.split(), "--help") for name in names}
         uses = [
             (page.name, name, option)

@@ -19,5 +19,14 @@ def limit_uplinks(job, packets, queue_ms):
     """Each way carries so many packets a second, or as many times 1,514 bytes."""
     rate = packets * 1514
     shape = f"root stab mpu 1514 tbf rate {rate}bps burst 80000 limit {rate * queue_ms // 1000}"
+    on_uplinks(job, "add", shape)
+
+
+def free_uplinks(job):
+    on_uplinks(job, "delete", "root")
+
+
+def on_uplinks(job, verb, shape):
     devices = [f"{way}{domain}" for way in ("up", "down") for domain in range(job.domains)]
-    job.sh(None, "tc", "-batch", "-", text="".join(f"qdisc add dev {d} {shape}\n" for d in devices))
+    lines = "".join(f"qdisc {verb} dev {device} {shape}\n" for device in devices)
+    job.sh(None, "tc", "-batch", "-", text=lines)
