@@ -32,7 +32,7 @@ BLOCKS = [
     Scene(
         "burst-guests",
         "blocks",
-        "The same bytes, from a guest on each node",
+        "As burst-links, from a guest on each node",
         replace(FULL_LINKS, guests=12, blocks_each=12),
         LONGEST,
     ),
@@ -77,7 +77,7 @@ BLOCKS = [
     Scene(
         "cost-copies",
         "blocks",
-        "The same in four whole copies",
+        "As cost, in four whole copies",
         replace(COST, settings={"copies": 4}),
     ),
 ]
@@ -92,7 +92,7 @@ REPAIR = [
     Scene(
         "freezes-48",
         "repair",
-        "48 nodes with 1 GB each freeze for 50 to 500 ms, about every 10 s",
+        "Each of 48 nodes freezes for 50 to 500 ms about every 10 s, in a store of 1 GB",
         NOISY,
         {"extra_mb": 500, "repair_mb": 0},
     ),
@@ -160,20 +160,20 @@ STALL = [
     Scene(
         "killed-node",
         "stall",
-        "The same, and a node is killed",
+        "As calm, and a node is killed",
         replace(SMALL_CALLS, play="killed_node", seconds=5),
     ),
     Scene(
         "silent-node",
         "stall",
-        "The same, and a node loses power",
+        "As calm, and a node loses power",
         replace(SMALL_CALLS, play="silent_node", seconds=5),
         {"small_stall_ms": 60},
     ),
     Scene(
         "freezes",
         "stall",
-        "The same, and one node after another freezes for 50 to 500 ms",
+        "As calm, and one node after another freezes for 50 to 500 ms",
         replace(SMALL_CALLS, play="single_freezes"),
         {"small_stall_ms": 60, **UNDISTURBED},
     ),
@@ -187,7 +187,7 @@ STALL = [
     Scene(
         "freezes-blocks",
         "stall",
-        "That job, and one node after another freezes",
+        "As freezes, on the job of silent-node-blocks",
         replace(WITH_BLOCKS, play="single_freezes"),
         {"small_stall_ms": 60, **UNDISTURBED},
     ),
@@ -195,6 +195,7 @@ STALL = [
 
 WEAK = "--processor-slowdown 24"  # Cores are then about two thirds busy, instead of a third.
 STORM = f"{WEAK} --slow-nodes 2 --freeze-gap 15 --fault partition:domain=1@2+4"
+BUSY_CORES = "--nodes 40 --ranks-per-node 6 --nodes-per-domain 8 --processor-slowdown 280 --calls 3"
 CODED = "--copies 0 --block-megabytes 20"
 SILENT_CHASSIS = "--seconds 3 --fault power:domain=1@0.5"
 FULL_JOB = "--nodes 2000 --nodes-per-domain 64 --check-one-in 16"
@@ -210,21 +211,27 @@ def noise(name: str, about: str, options: str, **targets: float) -> Scene:
 
 SIMULATED = [
     noise("calm", "400 ranks on 50 weak nodes each make 47 small calls a second", "--seconds 3"),
-    noise("overload", "They offer more than the cores serve", f"{WEAK} --seconds 4 --calls 200"),
+    noise(
+        "overload",
+        "Each rank offers 200 calls a second, which fills the cores",
+        f"{WEAK} --seconds 4 --calls 200",
+    ),
     noise("killed-node", "A node is killed", "--seconds 3 --fault kill:random=1@0.5"),
     noise("silent-node", "A node loses power", "--seconds 3 --fault power:random=1@0.5"),
-    noise("silent-chassis", "A chassis does", SILENT_CHASSIS),
-    noise("two-holders", "Two holders of a range do", "--seconds 3 --fault power:group=2@0.5"),
+    noise("silent-chassis", "A chassis loses power", SILENT_CHASSIS),
+    noise(
+        "two-holders", "Two holders of a range lose power", "--seconds 3 --fault power:group=2@0.5"
+    ),
     noise("freezes", "Each node freezes about once in 30 s", "--freeze-gap 30", **UNDISTURBED),
     noise("third-speed", "Two nodes have a third of the speed", f"{WEAK} --slow-nodes 2"),
     noise(
         "sixth-speed",
-        "Two nodes have a sixth",
+        "Two nodes have a sixth of the speed",
         f"{WEAK} --slow-nodes 2 --slowdown 6",
         small_p99_ms=50,
     ),
     noise("storm", "Slow nodes, freezes, and a chassis that is cut off for 4 s", STORM),
-    noise("storm-blocks", "The same, with coded blocks", f"{STORM} {CODED} --block-calls 0.1"),
+    noise("storm-blocks", "As sim-storm, with coded blocks", f"{STORM} {CODED} --block-calls 0.1"),
     noise(
         "silent-node-blocks",
         "A node loses power, with coded blocks",
@@ -233,8 +240,8 @@ SIMULATED = [
     ),
     noise(
         "burst-busy",
-        "Each rank overwrites four blocks, on busy cores",
-        f"{WEAK} {CODED} --burst-blocks 4 --seconds 3",
+        "240 ranks, on cores as slow as those of burst-busy, each overwrite two blocks",
+        f"{CODED} {BUSY_CORES} --burst-blocks 2 --seconds 1",
         codings_a_block=1.05,
     ),
     Scene(
@@ -251,8 +258,8 @@ SIMULATED = [
     Scene(
         "sim-overload-seeds",
         "sim",
-        "200 seeds in which overload is the only fault",
-        Simulated("seeds", seeds=200),
+        "1,000 seeds in which overload is the only fault",
+        Simulated("seeds", seeds=1000),
         {"seeds_with_suspensions": 0},
         HOURS,
     ),

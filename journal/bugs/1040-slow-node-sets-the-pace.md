@@ -1,6 +1,6 @@
 # A node with a narrow or distant link slowed the whole job, and was never suspended
 
-Rank: 2. Status: fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndUntilTheyAreMended`, `bench/stragglers.py`.
+Rank: 2. Status: fixed. Tests: `sim.Kinds/Stragglers.AreOutWithinFiveSecondsAndUntilTheyAreMended`. The scoreboard's `slow-link`, `lossy-link`, `slow-node` and `stutter` measure it on real processes.
 
 **Found by** a model testing the store under load.
 

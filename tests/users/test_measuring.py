@@ -15,8 +15,9 @@ STAND_INS = {
     # It exits with 1 if a figure misses its target, and a miniature's figures mean nothing.
     "bench/faults.py": f'{SOURCE}/bench/faults.py "$@" --holdfast ./holdfast --runs 1 '
     "--route default kill || test $? = 1",
-    # These two take minutes and shape links, so only their arguments are checked.
+    # These take minutes and shape links, so only their arguments are checked.
     "bench/overload": f'{sys.executable} -B {SOURCE}/bench/overload "$@" --list',
+    "bench/scoreboard": f'{sys.executable} -B {SOURCE}/bench/scoreboard "$@" --list',
     "bench/bad_links.py": f'{sys.executable} -B {SOURCE}/bench/bad_links.py "$@" --list',
     "bench/compare.py": f'{sys.executable} -B {SOURCE}/bench/compare.py "$@" --build {BUILD} '
     "--out compared --clients 3 --cases small-1 --shapes 1x1 --rounds 1 --seconds 0.3",
@@ -34,7 +35,7 @@ class Miniatures(Test):
             "HOLDFAST_ADDRESS": "127.0.0.1",
             **{"M": 0, "FIRST_MACHINE": "127.0.0.1", "SECRET": f"secret of {self.scratch}"},
         }
-        script = script.replace("python3 bench/overload", "bench/overload")
+        script = script.replace("python3 bench/", "bench/")
         script = script.replace(":9000", f":{free_port()}")
         return shell("bash", "-ec", script, cwd=self.scratch, env=env, timeout=900)
 
@@ -47,6 +48,11 @@ class Miniatures(Test):
 
     def test_faults(self):
         self.assertIn("| kill | default | 1 | 0 |", self.follow_measurement("faults.py"))
+
+    def test_scoreboard(self):
+        script = script_with("performance.md", "bench/scoreboard")
+        script += "".join(blocks("contributing/scoreboard.md", "sh"))
+        self.assertIn("burst-links", self.follow(script))
 
     def test_scale(self):
         self.assertRegex(self.follow_measurement("sim --scale"), "(?i)stall")
