@@ -54,9 +54,18 @@ size_t size_of(const Stream& s, u64 key) {
   const double place = ((key * 0x9E3779B97F4A7C15ull) >> 11) * 0x1p-53;
   return size_t(s.least * std::pow(s.most / s.least, place)) & ~size_t(7);
 }
-void fill(std::vector<u64>& words, u64 key, u64 stamp, size_t size) {
-  if (words.size() < size / 8) words.resize(size / 8);
+// A thread's value. Unlike the heap's, its pages go with the thread and never count as the store's.
+struct Buffer {
+  static constexpr size_t kBytes = 64 << 20;
+  u64* const words = static_cast<u64*>(mmap(nullptr, kBytes, PROT_READ | PROT_WRITE,
+                                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  ~Buffer() { munmap(words, kBytes); }
+};
+const void* value_of(u64 key, u64 stamp, size_t size) {
+  thread_local const Buffer buffer;
+  u64* const words = buffer.words;
   for (size_t i = 0; i < size / 8; ++i) words[i] = stamp + i * (2 * key + 1);
+  return words;
 }
 i64 stamp_of(u64 key, const void* value, size_t size, size_t expected) {  // -1 if it is damaged.
   typedef u64 __attribute__((aligned(1))) Word;
@@ -94,15 +103,13 @@ const Record& insist(Op op, const Stream& s, i64 key, i64 version = 0) {
   const std::string name = "k" + std::to_string(key);
   const size_t size = size_of(s, key);
   const i64 stamp = op == kGet ? 0 : draw_stamp();
-  thread_local std::vector<u64> value;
-  fill(value, key, stamp, op == kGet ? 0 : size);
+  const void* value = op == kGet ? nullptr : value_of(key, stamp, size);
   for (const i64 first = now();; usleep(10000)) {
     Record& r = begin(op, s, key, size, first, version, stamp);
     holdfast_result result =
-        op == kGet ? holdfast_get(store, name.data(), name.size())
-        : op == kPut
-            ? holdfast_put(store, name.data(), name.size(), value.data(), size)
-            : holdfast_put_if(store, name.data(), name.size(), value.data(), size, version);
+        op == kGet   ? holdfast_get(store, name.data(), name.size())
+        : op == kPut ? holdfast_put(store, name.data(), name.size(), value, size)
+                     : holdfast_put_if(store, name.data(), name.size(), value, size, version);
     answered(r, result);
     holdfast_release(&result);
     const auto has_time = [&] { return now() - first < s.patience * 1e6; };
@@ -141,19 +148,17 @@ void offer(Stream s) {
   holdfast_queue* queue;
   if (holdfast_queue_create(store, &queue).status != HOLDFAST_OK) _exit(2);
   std::vector<holdfast_result> results(256);
-  std::vector<u64> value;
   for (i64 next = now() + gap(s.rate), out = 0; !stopped || out > 0;) {
     for (next = std::max(next, now() - 1000000); !stopped && next <= now(); next += gap(s.rate)) {
       const i64 key = draw_key(s), size = size_of(s, key);
       const i64 stamp = uniform() < s.puts ? draw_stamp() : 0;
       const std::string name = "k" + std::to_string(key);
-      fill(value, key, stamp, stamp ? size : 0);
       Record& r = begin(stamp ? kPut : kGet, s, key, size, now(), 0, stamp);
       holdfast_call call{.op = stamp ? HOLDFAST_PUT : HOLDFAST_GET,
                          .key = name.data(),
                          .key_size = name.size(),
                          .tag = u64(&r - records)};
-      if (stamp) call.value = value.data(), call.value_size = size;
+      if (stamp) call.value = value_of(key, stamp, size), call.value_size = size;
       const holdfast_result submitted = holdfast_submit(queue, &call, 1);
       if (submitted.status == HOLDFAST_OK) {
         ++out;
