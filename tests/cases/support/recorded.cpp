@@ -40,7 +40,8 @@ i64 now() { return std::chrono::steady_clock::now().time_since_epoch().count() /
 i64 starved() {
   thread_local const int file = open("/proc/thread-self/schedstat", O_RDONLY);
   char text[96] = {};
-  return pread(file, text, sizeof text - 1, 0) > 0 ? atoll(strchr(text, ' ')) / 1000 : 0;
+  return pread(file, text, sizeof text - 1, 0) > 0 ? strtoll(strchr(text, ' '), nullptr, 10) / 1000
+                                                   : 0;
 }
 u64 draw() {
   thread_local std::mt19937_64 random(std::random_device{}());
@@ -143,6 +144,22 @@ void walk(Stream s) {
   for (i64 i = 0; i < s.count; ++i) insist(s.puts ? kPut : kGet, s, s.first + i);
 }
 
+// Returns whether the queue took the call.
+bool submit(holdfast_queue* queue, const Stream& s) {
+  const i64 key = draw_key(s), size = size_of(s, key);
+  const i64 stamp = uniform() < s.puts ? draw_stamp() : 0;
+  const std::string name = "k" + std::to_string(key);
+  Record& r = begin(stamp ? kPut : kGet, s, key, size, now(), 0, stamp);
+  holdfast_call call{.op = stamp ? HOLDFAST_PUT : HOLDFAST_GET,
+                     .key = name.data(),
+                     .key_size = name.size(),
+                     .tag = u64(&r - records)};
+  if (stamp) call.value = value_of(key, stamp, size), call.value_size = size;
+  const holdfast_result submitted = holdfast_submit(queue, &call, 1);
+  if (submitted.status != HOLDFAST_OK) answered(r, submitted), end(r, submitted);
+  return submitted.status == HOLDFAST_OK;
+}
+
 // Calls that fall due whatever became of the earlier ones. None is repeated or settled.
 void offer(Stream s) {
   holdfast_queue* queue;
@@ -150,21 +167,7 @@ void offer(Stream s) {
   std::vector<holdfast_result> results(256);
   for (i64 next = now() + gap(s.rate), out = 0; !stopped || out > 0;) {
     for (next = std::max(next, now() - 1000000); !stopped && next <= now(); next += gap(s.rate)) {
-      const i64 key = draw_key(s), size = size_of(s, key);
-      const i64 stamp = uniform() < s.puts ? draw_stamp() : 0;
-      const std::string name = "k" + std::to_string(key);
-      Record& r = begin(stamp ? kPut : kGet, s, key, size, now(), 0, stamp);
-      holdfast_call call{.op = stamp ? HOLDFAST_PUT : HOLDFAST_GET,
-                         .key = name.data(),
-                         .key_size = name.size(),
-                         .tag = u64(&r - records)};
-      if (stamp) call.value = value_of(key, stamp, size), call.value_size = size;
-      const holdfast_result submitted = holdfast_submit(queue, &call, 1);
-      if (submitted.status == HOLDFAST_OK) {
-        ++out;
-      } else {
-        answered(r, submitted), end(r, submitted);
-      }
+      out += submit(queue, s);
     }
     const i64 wait = stopped ? 100000 : std::clamp<i64>(next - now(), 0, 300000);
     if (out == 0) {
