@@ -80,6 +80,14 @@ TEST(Noise, BlocksAreServedThroughFreezesAndTheirCodingsCounted) {
   EXPECT_GE(blocks["block_coded"], blocks["bursts"][0]["blocks"]);
 }
 
+TEST(Noise, KeysThatAreGoneFailTheRun) {
+  NoiseOptions options = small_noisy_job();
+  options.faults = {harness::parse_fault("kill:group=5@0.2")};
+  const Report report = run_noise(options);
+  EXPECT_EQ(report["ok"], false);
+  EXPECT_NE(report.value("violation", "").find("cannot be read"), std::string::npos) << report;
+}
+
 TEST(Noise, OptionsThatContradictEachOtherAreRefused) {
   EXPECT_THROW(run_noise({.nodes = 8, .slow_nodes = 9}), std::invalid_argument);
   EXPECT_THROW(run_noise({.nodes = 8, .block_calls = 1}), std::invalid_argument);
