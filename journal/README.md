@@ -179,6 +179,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [quick-build](quick-build.md) | Compiling in large units | |
 | [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | [quick-tiers](quick-tiers.md): the order of the stages |
 | [quick-tiers](quick-tiers.md) | Two quick tiers of tests | |
+| [scoreboard](scoreboard.md) | Fixed loads by which designs are judged, and the figures of 3d83c52e | |
 | [starved-host](starved-host.md) | Tests on a host that withholds its processors | |
 | [exact-values](exact-values.md) | What is stored is what was given | |
 | [zarr-store-is-its-handle](zarr-store-is-its-handle.md) | A Zarr store is its handle | |

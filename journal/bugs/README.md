@@ -13,6 +13,7 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
+| [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | A rank that its task cannot trace in time still ends itself before the emergency save |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -35,6 +36,8 @@ Numbers are not consecutive. All testers were models.
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
+| [3760](3760-flood-of-blocks-collapses.md) | 2 | When all ranks put blocks and repeat none that fail, the job stores a fraction of what its links carry |
+| [3761](3761-cut-link-stops-restart-on-routed-spare.md) | 2 | One cut link keeps a rank from restarting on a spare in another subnet |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -75,6 +78,10 @@ Numbers are not consecutive. All testers were models.
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
 | [3560](3560-simulated-range-stays-short-of-a-copy.md) | 3 | In about 1 simulated seed in 5,000, a range stays short of a copy |
+| [3762](3762-short-freezes-rewrite-all-blocks.md) | 3 | Six freezes of half a second keep three nodes out for 20 s each, and the job rewrites all its blocks |
+| [3763](3763-short-freezes-starve-snapshot.md) | 3 | A snapshot never ends while some node freezes for a second every few seconds |
+| [3764](3764-lost-chassis-moves-all-blocks.md) | 3 | A chassis that dies and restarts makes the job send 26 times the bytes that it held |
+| [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 
 ## Fixed
 
@@ -1047,6 +1054,8 @@ Numbers are not consecutive. All testers were models.
 | [3820](3820-backup-gives-claim-back.md) | 1 | A backup gave an ousted job its claim back, and it saved over its successor |
 | [3821](3821-restarted-job-saves-over-successor.md) | 1 | A respawned or requeued job saved over the work of a job that had run meanwhile |
 | [3822](3822-sticky-series-refuses-colleague.md) | 3 | A shared snapshot directory with the sticky bit refused the next user's job |
+| [3840](3840-handlers-that-end-their-ranks-leave-no-save.md) | 1 | Handlers of SIGTERM that call `_exit` or raise it again leave no emergency save |
+| [3841](3841-failed-call-blocks-after-sigterm.md) | 2 | After a SIGTERM under `launch`, a call that fails does not return until the hold ends |
 | [3860](3860-launch-in-ending-job-hides-lost-store.md) | 1 | A script that trapped SIGTERM made its requeued job start empty, unasked |
 | [3861](3861-retried-launch-passes-over-refusal.md) | 1 | A launch that had refused a broken snapshot started empty when its script tried again |
 | [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
