@@ -117,6 +117,21 @@ TEST(Floor, RefusesWritesOnceRanksHadToGoUntilARecovery) {
   }
 }
 
+// One that has since had to go may have missed the view that let it, and all later ones.
+TEST(Floor, LetsTheLeaverThatItNeedsRecoverAloneUnlessThatHadToGo) {
+  for (const bool must_go : {false, true}) {
+    FloorOfJob test(Script::job(3, 0));
+    test.leave({{2}});
+    test.job.pass(10s);
+    EXPECT_EQ(test.put("new").status, Status::kOk);
+    const Ranks dead{{0}, {1}};
+    test.job.faults.apply(FaultKind::kKill, dead, kForGood);
+    if (must_go) test.leave({{2}}, kMustGo);
+    const auto recovery = test.job.start({2}, Op::kRecover, encode(Recovery{.dead = dead}));
+    EXPECT_EQ(test.job.finish(recovery).status, must_go ? Status::kCancelled : Status::kOk);
+  }
+}
+
 TEST(Floor, CountsDomainsToo) {
   FloorOfJob test(on_sites(6, 1, 4));
   test.leave({{4}, {5}});

@@ -28,12 +28,23 @@ std::vector<bool> out_for_good(const Recovery& recovery, const View& view) {
   return out;
 }
 
+// Whether a view could have let `leaver` go only in favour of ranks that are dead or staying.
+bool is_last_leaver(Rank leaver, const Recovery& recovery, const View& view) {
+  if (!view.state(leaver).counts_for_floor() || view.state(leaver).drained) return false;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    const bool could_stand_in = view.is_leaving(rank) && view.state(rank).counts_for_floor();
+    if (rank != leaver && could_stand_in && !is_declared(rank, recovery)) return false;
+  }
+  return true;
+}
+
 // Whether the dead could have made a list that spans enough nodes or domains. It takes `needed` of
 // them, or all that are left once other ranks have gone. A survivor that this view does not show
-// leaving has not gone: it would have had to see a view that does.
+// leaving has not gone: it would have had to see a view that does. Nor has `kept`, unless the dead
+// span enough without it.
 template <class PlaceOf>
-bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t needed,
-                      PlaceOf place_of) {
+bool dead_span_enough(const Recovery& recovery, const View& view, std::optional<Rank> kept,
+                      uint32_t needed, PlaceOf place_of) {
   std::set<uint32_t> dead;
   std::set<uint32_t> staying;
   const std::vector<bool> is_out = out_for_good(recovery, view);
@@ -41,7 +52,7 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
     if (is_out[rank.value]) continue;
     if (is_declared(rank, recovery)) {
       dead.insert(place_of(rank).value);
-    } else if (!view.is_leaving(rank)) {
+    } else if (!view.is_leaving(rank) || rank == kept) {
       staying.insert(place_of(rank).value);
     }
   }
@@ -104,7 +115,8 @@ bool dead_could_have_decided(const Recovery& recovery, const View& view) {
   return seats >= majority_of(view.council().size());
 }
 
-bool dead_could_have_written(const Recovery& recovery, const View& view) {
+bool dead_could_have_written(const Recovery& recovery, const View& view,
+                             std::optional<Rank> willing) {
   if (!dead_could_have_decided(recovery, view)) return false;
   const Layout& layout = view.layout();
   // A restart that the survivors never saw may have given the dead the node that they lacked.
@@ -123,9 +135,11 @@ bool dead_could_have_written(const Recovery& recovery, const View& view) {
     return may_have_missed(each, recovery, view);
   };
   if (std::ranges::any_of(recovery.lowerings, is_missed)) return true;
-  return dead_span_enough(recovery, view, view.floor().nodes,
+  const std::optional<Rank> kept =
+      willing && is_last_leaver(*willing, recovery, view) ? willing : std::nullopt;
+  return dead_span_enough(recovery, view, kept, view.floor().nodes,
                           [&](Rank rank) { return layout.node_of(rank); }) &&
-         dead_span_enough(recovery, view, view.floor().domains,
+         dead_span_enough(recovery, view, kept, view.floor().domains,
                           [&](Rank rank) { return layout.domain_of(rank); });
 }
 

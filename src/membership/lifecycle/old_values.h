@@ -23,7 +23,9 @@ std::optional<Lowering> lowering_by(const Change& change, const View& view,
                                     absl::FunctionRef<bool(Member)> has_exited);
 
 // Whether the dead could also have taken writes in views that no survivor has. If notes are
-// missing, any rank may have been started again anywhere.
-bool dead_could_have_written(const Recovery& recovery, const View& view);
+// missing, any rank may have been started again anywhere. `willing` is a survivor that is known not
+// to have asked to go while the floor needs it.
+bool dead_could_have_written(const Recovery& recovery, const View& view,
+                             std::optional<Rank> willing = std::nullopt);
 
 }  // namespace holdfast::core

@@ -35,7 +35,8 @@ void doubt_links_to_seats(const Context& context, const Recovery& recovery) {
 
 }  // namespace
 
-void Recoveries::on_call(CallId id, const Call& call) {
+void Recoveries::on_call(CallId id, const Call& call, bool must_go) {
+  must_go_ = must_go;
   std::optional<Recovery> recovery = decode_value<Recovery>(call.value);
   const auto unknown = [&](Rank rank) { return rank.value >= context_.layout().size(); };
   if (!recovery || std::ranges::any_of(recovery->dead, unknown)) {
@@ -133,8 +134,9 @@ Recovery Recoveries::all_dead() const {
 
 // A forced join has no flag to ask for. It rests on proof that the old process has ended.
 bool Recoveries::risks_old_values() const {
+  const auto willing = must_go_ ? std::nullopt : std::optional(context_.self.rank);
   return attempt_->id && !attempt_->request.accept_old_values &&
-         dead_could_have_written(all_dead(), *context_.view);
+         dead_could_have_written(all_dead(), *context_.view, willing);
 }
 
 // Any message will do, as the probes may be stuck on a link that a cut has stalled. One from a rank

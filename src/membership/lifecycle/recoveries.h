@@ -24,7 +24,8 @@ class Recoveries {
   Recoveries(const Context& context, const Acceptor& acceptor, Proposer& proposer)
       : context_(context), acceptor_(acceptor), proposer_(proposer) {}
 
-  void on_call(CallId id, const Call& call);
+  // `must_go` says that this rank leaves even if the floor needs it.
+  void on_call(CallId id, const Call& call, bool must_go);
   // The same for a restart that would need the vote of the seat that it replaces. The old
   // process's kernel has said that it has ended, so it is not probed.
   void force_join(const Join& join);
@@ -72,6 +73,7 @@ class Recoveries {
   Proposer& proposer_;
   std::optional<Attempt> attempt_;
   std::vector<Member> to_probe_;
+  bool must_go_ = false;
 };
 
 }  // namespace holdfast::core
