@@ -88,4 +88,4 @@ No seed lost a write or failed the check of its history.
 - In a job of three nodes, one rank's exception stops writes until a restart or a recovery. Its crash already stopped them, and reads too.
 - A job of two domains whose last rank in one is restarted in the other needs `recover`.
 - Ranks that had to go no longer cause a save. If the last node then dies, the job goes back to its newest snapshot. That is a third failure, which no promise covers.
-- A rank that holds a ledger's claim took 25 s to close below the floor, as it tries to give the claim back. It does the same in any outage.
+- A guest that holds a ledger's claim takes 30 s to close below the floor, as it tries to give the claim back. It does the same in any outage. Ranks took 0.02 s.

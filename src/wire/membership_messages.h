@@ -28,10 +28,17 @@ struct Probe {
 };
 
 struct ProbeAnswer {
+  enum class Work : uint8_t {
+    kGoesOn,
+    kFinished,  // The sender has called close or leave.
+    kMustGo,    // It leaves even if the floor needs it.
+    kLast = kMustGo,
+  };
+
   uint64_t stamp = 0;
-  bool finished = false;  // The sender has called close.
-  bool ended = false;     // It takes the job for ended.
-  HOLDFAST_FIELDS(stamp, finished, ended)
+  Work work = Work::kGoesOn;
+  bool ended = false;  // It takes the job for ended.
+  HOLDFAST_FIELDS(stamp, work, ended)
 };
 
 // Asks another rank to probe the suspect, and to answer with a Testimony.

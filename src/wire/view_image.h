@@ -53,8 +53,7 @@ enum class Standing : uint8_t {
 enum class Departure : uint8_t {
   kNone,
   kAsked,      // Its copies and its seat go to others, as far as the floor allows.
-  kWaiting,    // It has seen a view that says so. The first view whose floor can spare it confirms
-               // it.
+  kWaiting,    // It has seen a view that says so, and goes once the floor can spare it.
   kConfirmed,  // The floor no longer counts on it. A rank that has to go asks for this itself.
   // It is out: it was drained, or its program has failed and each list has another holder.
   kReleased,

@@ -132,6 +132,22 @@ TEST(Floor, LetsTheLeaverThatItNeedsRecoverAloneUnlessThatHadToGo) {
   }
 }
 
+TEST(Floor, LetsLeaversThatAwaitTheEndRecoverUnlessOneHadToGo) {
+  for (const bool must_go : {false, true}) {
+    Job shape = on_sites(3, 2, 1);
+    shape.plan.series.directory = "/saved";
+    FloorOfJob test(shape);
+    test.leave({{4}, {5}});
+    test.job.pass(1s);
+    ASSERT_EQ(test.running(), 6);
+    const Ranks dead{{0}, {1}, {2}, {3}};
+    test.job.faults.apply(FaultKind::kKill, dead, kForGood);
+    if (must_go) test.leave({{5}}, kMustGo);
+    const auto recovery = test.job.start({4}, Op::kRecover, encode(Recovery{.dead = dead}));
+    EXPECT_EQ(test.job.finish(recovery).status, must_go ? Status::kCancelled : Status::kOk);
+  }
+}
+
 TEST(Floor, CountsDomainsToo) {
   FloorOfJob test(on_sites(6, 1, 4));
   test.leave({{4}, {5}});

@@ -38,8 +38,7 @@ class Closer {
   void end_all(Status status);
   Time tick();
 
-  [[nodiscard]] bool finished() const { return finished_; }
-  [[nodiscard]] bool must_go() const { return must_go_; }
+  [[nodiscard]] ProbeAnswer::Work work() const;
   // A job that has finished without a council, and owes its last snapshot, ends only once this rank
   // has tried a recovery with these ranks dead. Empty if none is wanted.
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;

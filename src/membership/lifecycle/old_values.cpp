@@ -28,22 +28,12 @@ std::vector<bool> out_for_good(const Recovery& recovery, const View& view) {
   return out;
 }
 
-// Whether a view could have let `leaver` go only in favour of ranks that are dead or staying.
-bool is_last_leaver(Rank leaver, const Recovery& recovery, const View& view) {
-  if (!view.state(leaver).counts_for_floor() || view.state(leaver).drained) return false;
-  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    const bool could_stand_in = view.is_leaving(rank) && view.state(rank).counts_for_floor();
-    if (rank != leaver && could_stand_in && !is_declared(rank, recovery)) return false;
-  }
-  return true;
-}
-
 // Whether the dead could have made a list that spans enough nodes or domains. It takes `needed` of
 // them, or all that are left once other ranks have gone. A survivor that this view does not show
-// leaving has not gone: it would have had to see a view that does. Nor has `kept`, unless the dead
-// span enough without it.
+// leaving has not gone: it would have had to see a view that does. If `leavers_wait`, no view has
+// let the last of those that survive go, unless the dead span enough without it.
 template <class PlaceOf>
-bool dead_span_enough(const Recovery& recovery, const View& view, std::optional<Rank> kept,
+bool dead_span_enough(const Recovery& recovery, const View& view, bool leavers_wait,
                       uint32_t needed, PlaceOf place_of) {
   std::set<uint32_t> dead;
   std::set<uint32_t> staying;
@@ -52,7 +42,7 @@ bool dead_span_enough(const Recovery& recovery, const View& view, std::optional<
     if (is_out[rank.value]) continue;
     if (is_declared(rank, recovery)) {
       dead.insert(place_of(rank).value);
-    } else if (!view.is_leaving(rank) || rank == kept) {
+    } else if (!view.is_leaving(rank) || (leavers_wait && view.state(rank).counts_for_floor())) {
       staying.insert(place_of(rank).value);
     }
   }
@@ -115,8 +105,19 @@ bool dead_could_have_decided(const Recovery& recovery, const View& view) {
   return seats >= majority_of(view.council().size());
 }
 
+std::vector<Member> surviving_leavers(const Recovery& recovery, const View& view) {
+  std::vector<Member> leavers;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.is_leaving(rank) && view.state(rank).counts_for_floor() &&
+        !is_declared(rank, recovery)) {
+      leavers.push_back(view.member(rank));
+    }
+  }
+  return leavers;
+}
+
 bool dead_could_have_written(const Recovery& recovery, const View& view,
-                             std::optional<Rank> willing) {
+                             const std::set<Member>& willing) {
   if (!dead_could_have_decided(recovery, view)) return false;
   const Layout& layout = view.layout();
   // A restart that the survivors never saw may have given the dead the node that they lacked.
@@ -135,11 +136,12 @@ bool dead_could_have_written(const Recovery& recovery, const View& view,
     return may_have_missed(each, recovery, view);
   };
   if (std::ranges::any_of(recovery.lowerings, is_missed)) return true;
-  const std::optional<Rank> kept =
-      willing && is_last_leaver(*willing, recovery, view) ? willing : std::nullopt;
-  return dead_span_enough(recovery, view, kept, view.floor().nodes,
+  const bool leavers_wait = std::ranges::all_of(surviving_leavers(recovery, view), [&](Member who) {
+    return willing.contains(who) && !view.state(who.rank).drained;
+  });
+  return dead_span_enough(recovery, view, leavers_wait, view.floor().nodes,
                           [&](Rank rank) { return layout.node_of(rank); }) &&
-         dead_span_enough(recovery, view, kept, view.floor().domains,
+         dead_span_enough(recovery, view, leavers_wait, view.floor().domains,
                           [&](Rank rank) { return layout.domain_of(rank); });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "membership/view/view.h"
 
 // What ranks that are now gone may have done without the survivors' knowledge.
@@ -22,10 +24,13 @@ bool dead_could_have_decided(const Recovery& recovery, const View& view);
 std::optional<Lowering> lowering_by(const Change& change, const View& view,
                                     absl::FunctionRef<bool(Member)> has_exited);
 
+// The leavers that `recovery` does not declare dead, and whose departure `view` has yet to confirm.
+std::vector<Member> surviving_leavers(const Recovery& recovery, const View& view);
+
 // Whether the dead could also have taken writes in views that no survivor has. If notes are
-// missing, any rank may have been started again anywhere. `willing` is a survivor that is known not
-// to have asked to go while the floor needs it.
+// missing, any rank may have been started again anywhere. The `willing` are known not to have asked
+// to go while the floor needs them.
 bool dead_could_have_written(const Recovery& recovery, const View& view,
-                             std::optional<Rank> willing = std::nullopt);
+                             const std::set<Member>& willing = {});
 
 }  // namespace holdfast::core

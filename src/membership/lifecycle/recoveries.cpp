@@ -35,8 +35,7 @@ void doubt_links_to_seats(const Context& context, const Recovery& recovery) {
 
 }  // namespace
 
-void Recoveries::on_call(CallId id, const Call& call, bool must_go) {
-  must_go_ = must_go;
+void Recoveries::on_call(CallId id, const Call& call, ProbeAnswer::Work own) {
   std::optional<Recovery> recovery = decode_value<Recovery>(call.value);
   const auto unknown = [&](Rank rank) { return rank.value >= context_.layout().size(); };
   if (!recovery || std::ranges::any_of(recovery->dead, unknown)) {
@@ -46,7 +45,9 @@ void Recoveries::on_call(CallId id, const Call& call, bool must_go) {
   std::vector<Rank>& dead = recovery->dead;
   std::ranges::sort(dead);
   dead.erase(std::unique(dead.begin(), dead.end()), dead.end());
-  begin(id, {.recoveries = {{dead, recovery->reset_lost}}}, *recovery);
+  std::set<Member> willing;
+  if (own != ProbeAnswer::Work::kMustGo) willing.insert(context_.self);
+  begin(id, {.recoveries = {{dead, recovery->reset_lost}}}, *recovery, std::move(willing));
 }
 
 void Recoveries::force_join(const Join& join) {
@@ -56,24 +57,30 @@ void Recoveries::force_join(const Join& join) {
   if (!attempt_) begin(std::nullopt, std::move(change), {{join.replaces.rank}});
 }
 
-void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request) {
+void Recoveries::begin(std::optional<CallId> id, Change change, Recovery request,
+                       std::set<Member> willing) {
   const Time now = context_.now;
   const View& view = *context_.view;
   attempt_ = {.id = id,
               .change = std::move(change),
               .request = std::move(request),
+              .willing = std::move(willing),
               .first_epoch = view.epoch(),
               .began = now,
               .deadline = now + context_.settings.call_deadline,
               .due = now};
   if (id) find_known_dead();
-  // An answer from a restart, or from a rank that is taken for dead, may make the flag needless.
-  const bool may_learn_more = !unseen_restarts().empty() || !attempt_->known_dead.empty();
+  std::vector<Member> leavers;
+  if (risks_old_values()) leavers = surviving_leavers(all_dead(), view);
+  std::erase(leavers, context_.self);
+  // An answer from a restart, a leaver or a rank that is taken for dead may make the flag needless.
+  const bool may_learn_more =
+      !unseen_restarts().empty() || !leavers.empty() || !attempt_->known_dead.empty();
   if (!may_learn_more && risks_old_values()) return end(Status::kCancelled);
   if (std::ranges::binary_search(attempt_->request.dead, context_.self.rank)) {
     return end(Status::kConflict, {context_.self.rank});
   }
-  to_probe_.clear();
+  to_probe_ = std::move(leavers);
   std::vector<Rank> declared = attempt_->request.dead;
   // The ranks that are up come first. Any other that lives would have asked to come back.
   std::ranges::stable_partition(declared, [&](Rank rank) { return view.is_up(rank); });
@@ -134,9 +141,8 @@ Recovery Recoveries::all_dead() const {
 
 // A forced join has no flag to ask for. It rests on proof that the old process has ended.
 bool Recoveries::risks_old_values() const {
-  const auto willing = must_go_ ? std::nullopt : std::optional(context_.self.rank);
   return attempt_->id && !attempt_->request.accept_old_values &&
-         dead_could_have_written(all_dead(), *context_.view, willing);
+         dead_could_have_written(all_dead(), *context_.view, attempt_->willing);
 }
 
 // Any message will do, as the probes may be stuck on a link that a cut has stalled. One from a rank
@@ -146,8 +152,9 @@ void Recoveries::on_heard(Member from) {
   std::erase(attempt_->known_dead, from);
 }
 
-void Recoveries::on_probe_answer(Member from, Time sent) {
+void Recoveries::on_probe_answer(Member from, Time sent, ProbeAnswer::Work work) {
   if (!attempt_ || sent < attempt_->began) return;
+  if (work != ProbeAnswer::Work::kMustGo) attempt_->willing.insert(from);
   if (!std::ranges::binary_search(attempt_->request.dead, from.rank)) return;
   if (std::ranges::count(attempt_->answering, from.rank) == 0) {
     attempt_->answering.push_back(from.rank);

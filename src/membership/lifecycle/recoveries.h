@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "membership/council/proposer.h"
@@ -15,6 +16,7 @@ namespace holdfast::core {
 // if they are heard from, or if a restart of theirs is on record.
 //
 // If the dead could have decided views, those are given up, and the recovery begins an era.
+// Leavers that survive are then probed too, as only they know whether they asked such a view to go.
 //
 // The call ends kOk; kCancelled if it needs Recovery::accept_old_values; kConflict with the ranks
 // that still answer; or kUnknown with the voters that did not answer (both as an encoded vector of
@@ -24,13 +26,12 @@ class Recoveries {
   Recoveries(const Context& context, const Acceptor& acceptor, Proposer& proposer)
       : context_(context), acceptor_(acceptor), proposer_(proposer) {}
 
-  // `must_go` says that this rank leaves even if the floor needs it.
-  void on_call(CallId id, const Call& call, bool must_go);
+  void on_call(CallId id, const Call& call, ProbeAnswer::Work own);
   // The same for a restart that would need the vote of the seat that it replaces. The old
   // process's kernel has said that it has ended, so it is not probed.
   void force_join(const Join& join);
   void on_heard(Member from);
-  void on_probe_answer(Member from, Time sent);
+  void on_probe_answer(Member from, Time sent, ProbeAnswer::Work work);
   void on_later_view(Member from, Epoch epoch);
   void on_view();
   void on_own_pause();
@@ -46,6 +47,7 @@ class Recoveries {
     Recovery request;                // Its dead are sorted.
     std::vector<Member> known_dead;  // Not declared, but dead in the view. Sorted.
     std::vector<Rank> answering;
+    std::set<Member> willing;  // Survivors that have said that they do not have to go.
     Epoch first_epoch;
     Epoch heard_of;  // The latest that a survivor is known to hold.
     Time began;
@@ -55,7 +57,8 @@ class Recoveries {
     bool proposing = false;
   };
 
-  void begin(std::optional<CallId> id, Change change, Recovery request);
+  void begin(std::optional<CallId> id, Change change, Recovery request,
+             std::set<Member> willing = {});
   [[nodiscard]] std::vector<Restart> unseen_restarts() const;
   void find_known_dead();
   // The request, with the known dead declared too.
@@ -73,7 +76,6 @@ class Recoveries {
   Proposer& proposer_;
   std::optional<Attempt> attempt_;
   std::vector<Member> to_probe_;
-  bool must_go_ = false;
 };
 
 }  // namespace holdfast::core

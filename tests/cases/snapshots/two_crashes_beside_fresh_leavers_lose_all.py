@@ -3,8 +3,6 @@
 In the control those two ranks call `close`.
 """
 
-# Expected to fail: bug 3901.
-
 from job import CONTROL, run
 from place import until
 
