@@ -89,3 +89,22 @@ No seed lost a write or failed the check of its history.
 - A job of two domains whose last rank in one is restarted in the other needs `recover`.
 - Ranks that had to go no longer cause a save. If the last node then dies, the job goes back to its newest snapshot. That is a third failure, which no promise covers.
 - A guest that holds a ledger's claim takes 30 s to close below the floor, as it tries to give the claim back. It does the same in any outage. Ranks took 0.02 s.
+
+## Second reading
+
+A model that had not written the change tried it on real processes, on one machine.
+
+| Trial | Outcome |
+|---|---|
+| 15 recorded jobs of 3 to 6 nodes with two guests, small values and blocks: 141 leaves, 145 failures, 15 kills, 9 pauses, restarts, 13 recoveries | 294,114 calls. No wrong answer or lost key, and no refused write took effect. All 74,767 writes below the floor ended `Unavailable`. One more job stopped at an error in the driver, and its seed is among the 15 |
+| 80 jobs of 1, 2, 3 and 6 nodes, under `run` and `mpiexec`, with and without snapshots. Ranks exit, leave, close, raise or crash at different times | All ended |
+| 8 MPI jobs whose workers leave, and then meet rank 0 in a barrier before it closes | The 6 of more than one node hang, with the log's line after 30 s. The manual named only waits for a process, and now names this too |
+| 24 jobs of `serve`, with SIGTERM to each in turn | All exited with 0. No put was acknowledged below the floor, or missing from the last snapshot |
+| 6 Slurm jobs whose batch node was set down, with waiting leavers or below the floor | 5 resumed with every acknowledged write. In the sixth two ranks had failed, and the last died with that node. The next run refused to start |
+| Two of the last three nodes killed, the third being a leaver's | **Nothing was saved**: bugs [3900](bugs/3900-two-crashes-beside-needed-leaver.md) and [3901](bugs/3901-two-crashes-beside-fresh-leavers.md). After their fixes, 80 of 80 jobs with random shapes and times were saved |
+| 6,000 fresh simulated seeds from 3900000, half after each fix | One fails, 3905282, for overload, as it does at 3d83c52e |
+
+Two ways remain in which a write is acknowledged on fewer nodes. Both were found by reading.
+
+- A list that is thin for lack of room takes erases. The guarantees now say so.
+- A write that was in the log before a rank failed is committed by the shorter list. It may have been copied already, so it cannot be refused. It is as safe as one acknowledged just before that failure.
