@@ -30,10 +30,11 @@ std::vector<bool> out_for_good(const Recovery& recovery, const View& view) {
 
 // Whether the dead could have made a list that spans enough nodes or domains. It takes `needed` of
 // them, or all that are left once other ranks have gone. A survivor that this view does not show
-// leaving has not gone: it would have had to see a view that does.
+// leaving has not gone: it would have had to see a view that does. If `leavers_wait`, no view has
+// let the last of those that survive go, unless the dead span enough without it.
 template <class PlaceOf>
-bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t needed,
-                      PlaceOf place_of) {
+bool dead_span_enough(const Recovery& recovery, const View& view, bool leavers_wait,
+                      uint32_t needed, PlaceOf place_of) {
   std::set<uint32_t> dead;
   std::set<uint32_t> staying;
   const std::vector<bool> is_out = out_for_good(recovery, view);
@@ -41,7 +42,7 @@ bool dead_span_enough(const Recovery& recovery, const View& view, uint32_t neede
     if (is_out[rank.value]) continue;
     if (is_declared(rank, recovery)) {
       dead.insert(place_of(rank).value);
-    } else if (!view.is_leaving(rank)) {
+    } else if (!view.is_leaving(rank) || (leavers_wait && view.state(rank).counts_for_floor())) {
       staying.insert(place_of(rank).value);
     }
   }
@@ -104,7 +105,19 @@ bool dead_could_have_decided(const Recovery& recovery, const View& view) {
   return seats >= majority_of(view.council().size());
 }
 
-bool dead_could_have_written(const Recovery& recovery, const View& view) {
+std::vector<Member> surviving_leavers(const Recovery& recovery, const View& view) {
+  std::vector<Member> leavers;
+  for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
+    if (view.is_leaving(rank) && view.state(rank).counts_for_floor() &&
+        !is_declared(rank, recovery)) {
+      leavers.push_back(view.member(rank));
+    }
+  }
+  return leavers;
+}
+
+bool dead_could_have_written(const Recovery& recovery, const View& view,
+                             const std::set<Member>& willing) {
   if (!dead_could_have_decided(recovery, view)) return false;
   const Layout& layout = view.layout();
   // A restart that the survivors never saw may have given the dead the node that they lacked.
@@ -123,9 +136,12 @@ bool dead_could_have_written(const Recovery& recovery, const View& view) {
     return may_have_missed(each, recovery, view);
   };
   if (std::ranges::any_of(recovery.lowerings, is_missed)) return true;
-  return dead_span_enough(recovery, view, view.floor().nodes,
+  const bool leavers_wait = std::ranges::all_of(surviving_leavers(recovery, view), [&](Member who) {
+    return willing.contains(who) && !view.state(who.rank).drained;
+  });
+  return dead_span_enough(recovery, view, leavers_wait, view.floor().nodes,
                           [&](Rank rank) { return layout.node_of(rank); }) &&
-         dead_span_enough(recovery, view, view.floor().domains,
+         dead_span_enough(recovery, view, leavers_wait, view.floor().domains,
                           [&](Rank rank) { return layout.domain_of(rank); });
 }
 
