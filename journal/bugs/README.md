@@ -1059,3 +1059,5 @@ Numbers are not consecutive. All testers were models.
 | [3860](3860-launch-in-ending-job-hides-lost-store.md) | 1 | A script that trapped SIGTERM made its requeued job start empty, unasked |
 | [3861](3861-retried-launch-passes-over-refusal.md) | 1 | A launch that had refused a broken snapshot started empty when its script tried again |
 | [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
+| [3900](3900-two-crashes-beside-needed-leaver.md) | 1 | Two crashes cost a job all its data, though the leaver that writes needed had every key |
+| [3901](3901-two-crashes-beside-fresh-leavers.md) | 1 | Two nodes of three crash just after the third's ranks have begun to leave, and nothing is saved |
