@@ -27,7 +27,7 @@ holdfast launch --requeue "$PYTHON" rank.py b
 AGE = "rm -f holdfast-1/{*.stage,comment,snapshots/*/{origin,owner,tenant}}; touch holdfast-1/earlier-snapshot;"
 output = play(
     f"""sbatch stages.sbatch; await test -e ready; {"" if CONTROL or OLD else AGE}
-    scontrol requeue 1; release_requeued""",
+    await grep -q FOUND slurm-1.out; scontrol requeue 1; release_requeued""",
     {"rank.py": RANK, "stages.sbatch": SCRIPT},
     ["KillWait=2"],
     timeout=90,
