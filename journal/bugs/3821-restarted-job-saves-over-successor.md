@@ -11,5 +11,6 @@ Both exited with 0, and the newest snapshot lacked the second job's writes.
 
 **Fix.** `open` fails, and names the other job's snapshot. A respawn checks before it makes its claim, as the old claim shows that nobody took over from a store that has yet to save.
 A requeue checks for a later snapshot of another batch job. The stages and steps of one batch job still pass over each other's snapshots, as the manual says.
+Bugs [3940](3940-requeue-saves-over-work-outside-slurm.md) and [3941](3941-respawn-without-record-saves-over-successor.md) extend this to stores with no job's ID, and to a lost record.
 
 **Cost.** Batch jobs that share a snapshot directory, and take turns in it, no longer resume by themselves after a requeue.

@@ -216,7 +216,12 @@ TEST_F(Requeue, AWrapperThatHidesTheJobIsDoubtedOnlyIfAMarkWasLeftBehind) {
   run(bare(named("model")));
   script.requeue();
   run(bare(script.step()));
-  EXPECT_EQ(script.open(bare(named("model"))).source(), 1);
+  const Variables ranks = bare(named("model"));
+  EXPECT_THAT(ranks.at("HOLDFAST_RESTORE"), testing::EndsWith("snapshot-000001"));
+  // Nothing tells that step from a store that was started by hand while the job waited.
+  EXPECT_THAT([&] { script.open(ranks); },
+              testing::ThrowsMessage<std::runtime_error>(
+                  testing::ContainsRegex("another store has saved .*snapshot-000002")));
   script.lose_batch_node();
   script.requeue();
   const uint64_t steps = FakeScript::save(script.open(bare(script.step())));

@@ -1,10 +1,12 @@
 """A backup is copied over a snapshot directory, and a job that had lost it saves over its successor.
 
 The backup has the first job's claim. In a second trial the series is rolled back, so that the
-successor draws an old number. In the control it is not copied back.
+successor draws an old number. In a third it has the sticky bit too.
+In the control it is not copied back.
 """
 
 import glob
+import os
 import shutil
 import signal
 
@@ -14,8 +16,9 @@ from saving import CONTROL, HOLDFAST, main, until
 OTHER = "import holdfast\nwith holdfast.open() as store: store.put('state', b'%s')"
 
 
-def trial(place, rolls_back):
-    place.dir, place.saved = f"{place.root}/job-{rolls_back}", f"{place.root}/saved-{rolls_back}"
+def trial(place, rolls_back, is_sticky=False):
+    label = f"{rolls_back}-{is_sticky}"
+    place.dir, place.saved = f"{place.root}/job-{label}", f"{place.root}/saved-{label}"
     backup = place.saved + "-backup"
 
     def other(name):
@@ -24,6 +27,8 @@ def trial(place, rolls_back):
         assert job.wait(60) == 0, job.output()
 
     other("earlier")
+    if is_sticky:
+        os.chmod(place.saved, 0o1777)
     first = place.rank(0, 1, [HOLDFAST, "serve"], **place.saving())
     until(lambda: place.tool("put", "state", "first")[0] == 0, "a put")
     if rolls_back:
@@ -41,4 +46,4 @@ def trial(place, rolls_back):
     return detached.judge(place, place.saved, "state", {"first", "second"})
 
 
-main(lambda place: trial(place, False) or trial(place, True))
+main(lambda place: trial(place, False) or trial(place, True) or trial(place, True, True))
