@@ -1,4 +1,4 @@
-# Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty
+# Fortran refuses some empty arrays, such as `z(1:-1)`
 
 Rank: 3. Status: partly fixed. Tests: `cases.languages.fortran_refuses_empty_array`, `cases.languages.fortran_assumed_size_is_stored_empty`, `cases.languages.fortran_refuses_extent_of_minus_one`, `users.calls`.
 

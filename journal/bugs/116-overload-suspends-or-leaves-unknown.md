@@ -59,3 +59,13 @@ Seventeen have too many `Unknown` writes. In 36557 a get of the final audit is n
 
 **With races of detours,** seeds 609 and 30368 began to suspend a healthy rank. A congested rank now starts no race, as that only adds load. Seed 609 then has 3 races, not 11, and passes.
 Whether the races caused its suspension or only moved its schedule was not traced. Seed 30368 still fails.
+
+**In the mixed search,** these seeds have overload as their only fault. We read their faults and verdicts, but did not trace them further. The first three fail alike at 3d83c52e.
+
+| Seeds | What they show |
+|---|---|
+| 3660357 | Two ranks accuse each other 8 s into a flood of puts of 100 KB, while one link has half its speed. One is suspended for slow large packets, for 1.9 s |
+| 3661982 | A rank is suspended for slow large packets, for 2 s, after three floods and a time in which all links had a quarter of their speed |
+| 3664557 | All links fall to a quarter in the midst of a burst of puts of 16 KB, and 49 of 1,200 writes end `Unknown` |
+| 4016207 | 29 of 2,003 writes end `Unknown`, in a flood of puts of 1 KB with one link at half its speed |
+| 4014857 | The job is not calm 2 s after three bursts |

@@ -1,10 +1,10 @@
-# One crash loses an acknowledged put, if its other two holders were behind a firewall at the time
+# A range whose other holders are behind a firewall can stay down, if no rank has memory
 
 Rank: 2, as the loss is fixed and an outage is left. Status: open. Tests: `sim.LastCopies.AreReadThoughNoOtherRankHasMemoryForTheTail`, `cases.recovery.full_job_drops_firewalled_holders`, `sim.LastCopies.AnEraseOnAThinListSpoilsNoCopyBehindAFirewall`.
 
 **Found by** a model testing copies and fragments, at 1a94ae0c.
 
-**How it showed.** The job's other nodes have no room for the range, as their programs have taken their memory. A firewall refuses connections to two of its three holders. The third goes on alone, and then dies. When the firewall is lifted the two are back with the value, which nobody has written or erased, but it is lost.
+**How it showed.** One crash lost an acknowledged put. That was of rank 1, and is fixed. The job's other nodes have no room for the range, as their programs have taken their memory. A firewall refuses connections to two of its three holders. The third goes on alone, and then dies. When the firewall is lifted the two are back with the value, which nobody has written or erased, but it was lost.
 Promise: docs/guarantees.md (any two crashes), docs/guarantees.md (all returns if ranks were only cut off), the manual (no refused connection makes a rank give up its copies).
 --control leaves the other nodes their memory.
 
@@ -15,3 +15,5 @@ Promise: docs/guarantees.md (any two crashes), docs/guarantees.md (all returns i
 **Test.** The case fails at 1a94ae0c, as its finder ran it. It passed after the fix, with and without `--control`. The simulator's test failed on the sources of 1a94ae0c, and passes now.
 
 **Cost.** Each round of such a range has up to two more followers. If no rank has the memory for a block in the tail, the range waits: [bug 2133](2133-block-in-tail-keeps-full-range-down.md).
+
+**Open** only for that wait, in which nothing is lost. The first test shows it, and is expected to fail.

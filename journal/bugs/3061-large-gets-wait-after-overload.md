@@ -10,3 +10,5 @@ Rank: 3. Status: open. Tests: `sim.SlowGets.ALargeGetWorksTwoSecondsAfterADelayH
 A window that overload has closed doubles once a second, and starts afresh only after a rest of 4 s ([bug 1744](1744-get-crawls-after-slow-links-heal.md)).
 
 **Not tried.** A shorter rest. Callers that are turned away under a lasting overload pause for as long, so their windows would open again and again.
+
+Seed 4001213 of the mixed search is alike, also at 3d83c52e: after a flood of gets of 100 KB, three of the audit's gets leave a rank after 0, 0.1 and 0.9 s, and a fourth is never sent.

@@ -1,4 +1,4 @@
-# `erase_prefix` counts none of the records of a log that is in use
+# `erase_prefix` can count a few records less than a log in use had
 
 Rank: 3. Status: partly. Tests: `cases.calls.erasure_does_not_count_log_in_use`.
 

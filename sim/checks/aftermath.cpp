@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "kademlia/capacity.h"
@@ -30,6 +31,25 @@ bool is_in_place(const View& view, RangeId range) {
   // A holder that is not wanted stays while nobody takes its place.
   return std::ranges::all_of(wanted, [&](Member who) { return contains(holders, who); }) &&
          std::ranges::all_of(holders, [&](Member who) { return view.is_up(who); });
+}
+
+// How long the busiest primary needs to send the missing copies, at the rate that it may not
+// exceed.
+Span time_to_copy(Cluster& cluster) {
+  const View& view = cluster.view();
+  std::map<Member, uint64_t> bytes;
+  uint64_t most = 0;
+  for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
+    const std::optional<Member> primary = view.primary(id);
+    const Process* process = primary ? cluster.find(*primary) : nullptr;
+    const Table* table = process != nullptr ? process->peer().table(id) : nullptr;
+    if (table == nullptr) continue;
+    for (const Rank rank : view.placement(id, [&](Rank each) { return view.is_up(each); })) {
+      if (contains(view.range(id).holders, view.member(rank))) continue;
+      most = std::max(most, bytes[*primary] += table->data_bytes());
+    }
+  }
+  return std::chrono::seconds(most / cluster.repair_rate());
 }
 
 // Whether the leaver has a fragment of a block that cannot be rewritten, as a rank that would have
@@ -162,7 +182,18 @@ bool Aftermath::dead_were_too_few(const Ranks& dead) const {
              process.peer().view().range(each.range).generation <= each.generation;
     });
   };
+  // An earlier recovery has noted that it may lower the floor behind a rank that the view calls
+  // dead. The note is all that a later one knows of it, and two nodes may span such a floor.
+  const auto leaves_out_survivor = [&](const Lowering& each) {
+    return std::ranges::any_of(cluster_.processes(), [&](const Process& process) {
+      if (!process.live()) return false;
+      const View& view = process.peer().view();
+      return each == Lowering{view.epoch().era.count, view.epoch().value} &&
+             view.is_dead(process.member());
+    });
+  };
   const bool tidy = cluster_.restarts().empty() &&
+                    std::ranges::none_of(cluster_.lowerings(), leaves_out_survivor) &&
                     std::ranges::none_of(cluster_.thinnings(), is_open) &&
                     cluster_.view().floor().nodes == 3 &&
                     std::ranges::none_of(cluster_.processes(), &Process::leaving);
@@ -336,7 +367,8 @@ void Aftermath::demand_everyone_back() {
 }
 
 void Aftermath::demand_full_copies() {
-  demand("full copies", kPatience, [&]() -> std::string {
+  const Span limit = std::max(kPatience, time_to_copy(cluster_) + kPromisedRecovery);
+  demand("full copies", limit, [&]() -> std::string {
     for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
       if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
       return fmt::format("range {} has holders {}", id.value, describe(cluster_.view().range(id)));

@@ -233,13 +233,15 @@ void FragmentRules::on_way_out(const Process& process) {
   }
 }
 
-// Only keepers that had those views may have obeyed their Drops.
+// Only keepers that had those views may have obeyed their Drops. The survivors' heads are current
+// again, and a lost one must be noted now: the turn that installs the next view may overwrite it.
 void FragmentRules::on_views_lost() {
   last_ = cluster_.shared_view();
   dropped_.clear();
   resting_on_leavers_.clear();
   handed_over_.clear();
   removed_.clear();
+  for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) check_range(id);
 }
 
 void FragmentRules::check_range(RangeId range) {

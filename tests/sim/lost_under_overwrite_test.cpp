@@ -53,5 +53,25 @@ TEST(LostUnderOverwrite, AGetEndsLostWhileTheOverwriteIsUncommitted) {
   EXPECT_EQ(job.get(job.client()), "small");
 }
 
+// A recovery may answer a get, and commit an overwrite, in the turn in which it installs its view.
+TEST(LostUnderOverwrite, IsNotedWhenTheJobGoesBackToASurvivorsView) {
+  CodedScript job;
+  ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+  job.pass(1s);
+  const Rank survivor = job.primary();
+  const Epoch before = job.view().epoch();
+  job.faults.apply(FaultKind::kPartition, {survivor}, kForGood);
+  job.until([&] { return job.view().epoch() > before; });
+  job.cluster.forget_lost_views();
+  EXPECT_FALSE(job.cluster.was_lost_since(job.range(), before));
+
+  Ranks others = first_ranks(job.cluster.layout().size());
+  std::erase(others, survivor);
+  job.faults.apply(FaultKind::kPowerLoss, others, kForGood);
+  job.cluster.forget_lost_views();
+  ASSERT_EQ(job.view().epoch(), before);
+  EXPECT_TRUE(job.cluster.was_lost_since(job.range(), before));
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -147,6 +147,19 @@ TEST(Search, TheSeedThatLostABlockUnderItsOverwriteIsNoViolation) {
   EXPECT_EQ(run_trial(kFirstCombinedSeed + 10068433).violation, "");
 }
 
+// LostUnderOverwrite scripts this one too.
+TEST(Search, TheSeedThatWentBackToALostBlockIsNoViolation) {
+  EXPECT_EQ(run_trial(3681659).violation, "");
+}
+
+TEST(Search, RecoverMayWantItsFlagAfterOneThatNotedALowerFloor) {
+  for (const uint64_t seed : {3660604, 3687361}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
+}
+
+TEST(Search, CopiesMayTakeAsLongAsTheirRateNeeds) {
+  for (const uint64_t seed : {3682653, 3688085}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
+}
+
 TEST(Search, AFillThatEndsAsLeaversAreRestartedKeepsTheFloor) {
   for (const uint64_t seed :
        {kFirstCodedSeed + 398, kFirstCodedSeed + 560, kFirstCombinedSeed + 945}) {

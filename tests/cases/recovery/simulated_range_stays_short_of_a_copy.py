@@ -1,6 +1,4 @@
-"""In two simulated seeds, a range still lacks a copy 120 s after the faults. The control has others."""
-
-# Expected to fail in some runs: bug 3560.
+"""In two simulated seeds, a range still lacks a copy when repair has had time. The control has others."""
 
 import os
 import subprocess
