@@ -84,3 +84,4 @@ A link that loses 12% of its packets, or a hop of 10 Mbit/s, passes a probe of 1
 
 - At first the rival had 50 ms for its small probe. A burst of gets on full links then sent 1.005 times its data, where a test allows 0.984 (simulated). It now has 12.5 ms, so no race runs on a full or a long path.
 - At first a link that had lost was tried again by a race alone. A cut link can lose one too, and an idle job then sent 7 MB in 20 s (simulated). A single probe must now pass first.
+- A hop that had won and then died kept its detour until a view said so, and that could stop the council itself: [bug 3923](bugs/3923-dead-hop-stops-council.md).

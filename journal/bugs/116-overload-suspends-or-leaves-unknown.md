@@ -69,3 +69,4 @@ Whether the races caused its suspension or only moved its schedule was not trace
 | 3664557 | All links fall to a quarter in the midst of a burst of puts of 16 KB, and 49 of 1,200 writes end `Unknown` |
 | 4016207 | 29 of 2,003 writes end `Unknown`, in a flood of puts of 1 KB with one link at half its speed |
 | 4014857 | The job is not calm 2 s after three bursts |
+| 4023307, 10^15 + 4000357 | 22 of 390 and 3 of 55 writes end `Unknown`. Their traces were not read |

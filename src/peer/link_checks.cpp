@@ -334,7 +334,9 @@ void LinkChecks::on_link_lost(Member peer) {
     if (is_lost && check.repeats++ < 2) probe(other, peer, kFullProbeBytes);
   }
   for (auto& [other, link] : detours_.links) {
-    if (link.hop == peer) link.check_at = link.try_direct_at = Time::min();
+    if (link.hop != peer) continue;
+    link.check_at = link.try_direct_at = Time::min();
+    link.won_race = false;  // A dead hop runs no race, so the link could never win one.
   }
 }
 

@@ -156,6 +156,10 @@ TEST(Search, RecoverMayWantItsFlagAfterOneThatNotedALowerFloor) {
   for (const uint64_t seed : {3660604, 3687361}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
 }
 
+TEST(Search, TheDeathOfAHopThatWonARaceStopsNoCouncil) {
+  EXPECT_EQ(run_trial(4020134).violation, "");
+}
+
 TEST(Search, CopiesMayTakeAsLongAsTheirRateNeeds) {
   for (const uint64_t seed : {3682653, 3688085}) EXPECT_EQ(run_trial(seed).violation, "") << seed;
 }

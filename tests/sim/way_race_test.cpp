@@ -16,9 +16,10 @@ struct LastHop : Observer {
 };
 
 struct RacingJob : Script {
-  RacingJob() : Script(job(16, 4)) {
+  explicit RacingJob(uint32_t nodes = 16, uint32_t copies = 4)
+      : Script(job(nodes, copies)), caller(nodes > copies ? client() : holder(1)) {
     cluster.watch(last);
-    put(std::string(2'000'000, 'v'));
+    finish(start(caller, Op::kPut, std::string(2'000'000, 'v')));
   }
 
   // A single probe still passes in time.
@@ -33,7 +34,7 @@ struct RacingJob : Script {
     return failures;
   }
 
-  Rank caller = client();
+  Rank caller;
   LastHop last;
 };
 
@@ -48,6 +49,40 @@ TEST(WayRace, ASlowLinkIsLeftUntilItIsMended) {
   EXPECT_EQ(job.failures_in(3s), 0);
   EXPECT_EQ(job.failures_in(1s), 0);
   EXPECT_FALSE(job.last.hop);
+}
+
+TEST(WayRace, AMendedLinkIsUsedAgainThoughTheHopIsNoLongerQuick) {
+  RacingJob job;
+  job.narrow(job.caller, job.primary());
+  job.failures_in(18s);
+  ASSERT_TRUE(job.last.hop);
+  job.faults.heal();
+  const size_t size = job.cluster.layout().size();
+  Obstacle delay{std::vector<bool>(size), std::vector<bool>(size, true), 20ms};
+  delay.from[job.caller.value] = true;
+  delay.to[job.primary().value] = false;
+  job.cluster.network().add(delay);
+  job.pass(130s);
+  EXPECT_EQ(job.failures_in(3s), 0);
+  EXPECT_EQ(job.failures_in(1s), 0);
+  ASSERT_TRUE(job.last.hop) << "Bug 3922 is fixed: demand that no hop is used.";
+  GTEST_SKIP() << "Expected to fail: bug 3922.";
+}
+
+// Only a view would end the detour otherwise, and its ballot takes that very detour.
+TEST(WayRace, TwoSeatsDecideThoughTheThirdWasTheirHopAndHasDied) {
+  for (const FaultKind death : {FaultKind::kKill, FaultKind::kPowerLoss}) {
+    RacingJob job(3, 3);
+    const Rank third = job.holder(2);
+    job.narrow(job.caller, job.primary());
+    job.failures_in(18s);
+    ASSERT_GT(job.count("way_outrun"), 0);
+    ASSERT_EQ(job.last.hop, third);
+    job.faults.heal();
+    job.faults.apply(death, {third}, kForGood);
+    job.pass(15s);
+    EXPECT_FALSE(job.view().is_up(third));
+  }
 }
 
 TEST(WayRace, ASlowHopIsReplaced) {
