@@ -14,6 +14,7 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | A rank that its task cannot trace in time still ends itself before the emergency save |
+| [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -21,7 +22,7 @@ Numbers are not consecutive. All testers were models.
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
 | [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
-| [2004](2004-full-job-drops-firewalled-holders.md) | 2 | One crash loses an acknowledged put, if its other two holders were behind a firewall at the time |
+| [2004](2004-full-job-drops-firewalled-holders.md) | 2 | A range whose other holders are behind a firewall can stay down, if no rank has memory |
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
@@ -38,7 +39,7 @@ Numbers are not consecutive. All testers were models.
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
 | [3760](3760-flood-of-blocks-collapses.md) | 2 | When all ranks put blocks and repeat none that fail, the job stores a fraction of what its links carry |
 | [3761](3761-cut-link-stops-restart-on-routed-spare.md) | 2 | One cut link keeps a rank from restarting on a spare in another subnet |
-| [22](022-fortran-empty-array.md) | 3 | Fortran refused an empty array such as `z(5:2)`, and stored `y(0:*)` as empty |
+| [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
 | [116](116-overload-suspends-or-leaves-unknown.md) | 3 | Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400 |
@@ -74,14 +75,14 @@ Numbers are not consecutive. All testers were models.
 | [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
 | [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
-| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` counts none of the records of a log that is in use |
+| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` can count a few records less than a log in use had |
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
-| [3560](3560-simulated-range-stays-short-of-a-copy.md) | 3 | In about 1 simulated seed in 5,000, a range stays short of a copy |
 | [3762](3762-short-freezes-rewrite-all-blocks.md) | 3 | Six freezes of half a second keep three nodes out for 20 s each, and the job rewrites all its blocks |
 | [3763](3763-short-freezes-starve-snapshot.md) | 3 | A snapshot never ends while some node freezes for a second every few seconds |
 | [3764](3764-lost-chassis-moves-all-blocks.md) | 3 | A chassis that dies and restarts makes the job send 26 times the bytes that it held |
 | [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
+| [3922](3922-mended-link-stays-unused-behind-slow-hop.md) | 3 | A mended link stays unused if its hop is no longer quick, and a range then stays out of place |
 
 ## Fixed
 
@@ -1028,6 +1029,7 @@ Numbers are not consecutive. All testers were models.
 | [3543](3543-requeued-run-saves-in-emptied-series.md) | 1 | The earlier run of a requeued job saves its old state in the series, once that is moved |
 | [3544](3544-own-store-cannot-write-lost-chunk-by-index.md) | 3 | Through a program's own Zarr store, a lost chunk cannot be written by a list of indices |
 | [3545](3545-large-run-counts-rank-killed-before-close.md) | 3 | `run --respawn` of over 64 ranks exits with 137 if a rank is killed while the others wait in `close` |
+| [3560](3560-simulated-range-stays-short-of-a-copy.md) | 3 | The simulator demanded full copies sooner than the seed's repair rate allows |
 | [3600](3600-resume-passes-over-broken-snapshot.md) | 1 | A job resumed from an older snapshot, and exited with 0, if the newest had lost a file |
 | [3620](3620-cron-run-resumes-the-last-one.md) | 1 | Each run of a `scrontab` job resumed from the run before |
 | [3621](3621-launch-needs-submit-dir.md) | 2 | `launch` could not start in a job that had no `SLURM_SUBMIT_DIR` |
@@ -1061,3 +1063,8 @@ Numbers are not consecutive. All testers were models.
 | [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
 | [3900](3900-two-crashes-beside-needed-leaver.md) | 1 | Two crashes cost a job all its data, though the leaver that writes needed had every key |
 | [3901](3901-two-crashes-beside-fresh-leavers.md) | 1 | Two nodes of three crash just after the third's ranks have begun to leave, and nothing is saved |
+| [3920](3920-check-misses-block-lost-before-recovery.md) | 3 | The simulator objected to a true `Lost`, just after a recovery |
+| [3921](3921-check-forbids-flag-after-noted-lowering.md) | 3 | The simulator forbade `recover` to ask for its flag after an earlier one had noted a lower floor |
+| [3923](3923-dead-hop-stops-council.md) | 2 | One crash stops a small job for good, if two seats had chosen the dead rank as their hop |
+| [3940](3940-requeue-saves-over-work-outside-slurm.md) | 1 | A requeued job saved over the work of a store that had no batch job's ID |
+| [3941](3941-respawn-without-record-saves-over-successor.md) | 1 | A respawn whose record was gone saved over the work of a job that had run meanwhile |
