@@ -94,7 +94,7 @@ Both came from guarding a rank only where its program passes through the library
 | Trap `exit_group` with seccomp | Every child would inherit the filter, and a signal that is raised again passes it |
 | **Trace the program's threads for the length of the hold** | Chosen. The library's threads run on, and debuggers are shut out only for seconds |
 
-Where the saver's task may not trace, it seals at once, since the store matters more than a handler's last write. Ranks that are untraced and quicker than the save remain lost ([bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md)).
+Where the saver's task may not trace, it seals at once, since the store matters more than a handler's last write. A task that may not trace also holds the signal back from its handlers. Ranks that Slurm signals itself, and that are untraced and quicker than the save, remain lost ([bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md)).
 
 | Tried with the guard | Result |
 |---|---|
@@ -108,3 +108,24 @@ Not tried: a site with Yama, and the death of the saver's own node, after which 
 
 **The changed case.** As it stood at 3d83c52e, `forwarding_wrapper_beats_save_when_batch_node_is_set_down` passed in 1 run of 6, and could not judge the others. It stopped waiting when the doomed run printed its count, 3 s after the signal.
 Its timing is now the original again, and only the next run's count ends the wait. Sealing at once when no rank has a handler would let the old form pass. But the saver sees only its own node, and would take the time of handlers elsewhere.
+
+## A reading of the guard
+
+A third model sent a mere warning to jobs on Slurm 22.05, to find what the tracing costs a program that 3d83c52e ran well. It found three faults, each of which a tracer causes by stopping a thread:
+
+| Fault | Fix | Other option, not built |
+|---|---|---|
+| [Calls fail with `EINTR`](bugs/3960-tracing-interrupts-calls.md) | Have the kernel repeat them | Leave sleeping threads alone. One that wakes from `sigwait` would then call `_exit` unseen |
+| [Signals go to other threads](bugs/3961-tracing-sends-signals-to-other-threads.md) | Hand them on to the first | Wait longer before passing SIGTERM on. Slurm's own signals do not wait |
+| [A later exit code wins](bugs/3962-later-exit-hides-first.md) | The first thread goes first | Stop all of the program's threads at the first `_exit`. One may hold a lock that the save needs |
+
+With those fixes, each of these ran once, on three nodes. Each job ended with the expected exit code, and left no process stopped:
+
+- Python with 40 sleeping threads and one that starts threads and processes, whose handler calls `_exit`. Also with `exec` in its place, as `nobody`, with `proctrack/linuxproc`, with a suspension and with a fatal SIGUSR1 in the hold.
+- The same with all tasks killed in the hold. The job failed after about 30 s, as at 3d83c52e.
+- C++ with 50 threads, one of which throws.
+- Fortran with OpenMP, which ignores the signal and runs commands. Also with MPICH initialized, but each rank alone in its world, so no messages passed.
+
+[Bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md) is now mended wherever Slurm signals only the tasks. Its file says why no proof closes the rest.
+
+The changed `forwarding_wrapper_beats_save_when_batch_node_is_set_down` is as strict as before: only its wait differs. With the snapshot removed before the requeue, it showed the fault, though the doomed run had printed its count.

@@ -10,7 +10,7 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.handlers_exit_before_emergency_s
 **Cause.** The save begins 3 s after the signal, and the hold covered only the ways out that pass through the library.
 
 **Fix.** During a hold, each task traces the program's threads in its ranks. One that is about to exit, exec, kill its process or take a fatal signal waits until the hold ends. The library's threads go on serving.
-If the saver's task may not trace its ranks, it gives handlers no time, and seals at once.
+If the saver's task may not trace its ranks, it gives handlers no time, and seals at once. A task that may not trace holds the signal back from its handlers.
 The first three cases fail before and pass after. A rank that is untraced and quicker than the save was lost at 3d83c52e too, and is [bug 3842](3842-untraced-rank-ends-before-emergency-save.md).
 
 **Cost.** For the length of a hold, the program's system calls are slower, and no debugger can attach.

@@ -161,7 +161,7 @@ void SignalRelay::pass_sigterm_to_handlers() {
   spared_.clear();
   for (const Kin& kin : all) {
     if (kin.group != group() && std::ranges::count(others, kin.id) == 0) continue;
-    if (has_handler(kin.id, SIGTERM)) {
+    if (guards_ranks_ && has_handler(kin.id, SIGTERM)) {
       kill(kin.id, SIGTERM);
     } else {
       spared_.push_back(kin);

@@ -26,6 +26,7 @@ sigset_t relayed_signals();
 // SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
 // it only afterwards. Ranks that get it sooner wait for the hold themselves before they die, close
 // or leave (policy/sigterm_hold.h). An ExitGuard keeps those that end themselves in any other way.
+// If it cannot, handlers too get the signal only afterwards.
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.

@@ -4,17 +4,22 @@
 #include <fmt/format.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/user.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <chrono>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <future>
 #include <map>
 #include <set>
+#include <utility>
+#include <vector>
 
 #include "tools/system/process_tree.h"
 
@@ -26,6 +31,7 @@ constexpr int kWakesTracer = SIGTRAP;
 constexpr int kStopAtSystemCall = SIGTRAP | 0x80;
 constexpr int kOwnTracees = __WALL | __WNOTHREAD;
 constexpr std::chrono::milliseconds kTracerPause{1};
+constexpr std::chrono::seconds kTimeToEnd{1};  // A thread that execs does not end.
 
 bool is_job_control(int signal) {
   return signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
@@ -50,6 +56,25 @@ bool is_about_to_end(pid_t thread) {
   const auto target = static_cast<pid_t>(arguments[0]);
   return target == 0 || target == -getpgid(thread) ||
          access(fmt::format("/proc/{}/task/{}", thread, target).c_str(), F_OK) == 0;
+}
+
+// A tracer's stops, and ignored signals that only a traced thread takes, make calls such as
+// epoll_wait fail with EINTR. This has the kernel repeat the call, unless a handler is to run.
+void repeat_interrupted_call([[maybe_unused]] pid_t thread, [[maybe_unused]] int cause) {
+#if defined(__x86_64__)
+  constexpr int64_t kRestartUnlessHandled = -514;  // The kernel's ERESTARTNOHAND.
+  user_regs_struct registers{};
+  if (ptrace(PTRACE_GETREGS, thread, nullptr, &registers) != 0) return;
+  const auto call = static_cast<int64_t>(registers.orig_rax);
+  if (call < 0 || call == SYS_close || static_cast<int64_t>(registers.rax) != -EINTR) return;
+  if (cause == kStopAtSystemCall) {
+    // The kernel is sure to act on that code only after a stop of the other kinds.
+    ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  } else {
+    registers.rax = static_cast<uint64_t>(kRestartUnlessHandled);
+    ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  }
+#endif
 }
 
 // All calls must come from one thread, whose end lets the rest of the traced threads go.
@@ -89,7 +114,19 @@ class Tracer {
     return true;
   }
 
+  // The first thread that tried to end a process does so, before another can give it its own code.
   void release() const {
+    std::map<pid_t, pid_t> first_of;
+    for (const auto& [thread, signal] : kept_) {
+      if (!first_of.emplace(process_of(thread), thread).second) continue;
+      ptrace(PTRACE_DETACH, thread, nullptr, signal);
+    }
+    const auto deadline = std::chrono::steady_clock::now() + kTimeToEnd;
+    for (const auto& [process, thread] : first_of) {
+      while (!thread_has_ended(thread) && std::chrono::steady_clock::now() < deadline) {
+        std::this_thread::sleep_for(kTracerPause);
+      }
+    }
     for (const auto& [thread, signal] : kept_) ptrace(PTRACE_DETACH, thread, nullptr, signal);
   }
 
@@ -107,17 +144,46 @@ class Tracer {
     const bool is_signal = event == 0 && cause != kStopAtSystemCall;
     const intptr_t signal = is_signal ? cause : 0;
     if (is_signal ? would_die_of(thread, cause) : event == 0 && is_about_to_end(thread)) {
-      kept_[thread] = signal;
+      kept_.emplace_back(thread, signal);
     } else if (event != 0 && is_job_control(cause)) {
       ptrace(PTRACE_LISTEN, thread, nullptr, nullptr);
     } else {
-      ptrace(PTRACE_SYSCALL, thread, nullptr, signal);
+      repeat_interrupted_call(thread, cause);
+      const bool is_passed = is_signal && pass_to_first_thread(thread, cause);
+      ptrace(PTRACE_SYSCALL, thread, nullptr, is_passed ? 0 : signal);
     }
   }
 
-  std::set<pid_t> watched_;         // Processes.
-  std::set<pid_t> traced_;          // Threads.
-  std::map<pid_t, intptr_t> kept_;  // With the signal that each is yet to take, or 0.
+  // Linux gives a process's signal to its first thread, unless that blocks it or is in one of our
+  // stops. Python relies on that to wake up. Returns whether `thread` is rid of the signal.
+  bool pass_to_first_thread(pid_t thread, int signal) {
+    siginfo_t origin{};
+    if (ptrace(PTRACE_GETSIGINFO, thread, nullptr, &origin) != 0) return false;
+    if (origin.si_code == SI_TKILL && origin.si_pid == getpid()) {
+      if (const auto passed = passed_.find({thread, signal}); passed != passed_.end()) {
+        ptrace(PTRACE_SETSIGINFO, thread, nullptr, &passed->second);
+      }
+      return false;
+    }
+    const pid_t process = process_of(thread);
+    const bool is_for_process = origin.si_code == SI_USER
+                                    ? origin.si_pid != process
+                                    : origin.si_code == SI_KERNEL && signal == SIGALRM;
+    if (!is_for_process || thread == process || !has_handler(process, signal) ||
+        masks(process, signal) || thread_has_ended(process) ||
+        std::ranges::count(kept_, process, &Kept::first) > 0) {
+      return false;
+    }
+    passed_[{process, signal}] = origin;
+    return syscall(SYS_tgkill, process, process, signal) == 0;
+  }
+
+  using Kept = std::pair<pid_t, intptr_t>;  // With the signal that it is yet to take, or 0.
+
+  std::set<pid_t> watched_;                            // Processes.
+  std::set<pid_t> traced_;                             // Threads.
+  std::vector<Kept> kept_;                             // Earliest first.
+  std::map<std::pair<pid_t, int>, siginfo_t> passed_;  // By first thread and signal.
 };
 
 }  // namespace

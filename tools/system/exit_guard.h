@@ -21,7 +21,7 @@ class ExitGuard {
   explicit ExitGuard(const std::function<void(const Watch&)>& choose);
   ExitGuard(const ExitGuard&) = delete;
   ExitGuard& operator=(const ExitGuard&) = delete;
-  ~ExitGuard();  // Each waiting thread goes on with what it was about to do.
+  ~ExitGuard();  // Each rank ends in the way that it first tried.
 
   [[nodiscard]] bool has_missed_rank() const { return has_missed_rank_; }
 

@@ -130,6 +130,17 @@ bool has_handler(pid_t id, int signal) { return mask_has(id, "SigCgt:", signal);
 
 bool ignores(pid_t id, int signal) { return mask_has(id, "SigIgn:", signal); }
 
+bool masks(pid_t thread, int signal) { return mask_has(thread, "SigBlk:", signal); }
+
+bool thread_has_ended(pid_t thread) {
+  const std::string state = status_of(thread, "State:");
+  return state.empty() || state == "Z" || state == "X";
+}
+
+pid_t process_of(pid_t thread) {
+  return static_cast<pid_t>(std::strtol(status_of(thread, "Tgid:").c_str(), nullptr, 10));
+}
+
 bool is_child(pid_t id) {
   return status_of(id, "PPid:") == std::to_string(getpid()) &&
          status_of(id, "Tgid:") == std::to_string(id);

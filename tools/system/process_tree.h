@@ -30,7 +30,10 @@ std::vector<pid_t> ancestors();    // Of this process, nearest first. Likewise.
 std::string variable_of(pid_t id, std::string_view name);
 bool has_handler(pid_t id, int signal);
 bool ignores(pid_t id, int signal);
-bool is_child(pid_t id);  // Of this process. False for any thread but its first.
+bool masks(pid_t thread, int signal);
+bool thread_has_ended(pid_t thread);
+pid_t process_of(pid_t thread);  // 0 if it is gone.
+bool is_child(pid_t id);         // Of this process. False for any thread but its first.
 std::optional<std::set<uint32_t>> socket_inodes_of(pid_t id);  // Nothing if they are hidden.
 bool has_thread(pid_t id, std::string_view name_prefix);       // Other than its first.
 

@@ -4,7 +4,6 @@ In the control it is allowed.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 3842.
 
 from sealed_save import set_down_untraced
 from slurm import CONTROL

@@ -67,10 +67,12 @@ def set_down_under(
     write_seconds=0,
     preload="",
     meanwhile="true",
+    may_refuse=False,
 ):
     """Gives the verdict. At least so many `writers` must have been answered, and the requeued job
     must have all that any was told. `write_seconds` is how long the save takes, and the
-    commands `meanwhile` run once the node is down. A rank that creates `late` fails the case."""
+    commands `meanwhile` run once the node is down. A rank that creates `late` fails the case.
+    With `may_refuse`, the requeued job may instead fail without starting its program."""
     delay = f"for (int s = {write_seconds}; s;) s = sleep(s)"
     with tempfile.TemporaryDirectory() as folder:
         wrapper = shlex.join(slow_disk.on_write(types.SimpleNamespace(root=folder), delay))
@@ -90,6 +92,11 @@ def set_down_under(
     print("\n".join(line[:200] for line in output.splitlines()))
     if "Restarts=1" not in output:
         give_up("the job was not requeued")
+    if may_refuse and "resuming from" not in output:
+        verdict(
+            ("FINDS" in output and "the program ran again without its store")
+            or ("ExitCode=1:0" not in output and "the job did not fail")
+        )
     counts = {
         name: (int(found), int(told))
         for found, told, name in re.findall(r"FINDS (\d+) OF (\d+) IN (\S+)", output)
@@ -104,11 +111,11 @@ def set_down_under(
     )
 
 
-def set_down_untraced(handler, allows_ptrace):
+def set_down_untraced(handler, allows_ptrace, **options):
     """The same for ranks that have written once, and whose handlers run that statement and call
     `_exit`. A preloaded library refuses `ptrace`, as some sites do."""
     source = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
     handles = f"def end(*_): {handler}; os._exit(0)\nsignal.signal(signal.SIGTERM, end)"
     with tempfile.TemporaryDirectory() as folder:
         preload = "" if allows_ptrace else compiled.library(folder + "/no_ptrace.so", source)
-        set_down_under(handles + WRITES_ONCE, 6, preload=preload)
+        set_down_under(handles + WRITES_ONCE, 6, preload=preload, **options)
