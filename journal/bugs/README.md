@@ -13,7 +13,7 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | A rank that its task cannot trace in time still ends itself before the emergency save |
+| [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save |
 | [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
@@ -1068,3 +1068,6 @@ Numbers are not consecutive. All testers were models.
 | [3923](3923-dead-hop-stops-council.md) | 2 | One crash stops a small job for good, if two seats had chosen the dead rank as their hop |
 | [3940](3940-requeue-saves-over-work-outside-slurm.md) | 1 | A requeued job saved over the work of a store that had no batch job's ID |
 | [3941](3941-respawn-without-record-saves-over-successor.md) | 1 | A respawn whose record was gone saved over the work of a job that had run meanwhile |
+| [3960](3960-tracing-interrupts-calls.md) | 2 | After a warning SIGTERM, calls fail with `EINTR` in threads that block every signal |
+| [3961](3961-tracing-sends-signals-to-other-threads.md) | 2 | After a SIGTERM, a rank's signals go to threads other than its first |
+| [3962](3962-later-exit-hides-first.md) | 1 | After a SIGTERM, a thread's later `_exit(0)` hides another's failure |
