@@ -62,7 +62,7 @@ class ExitCode {
   }
 
   [[nodiscard]] int get(const std::filesystem::path& directory, uint64_t earlier_launch,
-                        uint32_t size) const {
+                        const std::string& turn, uint32_t size) const {
     if (first_failure_ != 0) return first_failure_;
     if (!any_finished_) return first_kill_;
     const std::vector<core::JobRecord> records =
@@ -72,7 +72,7 @@ class ExitCode {
       tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
       return first_kill_;
     }
-    const std::string unsaved = tools::why_any_unsaved(directory, earlier_launch, size);
+    const std::string unsaved = tools::why_any_unsaved(directory, earlier_launch, turn, size);
     if (!unsaved.empty()) throw std::runtime_error(unsaved);
     return 0;
   }
@@ -86,8 +86,8 @@ class ExitCode {
 // Restarts ranks that fail while the job runs.
 class Respawner {
  public:
-  Respawner(tools::Job& job, uint64_t earlier_launch)
-      : job_(job), notes_(job.directory(), earlier_launch) {}
+  Respawner(tools::Job& job, uint64_t earlier_launch, const std::string& turn)
+      : job_(job), notes_(job.directory(), earlier_launch, turn) {}
 
   void tend() { stand_ins_.tend(); }
 
@@ -125,7 +125,7 @@ class Respawner {
   }
 
   void end_stranded(uint32_t size) {
-    if (budgets_.empty()) return;
+    if (budgets_.empty() || notes_.is_taken_over()) return;
     tools::DeadStoreWatch::Ranks ranks{size};
     for (const auto& [rank, exit] : ended_) ranks.ended[rank.value] = shell_code(exit);
     if (!dead_store_.review(job_.directory(), ranks)) return;
@@ -173,14 +173,15 @@ class Respawner {
 // Deals with each rank's exit.
 class RankWatch {
  public:
-  RankWatch(tools::Job& job, tools::StartWatch& start, uint32_t size, bool respawns)
-      : job_(job), start_(start), size_(size) {
-    if (respawns) respawner_.emplace(job, start.earlier_launch());
+  RankWatch(tools::Job& job, tools::StartWatch& start, std::string turn, uint32_t size,
+            bool respawns)
+      : job_(job), start_(start), turn_(std::move(turn)), size_(size) {
+    if (respawns) respawner_.emplace(job, start.earlier_launch(), turn_);
   }
 
   [[nodiscard]] bool is_any_left() const { return job_.running() > 0 || !exits_.empty(); }
   [[nodiscard]] int exit_code() const {
-    return code_.get(job_.directory(), start_.earlier_launch(), size_);
+    return code_.get(job_.directory(), start_.earlier_launch(), turn_, size_);
   }
 
   // The directory may fail for a while, and the end of `run` would be that of the healthy ranks.
@@ -238,6 +239,7 @@ class RankWatch {
 
   tools::Job& job_;
   tools::StartWatch& start_;
+  std::string turn_;
   const uint32_t size_;
   std::optional<Respawner> respawner_;
   ExitCode code_;
@@ -268,6 +270,9 @@ int run(const Arguments& arguments) {
   tools::JobOptions told = options;
   told.environment = tools::changes_for_new_job(options.directory);
   tools::become_owner(options.directory, told.environment);
+  told.environment.try_emplace(core::kLaunchTurnVariable,
+                               core::process_environment(core::kLaunchTurnVariable));
+  const std::string turn = told.environment.at(core::kLaunchTurnVariable);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
   if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
       !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {
@@ -279,7 +284,7 @@ int run(const Arguments& arguments) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());
   }
-  RankWatch ranks(job, start, options.shape.ranks(), respawns);
+  RankWatch ranks(job, start, turn, options.shape.ranks(), respawns);
   while (ranks.is_any_left()) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
     ranks.take_turn();

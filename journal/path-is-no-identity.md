@@ -36,4 +36,16 @@ Each of the first four cases fails at 3d83c52e.
 - A guest that outlives its launcher no longer attaches to the next store in that directory, unless `HOLDFAST_LAUNCH_TURN` is unset.
 - A rival whose hosts have gone silent keeps others refused until its folder is removed, as a silent job's record always has.
 
-A launcher's own looks at its directory still follow the path. The commands that it runs do not, and a rank's exit code still says whether its store was saved.
+## Launchers
+
+A launcher judged its job by whatever record it found ([bug 3942](bugs/3942-launcher-judges-by-another-jobs-record.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Compare the turn in the view | The other job may have ended by the time of the exit code |
+| Accept only a store that is marked with the launcher's turn | A wrapper may hide the turn, each share of a `run` on several machines has its own, and a job that restores its record has lost the mark |
+| Fail if the launcher's own mark is gone | A job may lose its directory, restore its record and close well |
+| **Disown a store only if the launcher's mark is gone, and the store's names another turn or none** | Chosen. Nothing changes in a directory that has kept its record, and no record changes its format |
+
+It costs a small file for each launcher, which stays, and one write at each store's start. A launcher whose directory was taken fails even if its store was saved, or owed no snapshot.
+A record without a mark still passes ([bug 3943](bugs/3943-unmarked-record-passes-for-launchers-own.md)).

@@ -35,7 +35,7 @@ A guest or restart that `run` or `launch` started accepts only that launcher's s
 A first job that has lost most of its council stays unseen too. Its record is gone and it can decide nothing, which is just how a job looks that the user has given up, and whose successor must serve its guests.
 `cases.startup.job_without_council_disturbs_its_successor` checks that guests get no wrong answer then, and that the first job's ranks report no success.
 
-This bug is of guests, commands and starts. A launcher's own looks at the directory are [bug 3942](3942-launcher-judges-by-another-jobs-record.md), which is open.
+This bug is of guests, commands and starts. A launcher's own looks at the directory are [bug 3942](3942-launcher-judges-by-another-jobs-record.md).
 
 The first test checks each of these, and that both jobs can be reached afterwards. A job that runs notices at its next look at the record, once a second. No rate would close that gap, as a pause may come between any two looks.
 

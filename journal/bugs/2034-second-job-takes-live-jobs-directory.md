@@ -14,4 +14,4 @@ It passes if the directory still leads to the first job's data 6 s after the sec
 **Cost.** A start takes 4 s longer after only `holdfast.job` was removed.
 
 If the first job is paused throughout those 4 s, a second can start on other hosts. The fourth fix and the proof of [bug 42](042-record-is-not-rewritten.md) cover that, and the control of the first test removes only the record.
-What the first job's launcher then makes of the second's record is [bug 3942](3942-launcher-judges-by-another-jobs-record.md), which is open.
+What the first job's launcher then makes of the second's record is [bug 3942](3942-launcher-judges-by-another-jobs-record.md).

@@ -32,6 +32,7 @@ struct Orders {
   std::string series;                     // Where to save a store that knows of no such place.
   std::string store_job;        // The ID of the batch job, as the store's record will have it.
   uint64_t earlier_launch = 0;  // That was on record before this one began.
+  std::string turn;             // As in StoreOwner.
   std::string input;            // The batch script's standard input, if that is a file.
   uint64_t input_offset = 0;    // How much of it the script has read.
   std::string cpus_per_task;    // Empty if the job asked for no number.
@@ -42,7 +43,7 @@ struct Orders {
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file, input_offset, cpus_per_task, exit)
+                  stage_file, input_offset, cpus_per_task, exit, turn)
 };
 
 // The ranks that began on one node, and where they run now.

@@ -181,6 +181,7 @@ class Script {
     orders_.series = std::move(prepared.series);
     orders_.store_job = std::move(prepared.store_job);
     orders_.earlier_launch = prepared.earlier_launch;
+    orders_.turn = environment_[core::kLaunchTurnVariable];
     environment_[core::kEarlierLaunchVariable] = std::to_string(prepared.earlier_launch);
     lost_nodes_ = prepared.lasting / ("lost-nodes-" + prepared.run_name);
   }

@@ -82,7 +82,7 @@ class SlurmTask {
   SignalRelay& signals_;
   const Noticeboard board_;
   const Orders orders_;
-  const JobNotes notes_{board_.job_directory(), orders_.earlier_launch};
+  const JobNotes notes_{board_.job_directory(), orders_.earlier_launch, orders_.turn};
   StandIns stand_ins_{notes_, [this](std::string_view line) { board_.announce(line); }};
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "directory/directory.h"
+#include "directory/takeover.h"
 #include "guest/attach.h"
 #include "tools/batch/evictions.h"
 #include "tools/launcher/job_end.h"
@@ -79,10 +80,11 @@ std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Ros
 }
 
 // Ranks on lost nodes do not count, so their exit codes alone do not prove that the job is saved.
-void demand_last_snapshot(const std::string& directory, uint64_t earlier_launch, Roster& roster,
+void demand_last_snapshot(const std::string& directory, const Orders& orders, Roster& roster,
                           std::vector<std::string>& lines) {
   if (roster.exit_code != 0U) return;
-  std::string unsaved = why_any_unsaved(directory, earlier_launch, roster.size());
+  std::string unsaved =
+      why_any_unsaved(directory, orders.earlier_launch, orders.turn, roster.size());
   if (unsaved.empty()) return;
   lines.push_back(std::move(unsaved));
   roster.exit_code = 1;
@@ -167,7 +169,8 @@ StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
   const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
   if (!job || job->launch().value == orders_.earlier_launch) return {};
-  // Only another Slurm job's ID rules a store out. A wrapper may hide the ranks' own, or rename it.
+  if (core::TakeoverMarks(directory).is_anothers(job->launch().value, orders_.turn)) return {};
+  // Else only another Slurm job's ID rules it out. A wrapper may hide the ranks' own, or rename it.
   const std::string owner = job->identity ? job->identity->batch_job.id : "";
   if (!owner.empty() && owner != orders_.store_job &&
       owner.find_first_not_of("0123456789") == std::string::npos) {
@@ -386,11 +389,11 @@ bool Supervisor::run_round() {
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);
-  demand_last_snapshot(board_.job_directory(), orders_.earlier_launch, roster_, lines);
+  demand_last_snapshot(board_.job_directory(), orders_, roster_, lines);
   check_reach_at_end();
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
-  const JobNotes notes(board_.job_directory());
+  const JobNotes notes(board_.job_directory(), 0, orders_.turn);
   const std::vector<core::Member> moved = moved_since(before, roster_, evidence.store);
   for (const core::Member who : moved) notes.note_restarting(who.rank.value);
   list_old_ranks(roster_, before, evidence.store, core::LauncherMarks(board_.job_directory()));

@@ -8,6 +8,7 @@
 #include "directory/launcher_marks.h"
 #include "runtime/socket.h"
 #include "snapshot/series.h"
+#include "tools/launcher/job_notes.h"
 
 namespace holdfast::tools {
 namespace {
@@ -63,7 +64,11 @@ std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directo
 }
 
 std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
-                            uint32_t size) {
+                            const std::string& turn, uint32_t size) {
+  if (JobNotes(directory, earlier_launch, turn).is_taken_over()) {
+    return "another job has taken this job's directory, so nothing shows that its store was saved; "
+           "give each job its own HOLDFAST_DIR";
+  }
   std::vector<core::JobRecord> records = records_elsewhere(directory, size);
   const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
   if (own && own->launch().value != earlier_launch) records.insert(records.begin(), *own);

@@ -17,7 +17,7 @@ std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directo
                                             uint64_t earlier_launch, uint32_t size);
 // For a launcher whose ranks have ended. It also judges the stores that they had before those.
 std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
-                            uint32_t size);
+                            const std::string& turn, uint32_t size);
 
 // Whether the record says, within a moment, that the job of this view has finished.
 bool is_end_recorded(const std::filesystem::path& directory, const core::View& view);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "directory/takeover.h"
 #include "tools/launcher/job_view.h"
 #include "tools/system/files.h"
 
@@ -49,7 +50,14 @@ std::vector<DrainNote> notes_in(const fs::path& folder) {
 std::optional<core::JobRecord> JobNotes::own_job() const {
   std::optional<core::JobRecord> job = core::Directory(directory_).read_job();
   if (job && job->launch().value == earlier_launch_) job.reset();
+  if (job && core::TakeoverMarks(directory_).is_anothers(job->launch().value, turn_)) job.reset();
   return job;
+}
+
+bool JobNotes::is_taken_over() const {
+  const std::optional<core::JobRecord> job = core::Directory(directory_).read_job();
+  return job && job->launch().value != earlier_launch_ &&
+         core::TakeoverMarks(directory_).is_anothers(job->launch().value, turn_);
 }
 
 // Empty if no job has started, or if another user has taken the name.
@@ -133,7 +141,7 @@ std::set<uint32_t> JobNotes::drained_ranks() const { return ranks_at(kDrained); 
 bool JobNotes::may_restart(uint32_t rank) const {
   const auto job = own_job();
   if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
-  if (is_draining(rank)) return false;
+  if (is_taken_over() || is_draining(rank)) return false;
   if (!is_undecided(rank)) return true;
   const core::ViewPtr view = view_of_job(directory_);
   return !view || rank >= view->layout().size() || !view->state({rank}).drained;

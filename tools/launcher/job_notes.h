@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "directory/directory.h"
 #include "directory/launcher_marks.h"
@@ -15,8 +16,12 @@ namespace holdfast::tools {
 class JobNotes {
  public:
   // The record of `earlier_launch` is left from before the caller's job, and counts as none.
-  explicit JobNotes(std::filesystem::path directory, uint64_t earlier_launch = 0)
-      : directory_(std::move(directory)), earlier_launch_(earlier_launch) {}
+  // So does that of a job which has taken the directory from the launcher with this `turn`.
+  explicit JobNotes(std::filesystem::path directory, uint64_t earlier_launch = 0,
+                    std::string turn = {})
+      : directory_(std::move(directory)), earlier_launch_(earlier_launch), turn_(std::move(turn)) {}
+
+  [[nodiscard]] bool is_taken_over() const;  // Whether the record is such a job's.
 
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
   void note_draining(core::Member who) const;
@@ -33,7 +38,7 @@ class JobNotes {
   [[nodiscard]] bool is_draining(uint32_t rank) const;
   [[nodiscard]] bool is_undecided(uint32_t rank) const;
   [[nodiscard]] std::set<uint32_t> drained_ranks() const;
-  // False if the rank is being drained, or the job has finished or is lost for good.
+  // False if the rank is being drained, or the job has finished, is lost for good or taken over.
   [[nodiscard]] bool may_restart(uint32_t rank) const;
 
   void note_restarting(uint32_t rank) const;
@@ -74,6 +79,7 @@ class JobNotes {
 
   std::filesystem::path directory_;
   uint64_t earlier_launch_;
+  std::string turn_;
   core::LauncherMarks marks_{directory_};
 };
 

@@ -4,7 +4,6 @@ In the control the directory stays, and no other job runs.
 """
 
 # Needs: root.
-# Expected to fail: bug 3942.
 
 import os
 import signal

@@ -1,0 +1,14 @@
+# A launcher whose directory was emptied accepts a record that has no mark, or no record
+
+Rank: 1. Status: open. Tests: none yet.
+
+**Found by** a model reading its own fix of [bug 3942](3942-launcher-judges-by-another-jobs-record.md). It was read, and not tried.
+
+**How it would show.** As in that bug, a job's directory is emptied, and all its ranks exit with 0 without `close`. The launcher still exits with 0 if the job that took the directory left no mark.
+That job may be of an earlier release, or have died between writing its record and its mark, or the directory may have been emptied once more.
+
+**Cause.** A store without a mark counts as the launcher's own, since a job that restores its lost record does not restore the mark. And no record at all means that no store is owed, since programs may tidy up.
+
+**To avoid it.** Do not empty a job's directory while it runs, and close each store.
+
+**The likely fix.** Ranks tell their launcher of each store, and of its last snapshot, by a way that does not pass through the directory.
