@@ -1,10 +1,10 @@
 # A launcher whose directory was emptied accepts a record that has no mark, or no record
 
-Rank: 1. Status: open. Tests: none yet.
+Rank: 1. Status: open. Tests: `cases.startup.run_owes_no_save_once_its_record_is_gone`.
 
-**Found by** a model reading its own fix of [bug 3942](3942-launcher-judges-by-another-jobs-record.md). It was read, and not tried.
+**Found by** a model reading its own fix of [bug 3942](3942-launcher-judges-by-another-jobs-record.md). The case shows the form with no record. The others were read, and not tried.
 
-**How it would show.** As in that bug, a job's directory is emptied, and all its ranks exit with 0 without `close`. The launcher still exits with 0 if the job that took the directory left no mark.
+**How it shows.** As in that bug, a job's directory is emptied, and all its ranks exit with 0 without `close`. The launcher still exits with 0 if the job that took the directory left no mark.
 That job may be of an earlier release, or have died between writing its record and its mark, or the directory may have been emptied once more.
 
 **Cause.** A store without a mark counts as the launcher's own, since a job that restores its lost record does not restore the mark. And no record at all means that no store is owed, since programs may tidy up.

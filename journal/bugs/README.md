@@ -14,7 +14,7 @@ Numbers are not consecutive. All testers were models.
 | Bug | Rank | What went wrong |
 |---|---|---|
 | [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save |
-| [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
+| [3943](3943-unmarked-record-passes-for-launchers-own.md) | 1 | A launcher whose directory was emptied accepts a record that has no mark, or no record |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -1039,6 +1039,7 @@ Numbers are not consecutive. All testers were models.
 | [3641](3641-sealed-range-acknowledges-unsaved-tail.md) | 1 | A sealed store acknowledges a write that its last snapshot lacks, if a primary returns after its range is saved |
 | [3642](3642-nfs-hides-the-emergency-saves-flag.md) | 1 | On NFS, tasks do not see that the job is being saved, and let their ranks die |
 | [3643](3643-nfs-stat-makes-emergency-save-wait.md) | 1 | On NFS, the emergency save waits for the server to take its files |
+| [3644](3644-early-flag-ends-holds-in-emergency-save.md) | 1 | Ranks died during the emergency save if their node saw the job's end before its save |
 | [3660](3660-restart-lowers-floor-unasked.md) | 1 | After a restart on a node that the job already had, writes were acknowledged on fewer nodes |
 | [3680](3680-model-resumes-from-its-bad-step.md) | 1 | A model that went back past a bad checkpoint was later resumed from it |
 | [3681](3681-saved-put-ends-conflict.md) | 1 | A checkpoint's put said "not saved", though a successor had resumed from its step |
@@ -1068,6 +1069,7 @@ Numbers are not consecutive. All testers were models.
 | [3923](3923-dead-hop-stops-council.md) | 2 | One crash stops a small job for good, if two seats had chosen the dead rank as their hop |
 | [3940](3940-requeue-saves-over-work-outside-slurm.md) | 1 | A requeued job saved over the work of a store that had no batch job's ID |
 | [3941](3941-respawn-without-record-saves-over-successor.md) | 1 | A respawn whose record was gone saved over the work of a job that had run meanwhile |
+| [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
 | [3960](3960-tracing-interrupts-calls.md) | 2 | After a warning SIGTERM, calls fail with `EINTR` in threads that block every signal |
 | [3961](3961-tracing-sends-signals-to-other-threads.md) | 2 | After a SIGTERM, a rank's signals go to threads other than its first |
 | [3962](3962-later-exit-hides-first.md) | 1 | After a SIGTERM, a thread's later `_exit(0)` hides another's failure |

@@ -45,8 +45,9 @@ void SlurmTask::take_sigterm() {
   if (!status || status->state == "RUNNING") return;
   is_terminated_ = true;
   // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
-  if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
-      board_.raise(Noticeboard::kRequeued)) {
+  const bool is_save_due = status->has_lost_script() && orders_.restart_count < kMostRequeues;
+  const bool saves = is_save_due && board_.raise(Noticeboard::kRequeued);
+  if (saves) {
     signals_.prolong_hold();
     // If handlers could end their ranks, to give them time would risk the whole store.
     requeue_and_save(board_, orders_, *roster_,
@@ -55,9 +56,11 @@ void SlurmTask::take_sigterm() {
     signals_.end_hold();
     static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
   }
-  if (board_.raise(Noticeboard::kEnding) && !std::filesystem::exists(orders_.exit.file)) {
-    record_exit(orders_.exit, false);
+  // kEnding ends the hold of a task that has yet to see kRequeued. So the saver raises it, last.
+  if (saves || !is_save_due || !board_.is_raised(Noticeboard::kRequeued)) {
+    static_cast<void>(board_.raise(Noticeboard::kEnding));
   }
+  if (!std::filesystem::exists(orders_.exit.file)) record_exit(orders_.exit, false);
 }
 
 std::optional<JobStatus> SlurmTask::ask_slurm() const { return ask_status(orders_.job, 10s); }

@@ -14,25 +14,11 @@ import rivals
 from place import BUILD, CONTROL, HOLDFAST, until
 from two_hosts import run
 
-# A signal that comes during the pause ends it as soon as it wakes, with 0 and without a `close`.
-RANK = """
-import os, signal, sys
-sys.path.insert(0, sys.argv[2])
-import holdfast
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-store = holdfast.open()
-store.put("key", b"first")
-with open(sys.argv[1] + ".draft", "w") as file: file.write(str(os.getpid()))
-os.rename(sys.argv[1] + ".draft", sys.argv[1])
-signal.sigwait([signal.SIGUSR1])
-os._exit(0)
-"""
-
 
 def scenario(hosts):
     hosts.dir += "/job"
     note, saved = Path(hosts.root, "rank"), hosts.root + "/saved"
-    program = [sys.executable, "-Bc", RANK, note, BUILD + "/python"]
+    program = [sys.executable, "-Bc", rivals.QUITTER, note, BUILD + "/python"]
     command = [HOLDFAST, "run", "--nodes", "1", "--dir", hosts.dir, "--", *program]
     launcher = hosts.start(0, command, snapshot_dir=saved)
     until(note.exists, "a put")

@@ -11,6 +11,20 @@ from two_hosts import Hosts
 
 TIME_TO_NOTICE = 2  # A job looks at its record once a second.
 
+# A signal during its pause ends this rank as soon as it wakes, with 0 and without a `close`.
+QUITTER = """
+import os, signal, sys
+sys.path.insert(0, sys.argv[2])
+import holdfast
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+store = holdfast.open()
+store.put("key", b"first")
+with open(sys.argv[1] + ".draft", "w") as file: file.write(str(os.getpid()))
+os.rename(sys.argv[1] + ".draft", sys.argv[1])
+signal.sigwait([signal.SIGUSR1])
+os._exit(0)
+"""
+
 
 def replace(
     hosts: Hosts,
