@@ -139,6 +139,20 @@ TEST_F(LastCopyInRewrite, IsReadAndCountedWhileNoRewriteFits) {
   EXPECT_TRUE(job.reads(primary, block));
 }
 
+TEST_F(LastCopyInRewrite, OutlastsARewriteThatFailsBeforeTheViewShowsTheDeaths) {
+  const Ranks keepers = job.plain_keepers(7);
+  job.faults.apply(FaultKind::kKill, {keepers[5], keepers[6]}, kForGood);
+  job.until_sent(primary, "Keep");
+  job.faults.apply(FaultKind::kPowerLoss, Ranks(keepers.begin(), keepers.begin() + 5), kForGood);
+  for (const Rank rank : first_ranks(16)) {
+    if (rank != primary) job.cluster.process(rank).memory().limit(kLittleMemory);
+  }
+  job.until([&] { return job.count("rewrite_failed") > 0; });
+  ASSERT_TRUE(job.view().is_up(keepers[0]));
+  job.pass(20s);
+  EXPECT_TRUE(job.reads(primary, block));
+}
+
 TEST_F(LastCopyInRewrite, IsLostOnceThatPrimaryIsGone) {
   lose_keepers_and_pause(primary, 60s);
   job.pass(5s);
