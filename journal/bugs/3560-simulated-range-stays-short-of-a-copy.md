@@ -16,7 +16,9 @@ It had more to send than that rate carries in 120 s. Nothing was stuck. From sec
 | 7100003269 | 16 | 1.01 |
 | 7100003591 | 9 | 0.98 |
 
-**A wrong guess.** All 10,000 seeds had passed at 4c9eb8be, so we suspected the fixes of bugs 2904, 3080 and 3441.
+**Not shown.** All 10,000 seeds had passed at 4c9eb8be, so we suspected the fixes of bugs 2904, 3080 and 3441. Nothing points to them, but the two builds' repair was not compared.
+
+**A second reading** agreed that the old limit demanded more than the seed's rate carries. It found the new one looser than it need be: in such seeds it covers every range, and not only the busy primary's. A copy that never ends still fails.
 
 **Fix.** When the demand begins, the check adds up the tables that each primary has to send, once for each missing holder. The limit is the time that the busiest needs at the rate, plus 30 s, or 120 s if that is longer.
 So it is unchanged unless a rank has over 90 s of copying before it.

@@ -1048,6 +1048,7 @@ Numbers are not consecutive. All testers were models.
 | [3701](3701-outdated-zarr-metadata-undoes-a-change.md) | 1 | A Zarr array or group with outdated metadata undoes another program's attributes or append |
 | [3720](3720-retire-after-reset-retires-nothing.md) | 1 | After a reset, `retire` succeeded and the ledger's tasks were handed out again |
 | [3721](3721-fortran-stores-addresses-of-components.md) | 1 | Fortran stored the address of an allocatable component |
+| [3740](3740-failed-rewrite-drops-last-copy.md) | 1 | A rewrite that fails just before the view shows further deaths throws away the block's last copy |
 | [3780](3780-old-retired-ledger-runs-again.md) | 1 | After a reset, a ledger that e3f1ec6 had retired ran again |
 | [3781](3781-false-as-at-most-discards-all.md) | 1 | `at_most=False` discarded every step |
 | [3800](3800-making-a-zarr-member-hides-a-change.md) | 1 | After it has made a member, an outdated Zarr group undoes another program's attributes |

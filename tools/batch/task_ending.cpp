@@ -57,7 +57,7 @@ void SlurmTask::take_sigterm() {
     static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
   }
   // kEnding ends the hold of a task that has yet to see kRequeued. So the saver raises it, last.
-  if (saves || !is_save_due || !board_.is_raised(Noticeboard::kRequeued)) {
+  if (saves || !board_.is_raised(Noticeboard::kRequeued)) {
     static_cast<void>(board_.raise(Noticeboard::kEnding));
   }
   if (!std::filesystem::exists(orders_.exit.file)) record_exit(orders_.exit, false);
