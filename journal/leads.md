@@ -48,3 +48,13 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 `Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart` did not end in 600 s under ASan, and printed nothing. It then passed 96 runs, 48 at a time. It has [since been traced](starved-host.md#a-start-that-hung-under-asan), and fixed.
 Its cut is timed by a sleep of one second, but I do not know whether the test or the start hung.
+
+## From the fixes of the known losses
+
+- `users.reference` failed in 2 of 15 runs on crowded cores. In the one that was kept, a `get_many` just after a restore ended `Unavailable` within 1 s. The same commands then passed 60 of 60, here and at 3d83c52e.
+- A guest that holds a ledger's claim takes 30 s to close below the floor, as it tries to give the claim back.
+- In Fortran, an absent optional argument of assumed rank as the `into` of `get_many` compiles, and then crashes.
+- On a list that is thin for lack of room, erases are still acknowledged on fewer than three nodes. The guarantees say so.
+- `launch` traces ranks after a SIGTERM. That was not tried under Yama, on processors other than x86-64, or with MPI ranks that exchange messages meanwhile.
+- `cases.links.detour_keeps_its_slow_hop` showed bug 2724 in 2 of 9 runs, and in 0 of 8 at 3d83c52e.
+- The scoreboard's `flood-768` had calls of 2.2 to 4.2 s at 3d83c52e, on shared cores.

@@ -1,6 +1,6 @@
 # After `a = cshift(b, 1)`, Fortran's `put` stored other bytes
 
-Rank: 1. Status: fixed. Tests: `cases.languages.fortran_moves_other_bytes_than_its_elements`, `cases.languages.fortran_array_from_intrinsic_stores_other_bytes`, `cases.languages.fortran_refuses_plain_derived_array`.
+Rank: 1. Status: fixed. Tests: `cases.languages.fortran_moves_other_bytes_than_its_elements`, `cases.languages.fortran_array_from_intrinsic_stores_other_bytes`.
 
 **Found** by a model trying to break the fix of [bug 126](126-fortran-polymorphic-array.md). e3f1ec6 has it too. `pack`, `reshape`, `eoshift` and `unpack` do
 the same.

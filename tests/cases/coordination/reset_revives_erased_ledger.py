@@ -30,7 +30,7 @@ def scenario(job):
     lose_and_reset(job, ranks, job.holders("key"))
     guest = job.guest()
     ran = [guest(f"{OPEN % member}; {WORK}") for member in range(MEMBERS)]
-    refused = [member for member in range(MEMBERS) if guest(OPEN % member) == "Lost"]
+    refused = [member for member, count in enumerate(ran) if count == "Lost"]
     if len(refused) > 1:
         return f"{len(refused)} names are Lost, where 0.2% should be"
     short = [count for member, count in enumerate(ran) if count != TASKS and member not in refused]
