@@ -21,6 +21,13 @@ if "--inside" not in sys.argv:
 from job import run
 
 
+def size_of(path):
+    try:
+        return os.path.getsize(path)
+    except FileNotFoundError:  # Its snapshot has been renamed or removed since it was listed.
+        return 0
+
+
 def scenario(job):
     saved = job.root + "/saved"
     os.mkdir(saved)
@@ -49,10 +56,7 @@ def scenario(job):
         else:
             until(
                 lambda: (
-                    sum(
-                        os.path.getsize(f) > 20 << 20
-                        for f in glob.glob(saved + "/*.partial-*/range-*")
-                    )
+                    sum(size_of(f) > 20 << 20 for f in glob.glob(saved + "/*.partial-*/range-*"))
                     >= 4
                 )
             )
