@@ -108,3 +108,14 @@ Two ways remain in which a write is acknowledged on fewer nodes. Both were found
 
 - A list that is thin for lack of room takes erases. The guarantees now say so.
 - A write that was in the log before a rank failed is committed by the shorter list. It may have been copied already, so it cannot be refused. It is as safe as one acknowledged just before that failure.
+
+## Speed
+
+Each write now checks its list's span. `holdfast bench --ranks 64 --ranks-per-node 8 --seconds 4` ran on 32 idle cores, four times in turn with 3d83c52e. The new build had all the fixes of the known losses.
+Figures are calls a second: the median, and the range. Both builds sped up from run to run, and all ranges overlap.
+
+| Load | 3d83c52e | c7f4dc82 |
+|---|---|---|
+| Small puts | 525,000 (483,000 to 569,000) | 512,000 (476,000 to 593,000) |
+| Four gets to a put | 902,000 (867,000 to 996,000) | 939,000 (868,000 to 992,000) |
+| Puts of 1 MiB, 2 in flight | 4,880 (4,170 to 5,310) | 5,100 (4,880 to 5,350) |
