@@ -15,7 +15,7 @@ tested late, and in heaps.
 |---|---|
 | After an edit of `src/peer/call_gate.cpp` | 25 |
 | After one of `tests/sim/fill_test.cpp` | 29 |
-EDIT_ROWS
+
 
 The tests are chosen by labels that come from `usage.txt`, which now has the deterministic tests too. About 200 of those 1,450 take over a second, and the rest run.
 Tests are left out by a label, not picked by one, so a test that nobody has measured runs in both tiers.

@@ -30,7 +30,8 @@ export HOLDFAST_DIR=$PWD/meet HOLDFAST_SNAPSHOT_DIR=$PWD/saved
 echo "launch exits with $?"
 """
 output = play(
-    "sbatch --nodes=3 my.sbatch; await test -e closed; scontrol requeue 1; release_requeued",
+    """sbatch --nodes=3 my.sbatch; await test -e closed; await grep -q 'RUN 0' slurm-1.out
+    scontrol requeue 1; release_requeued""",
     {"my.sbatch": SCRIPT, "model.py": MODEL, "wrapper": WRAPPER},
 )
 print(output)
