@@ -29,7 +29,7 @@ def job(folder, name, then):
     return play(
         f"""here=$PWD; cd {folder}
         sbatch -N3 -o $here/slurm-1.out $here/job.sbatch --requeue {stage} $PYTHON $here/model.py {name}
-        await test -e {name}-0; {then}; cd $here""",
+        await test -e {name}-0; await grep -q 'RUN 0' $here/slurm-1.out; {then}; cd $here""",
         {"model.py": MODEL},
         ["KillWait=1"],
         timeout=60,
