@@ -119,3 +119,8 @@ Figures are calls a second: the median, and the range. Both builds sped up from 
 | Small puts | 525,000 (483,000 to 569,000) | 512,000 (476,000 to 593,000) |
 | Four gets to a put | 902,000 (867,000 to 996,000) | 939,000 (868,000 to 992,000) |
 | Puts of 1 MiB, 2 in flight | 4,880 (4,170 to 5,310) | 5,100 (4,880 to 5,350) |
+
+## On the merged code
+
+With all the fixes of the known losses, 20,000 fresh seeds from 5000000 gave no loss or wrong answer. Seeds 5006157 and 5015932 left too many writes unknown under overload, as they do at 3d83c52e ([bug 116](bugs/116-overload-suspends-or-leaves-unknown.md)).
+`holdfast chaos --tidewater --nodes 16 --ranks-per-node 8 --nodes-per-domain 4 --blocks 12GB` kept all five promises in one run, with a longest stall of 2.0 s and a slowest call of 1.81 s.
