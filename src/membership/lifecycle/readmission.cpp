@@ -14,13 +14,14 @@ constexpr Duration kFirstProbation = milliseconds(500);
 // starts afresh.
 constexpr Duration kLongProbation = seconds(20);
 constexpr Duration kLongestProbation = 4 * kLongProbation;
+// A rank that stalls for more than a tenth of its time stays out.
+constexpr int kRunPerStall = 10;
 constexpr Duration kTimeForProof = milliseconds(2800);
 
 }  // namespace
 
 void Readmission::on_view() {
   const View& view = *context_.view;
-  const Time now = context_.now;
   if (view.is_up(context_.self) ||
       (view.is_dead(context_.self) && view.has_handed_over(context_.self) &&
        context_.need_for_keeper(context_.self) == KeeperNeed::kNone)) {
@@ -34,31 +35,49 @@ void Readmission::on_view() {
     waiting_ = true;
     reported_.clear();
     proof_.reset();
-    probation_ = next_probation();
-    probation_ends_ = now + probation_;
-    seeks_cause_ = probation_ > Duration::zero() && now >= returned_at_ + kLongProbation;
+    begin_probation();
   }
   if (waiting_) need_ = need();
 }
 
-Duration Readmission::next_probation() const {
-  const Time now = context_.now;
-  const Duration doubled = now < returned_at_ + kLongProbation
-                               ? 2 * std::max(probation_, now - returned_at_)
-                               : Duration::zero();
-  // Its queue drains once it has no work, which says nothing of whether it could carry any.
-  const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
-  if ((path && slows_whole_node(path->fault)) ||
-      context_.congestion.standing_queue(now) > Duration::zero()) {
-    return std::clamp(doubled, kLongProbation, kLongestProbation);
-  }
-  return doubled == Duration::zero() ? doubled
-                                     : std::clamp(doubled, kFirstProbation, kLongProbation);
+// A slow node may fall silent before it is found slow, and its queue then gives it away. But a
+// round that spans this rank's own stall has waited in no queue.
+bool Readmission::had_queue() const {
+  const Duration queue = context_.congestion.standing_queue(context_.now);
+  return std::min(queue, kCallDeadline) > 2 * context_.lateness.at(context_.now);
 }
 
+void Readmission::begin_probation() {
+  const Time now = context_.now;
+  const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
+  const Duration lasted = now - std::max(returned_at_, now - kLongProbation);
+  const Duration doubled =
+      lasted < kLongProbation ? 2 * std::max(probation_, lasted) : Duration::zero();
+  // Its queue drains once it has no work, which says nothing of whether it could carry any.
+  const bool was_overloaded = (path && slows_whole_node(path->fault)) || had_queue();
+  if (was_overloaded) {
+    probation_ = std::clamp(doubled, kLongProbation, kLongestProbation);
+  } else if (lasted == kLongProbation) {
+    probation_ = Duration::zero();
+  } else if (path) {
+    probation_ = std::clamp(doubled, kFirstProbation, kLongProbation);
+  } else {
+    const Duration for_relapse =
+        2 * lasted < kLongProbation ? std::max(2 * probation_, kFirstProbation) : Duration::zero();
+    probation_ = std::min(std::max(for_relapse, owed_ - lasted), kLongProbation);
+  }
+  probation_ends_ = now + probation_;
+  doubts_speed_ = path ? path->fault != PathFault::kCut : was_overloaded;
+  seeks_cause_ = was_overloaded && lasted == kLongProbation;
+}
+
+// A probation needs no spell without any stall, which a noisy machine may never have.
 void Readmission::on_wake(Duration late) {
-  if (waiting_ && context_.now - late < probation_ends_ && late > kOverdue)
-    probation_ends_ = context_.now + probation_;
+  if (late <= kOverdue) return;
+  owed_ += kRunPerStall * late;
+  if (waiting_ && context_.now - late < probation_ends_) {
+    probation_ends_ = std::min(probation_ends_ + kRunPerStall * late, context_.now + probation_);
+  }
 }
 
 Readmission::Need Readmission::need() const {
@@ -86,15 +105,9 @@ bool Readmission::blocks_need_it_more() const {
          context_.now >= returned_at_ + kLongProbation;
 }
 
-// A slow node may fall silent before it is found slow. Its queue or its relapse then gives it away.
-bool Readmission::doubts_speed() const {
-  const std::optional<BadPath>& path = context_.view->state(context_.self.rank).bad_path;
-  return path ? path->fault != PathFault::kCut : probation_ > Duration::zero();
-}
-
 // If the node is slow even without work, the proof will show when that is mended.
 Time Readmission::seek_cause() {
-  if (!proof_) proof_.emplace(context_, doubts_speed());
+  if (!proof_) proof_.emplace(context_, doubts_speed_);
   seeks_cause_ = !proof_->was_found_slow() && !proof_->is_complete();
   if (seeks_cause_) return std::min(proof_->tick(), probation_ends_);
   if (proof_->was_found_slow()) probation_ends_ = context_.now;
@@ -114,7 +127,7 @@ Time Readmission::tick() {
     if (context_.now < proof_begins()) return std::min(next, proof_begins());
   }
   if (need_ != Need::kIrreplaceable) {
-    if (!proof_) proof_.emplace(context_, doubts_speed());
+    if (!proof_) proof_.emplace(context_, doubts_speed_);
     const bool hurries =
         need_ == Need::kListed && !context_.view->state(context_.self.rank).bad_path;
     if (!(hurries ? proof_->reaches_partners() : proof_->is_complete())) {
@@ -132,6 +145,7 @@ void Readmission::ask() {
   waiting_ = false;
   proof_.reset();
   returned_at_ = context_.now;
+  owed_ = {};
   council_client_.request(
       {.resumes = {{context_.self, context_.view->epoch(), need_ != Need::kNone}}});
 }

@@ -11,10 +11,10 @@ class CouncilClient;
 
 // Asks for a suspended rank to be taken back, once it has proof that it can do its work.
 //
-// No probe shows a fault that comes and goes. So a rank that is suspended again soon after its
-// return first has to run without a stall for twice as long as it lasted, and longer each time. One
-// that was suspended under a load that it could not carry waits 20 s the first time, unless a
-// test finds it slow without that load too.
+// No probe shows a fault that comes and goes. So a rank that falls silent again soon after its
+// return waits a moment first, and twice as long each time. Silence says nothing of its speed, so
+// that is not tested. A rank that was suspended under a load that it could not carry waits 20 s the
+// first time, unless a test finds it slow without that load too.
 //
 // A silent rank that a range needs only has to reach its partners. One that nothing could replace
 // returns at once.
@@ -37,8 +37,8 @@ class Readmission {
 
   [[nodiscard]] Need need() const;
   [[nodiscard]] bool blocks_need_it_more() const;
-  [[nodiscard]] Duration next_probation() const;
-  [[nodiscard]] bool doubts_speed() const;
+  [[nodiscard]] bool had_queue() const;
+  void begin_probation();
   [[nodiscard]] Time proof_begins() const;
   Time seek_cause();
   void ask();
@@ -52,6 +52,8 @@ class Readmission {
   Need need_ = Need::kNone;
   Duration probation_{};
   Time probation_ends_;
+  Duration owed_{};  // How long it would have to run, to make up for its stalls since its return.
+  bool doubts_speed_ = false;
   bool seeks_cause_ = false;
   Time returned_at_ = Time::min();
   std::optional<Proof> proof_;
