@@ -166,6 +166,7 @@ void Keeper::on_view() {
   for (auto& [range, shelf] : shelves_) {
     const Generation generation = view.range(range).generation;
     if (std::exchange(shelf.generation, generation) != generation || was_away) list_all_soon(shelf);
+    if (was_away && !view.is_up(parts_.context.self)) list_at_ = shelf.list_at = parts_.context.now;
   }
 }
 
@@ -184,8 +185,11 @@ void Keeper::list(RangeId range, Shelf& shelf) {
     if (std::exchange(shelf.must_list_all, false)) shelf.page_from = {};
   }
   expect_less_freed(shelf, shelf.replaced_bytes);
-  shelf.list_at = shelf.doubtful.empty() ? kNever : context.now + kInventoryDelay;
-  if (shelf.doubtful.empty()) return;
+  // Repair waits for a suspended keeper that goes on listing, even if it has nothing new to say.
+  const bool is_awaited =
+      !context.view->is_up(context.self) && !context.view->is_dead(context.self);
+  shelf.list_at = shelf.doubtful.empty() && !is_awaited ? kNever : context.now + kInventoryDelay;
+  if (shelf.list_at == kNever) return;
 
   Inventory page{.number = shelf.page_number = ++last_inventory_,
                  .lacks_room = parts_.room(/*with_repair_room=*/false) == 0};

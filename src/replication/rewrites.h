@@ -59,10 +59,12 @@ class Rewrites {
     Stripes::Hold notice;
   };
 
+  [[nodiscard]] bool lasts_until(Time end);
+  [[nodiscard]] bool is_present(Member keeper);
   [[nodiscard]] RowSet hopeful_rows(const Head& head);
   [[nodiscard]] std::optional<Need> need_of(const Row& row);
   [[nodiscard]] std::optional<Urgency> gain_from(const CodeChoice& choice, const Head& head,
-                                                 uint32_t keepers) const;
+                                                 uint32_t keepers);
   void consider(StripeName name);
   Time rescue_last_copies();
   void on_view();

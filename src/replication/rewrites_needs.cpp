@@ -12,6 +12,12 @@ constexpr int kRowsWalkedAtOnce = 4096;
 constexpr Duration kAwaitInventories = seconds(10);
 // One missing keeper is within the odds that codes are chosen for, and is not worth the traffic.
 constexpr uint32_t kMissingKeepersWorthARewrite = 2;
+// A keeper that runs but stays out for so many repair delays is replaced all the same.
+constexpr int kDelaysForPresentKeeper = 4;
+
+constexpr bool is_only_slow(PathFault fault) {
+  return fault == PathFault::kLate || fault == PathFault::kSlow;
+}
 
 }  // namespace
 
@@ -25,25 +31,43 @@ Rewrites::Rewrites(const Services& services, const Replica& replica, Stripes& st
       ask_for_room_(std::move(ask_for_room)),
       listed_by_(services.context.now + kAwaitInventories) {}
 
-// The rows that count, or may soon. It has the heads scanned again when one of those hopes ends.
+// It has the heads scanned again when that ends.
+bool Rewrites::lasts_until(Time end) {
+  if (services_.context.now < end) scan_at_ = std::min(scan_at_, end);
+  return services_.context.now < end;
+}
+
+// Whether it is up, or is suspended and shows that it still has its fragments. Such a keeper counts
+// only here. It is sent no new fragment, and makes no write safe.
+bool Rewrites::is_present(Member keeper) {
+  const Context& context = services_.context;
+  if (context.view->is_up(keeper)) return true;
+  if (!context.view->is_current(keeper) || context.view->is_leaving(keeper.rank)) return false;
+  const RankState& state = context.view->state(keeper.rank);
+  // An Inventory may pass a bad link that a fragment would not.
+  if (state.standing != Standing::kSilent ||
+      (state.bad_path && !is_only_slow(state.bad_path->fault))) {
+    return false;
+  }
+  const Absence& absence = services_.absence_of(keeper.rank);
+  return lasts_until(
+      std::min(absence.listed_at + 2 * kPromisedBound,
+               absence.noticed + kDelaysForPresentKeeper * context.settings.repair_delay));
+}
+
+// The rows that count, or may soon.
 RowSet Rewrites::hopeful_rows(const Head& head) {
   const Context& context = services_.context;
   const View& view = *context.view;
   const RowSet confirmed = stripes_.confirmed(head);
-  const auto lasts_until = [&](Time end) {
-    if (context.now < end) scan_at_ = std::min(scan_at_, end);
-    return context.now < end;
-  };
   return head.rows_where([&](uint32_t row) {
     const Member keeper = head.rows[row].keeper;
     if (!view.is_current(keeper) || view.is_leaving(keeper.rank)) return false;
     if (!confirmed.has(row) && !fresh_.contains(head.name) && !lasts_until(listed_by_))
       return false;
-    if (view.is_up(keeper)) return true;
-    const RankState& state = view.state(keeper.rank);
-    auto& [epoch, noticed] = services_.repair.silent_keepers[keeper.rank];
-    if (std::exchange(epoch, state.since) != state.since) noticed = context.now;
-    return state.keeps_its_places() && lasts_until(noticed + context.settings.repair_delay);
+    if (is_present(keeper)) return true;
+    return view.state(keeper.rank).keeps_its_places() &&
+           lasts_until(services_.absence_of(keeper.rank).noticed + context.settings.repair_delay);
   });
 }
 
@@ -68,14 +92,16 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   const RowSet hopeful = hopeful_rows(*head);
   const RowSet up =
       head->rows_where([&](uint32_t each) { return view.is_up(head->rows[each].keeper); });
-  const uint32_t present = RowSet{up.bits & stripes_.confirmed(*head).bits}.size();
-  const uint32_t spare_rows = present - std::min(present, head->data_rows);
+  const RowSet present =
+      head->rows_where([&](uint32_t each) { return is_present(head->rows[each].keeper); });
+  const uint32_t sure = RowSet{present.bits & stripes_.confirmed(*head).bits}.size();
+  const uint32_t spare_rows = sure - std::min(sure, head->data_rows);
   if (up.size() < head->data_rows) return need(Urgency::kOutOfReach, 0);
   if (spare_rows == 0 || (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
     return need(Urgency::kCritical, spare_rows);
   }
   // As with whole copies, silent ranks are not awaited if two more crashes could lose the block.
-  const bool is_below_floor = up.size() + 1 < head->data_rows + kHoldersToServe;
+  const bool is_below_floor = present.size() + 1 < head->data_rows + kHoldersToServe;
   if (is_below_floor || !survives_faults(view.layout(), *head, hopeful))
     return need(Urgency::kUnsafe, spare_rows);
   const std::optional<Urgency> gain =
@@ -85,17 +111,19 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
 
 // For a block that is safe on its `keepers`.
 std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, const Head& head,
-                                                     uint32_t keepers) const {
+                                                     uint32_t keepers) {
   // A lean block has lacked one keeper from the start.
   if (head.rows.size() >= keepers + kMissingKeepersWorthARewrite ||
       (keepers <= choice.keepers.size() &&
        head.data_rows >= writes_.usual_data_rows() + kMissingKeepersWorthARewrite)) {
     return Urgency::kImprovable;
   }
-  if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite ||
-      choice.code.data > head.data_rows) {
-    return Urgency::kNarrow;
-  }
+  if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite) return Urgency::kNarrow;
+  if (choice.code.data <= head.data_rows) return std::nullopt;
+  // It was written while a keeper was out. A rewrite would only save room, so it waits until half
+  // of the room is used.
+  if (services_.room_beside_live().later < services_.memory_bytes()) return Urgency::kNarrow;
+  scan_at_ = std::min(scan_at_, services_.context.now + kExpectedBack);
   return std::nullopt;
 }
 

@@ -51,6 +51,13 @@ struct Room {
 
 class Learner;
 
+// What a rank knows of a keeper's present suspension.
+struct Absence {
+  Epoch since;
+  Time noticed;
+  Time listed_at = Time::min();  // When it last sent an Inventory.
+};
+
 // What a rank's copies, of all its ranges, take turns at.
 struct RepairShare {
   Window pages;  // Those that this rank has sent, until their learners ask for the next.
@@ -59,8 +66,7 @@ struct RepairShare {
   std::vector<const Learner*> learners;
   std::vector<Table> discarded;  // Each flush frees a part.
   LastExit last_exit;
-  // The view that suspended each, and when this rank first missed its fragments.
-  std::map<Rank, std::pair<Epoch, Time>> silent_keepers;
+  std::map<Rank, Absence> absences;
 };
 
 // What all the ranges of one rank share. Ranges owns it, and the roles hold it as const.
@@ -83,6 +89,14 @@ struct Services {
   mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  // For a keeper that is suspended.
+  [[nodiscard]] Absence& absence_of(Rank keeper) const {
+    const Epoch since = context.view->state(keeper).since;
+    Absence& absence = repair.absences[keeper];
+    if (absence.since != since) absence = {since, context.now};
+    return absence;
+  }
 
   // The place from which this rank has every write of the range.
   [[nodiscard]] Sequence own_first(RangeId range) const {
