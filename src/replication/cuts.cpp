@@ -29,7 +29,7 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
     return {.version = known->last};
   }
   drop(request.key);
-  if (cuts_.size() == kMaxCuts) return {Status::kFull};
+  if (cuts_.size() >= kMaxCuts) return {Status::kFull};
   const CutTerms terms = decode_value<CutTerms>(request.value).value_or(CutTerms{kCutHold});
   cuts_.push_back({request.key, request.argument, last, now + kCutLife, now, terms.patience});
   // Cuts that overlap share one hold, so no write waits for more than one.
@@ -40,7 +40,8 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
 
 Outcome Cuts::check(const Request& request) {
   Cut* cut = find(request.key);
-  if (cut != nullptr && cut->attempt == request.argument && cut->stage != Stage::kSpoilt) {
+  if (cut != nullptr && cut->attempt == request.argument &&
+      (cut->stage == Stage::kTaken || cut->stage == Stage::kChecked)) {
     cut->stage = Stage::kChecked;
     return {.version = cut->last};
   }
@@ -65,6 +66,34 @@ void Cuts::drop(std::string_view name) {
   std::erase_if(cuts_, [&](const Cut& cut) { return cut.name == name; });
 }
 
+void Cuts::step_up(Time now) {
+  cuts_.push_back({.expires = now + kResendBackstop, .stage = Stage::kAway});
+}
+
+// An included tail may never be committed.
+void Cuts::step_down() {
+  cuts_.remove_if(
+      [](const Cut& cut) { return cut.stage != Stage::kChecked || !cut.of_tail.empty(); });
+  hold_ends_ = kNever;
+}
+
+bool Cuts::await(std::string_view name, Member owner, Time now) {
+  if (find(name) == nullptr && cuts_.size() < kMaxCuts) {
+    cuts_.push_back({.name = std::string(name), .stage = Stage::kAway, .owner = owner});
+  }
+  keep(name, now);
+  const Cut* cut = find(name);
+  return cut != nullptr && cut->stage == Stage::kAway;
+}
+
+std::optional<Member> Cuts::owner(Member self) const {
+  for (const Cut& cut : cuts_) {
+    if (cut.stage == Stage::kChecked) return self;
+    if (cut.stage == Stage::kAway && cut.owner) return cut.owner;
+  }
+  return std::nullopt;
+}
+
 bool Cuts::holds(Time now) const {
   return now < hold_ends_ && std::ranges::count(cuts_, Stage::kTaken, &Cut::stage) > 0;
 }
@@ -80,7 +109,7 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
   for_each_key(entry, [&](const std::string& key) {
     const std::optional<Row> row = table.find(key);
     for (Cut& cut : cuts_) {
-      if (cut.stage != Stage::kChecked) {
+      if (cut.stage == Stage::kTaken) {
         cut.stage = Stage::kSpoilt;
       } else if (row && cut.would_keep(key, row->version())) {
         cut.replaced.store(key, row->version(), row->value());
@@ -89,9 +118,30 @@ void Cuts::before_commit(const Entry& entry, const Table& table) {
   });
 }
 
+void Cuts::before_copy(std::string_view key, std::optional<Version> version, const Table& table) {
+  if (cuts_.empty()) return;
+  const std::optional<Row> row = table.find(key);
+  if (row && row->version() == version) return;  // It was rewritten.
+  cuts_.remove_if([&](Cut& cut) {
+    if (!version || *version > cut.last) {
+      if (row && cut.would_keep(key, row->version())) {
+        cut.replaced.store(key, row->version(), row->value());
+      }
+      return false;
+    }
+    // A row that was erased may be sent again. Any other of that age would pass for the cut's own.
+    if (!cut.would_keep(key, *version)) return false;
+    const std::optional<Row> kept = cut.replaced.find(key);
+    if (row || !kept || kept->version() != version) return true;
+    cut.replaced.erase(key);
+    return false;
+  });
+}
+
 bool Cuts::needs(StripeName name) const {
-  return std::ranges::any_of(
-      cuts_, [&](const Cut& cut) { return cut.replaced.heads().keys().contains(name); });
+  return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+    return cut.stage == Stage::kAway || cut.replaced.heads().keys().contains(name);
+  });
 }
 
 bool Cuts::Cut::would_keep(std::string_view key, Version version) const {
@@ -111,6 +161,7 @@ uint64_t Cuts::memory_bytes() const {
 
 bool Cuts::give_way(Time now, const std::map<std::string, Time>& read_at) {
   const auto is_given_up = [&](Cut& cut) {
+    if (cut.stage == Stage::kAway) cut.stage = Stage::kSpoilt;
     if (cut.replaced.size() == 0 || cut.forget_read_rows()) return false;
     const auto read = read_at.find(cut.name);
     return (read == read_at.end() || now >= read->second + cut.patience) &&

@@ -17,6 +17,10 @@ namespace holdfast::core {
 // If no range changed between its two reads, all the cuts show the store as it was between the two
 // passes. Commits are held in between so that this succeeds under load. Only success depends on
 // the hold and on the clock, not safety.
+//
+// The rank that took a cut is its owner, and keeps it whatever role it has later. So a snapshot
+// goes on when a suspended owner is the primary again. Meanwhile its successor awaits the cut: it
+// frees no fragments, and lists no rank that would lead the range in the owner's place.
 class Cuts {
  public:
   // These answer confirmed reads. `last` is the version of the cut's last entry.
@@ -31,9 +35,18 @@ class Cuts {
   void keep(std::string_view name, Time now);  // Its asker is still there.
   void drop(std::string_view name);
 
+  void step_up(Time now);  // Any cut may be away, until the askers have had time to say which.
+  void step_down();
+  // Returns false if this rank has had to give up waiting for that cut.
+  bool await(std::string_view name, Member owner, Time now);
+  // The owner of the oldest cut that is kept or awaited.
+  [[nodiscard]] std::optional<Member> owner(Member self) const;
+
   [[nodiscard]] bool allow_commits(Time now);
   void before_commit(const Entry& entry, const Table& table);
-  // Whether a cut has a head of this name that the table no longer has.
+  // Before a copy stores that version of the key, or erases it if there is none.
+  void before_copy(std::string_view key, std::optional<Version> version, const Table& table);
+  // Whether a cut has, or may have, a head of this name that the table no longer has.
   [[nodiscard]] bool needs(StripeName name) const;
   // Whether a cut would keep that row if it were replaced.
   [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
@@ -45,7 +58,7 @@ class Cuts {
   Time tick(Time now, bool is_short_of_memory);
 
  private:
-  enum class Stage : uint8_t { kTaken, kSpoilt, kChecked };
+  enum class Stage : uint8_t { kTaken, kSpoilt, kChecked, kAway };
   struct Cut {
     std::string name;
     uint64_t attempt = 0;
@@ -54,8 +67,9 @@ class Cuts {
     Time taken;
     Duration patience{};  // As in CutTerms.
     Stage stage = Stage::kTaken;
-    Table replaced;              // The cut's rows that have since been overwritten or erased.
-    uint64_t next_position = 0;  // With `next_key`, the furthest row that a reader has asked for.
+    std::optional<Member> owner;  // Of one that is away, if that is known.
+    Table replaced;               // The cut's rows that have since been overwritten or erased.
+    uint64_t next_position = 0;   // With `next_key`, the furthest row that a reader has asked for.
     std::string next_key;
     bool forgets_read_rows = false;
     // The keys of an included tail. Their rows are in `replaced`, whatever the table has.

@@ -130,6 +130,7 @@ void Learner::on(CopyPage&& page) {
     if (log_decides(item.key)) {
       context.count("copy_overtaken_by_log");
     } else {
+      replica_.cuts.before_copy(item.key, item.version, replica_.table);
       replica_.table.store(item.key, item.version, item.value);
     }
   }
@@ -171,7 +172,9 @@ void Learner::drop(const Fingerprint& fingerprint) {
   const auto& [key, version] = fingerprint;
   const std::optional<Row> row = replica_.table.find(key);
   const bool is_meant = row && (version == Fingerprint::kAnyVersion || row->version() == version);
-  if (is_meant && !log_decides(key)) replica_.table.erase(key);
+  if (!is_meant || log_decides(key)) return;
+  replica_.cuts.before_copy(key, std::nullopt, replica_.table);
+  replica_.table.erase(key);
 }
 
 void Learner::on_commit(const Entry& entry) {

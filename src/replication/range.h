@@ -31,12 +31,13 @@ class Range {
   // An offered value has not arrived: that of `stage`, or if it is null, that of a page.
   void on_missed(const Stage* stage, bool is_lost);
   void on_link_lost(Member peer);
+  // Answers Op::kSnapshot, as the primary.
+  Outcome ask_writer(const Request& request);
   Time flush();
 
   [[nodiscard]] RangeId id() const { return id_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   [[nodiscard]] Table take_table() { return std::move(replica_.table); }
-  [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
   [[nodiscard]] uint64_t freeing_bytes() const;  // How much of its memory is about to be freed.
   [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }

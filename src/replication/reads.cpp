@@ -60,6 +60,7 @@ Outcome Reads::take_cut(const Request& request) {
       context.view->version_at(generation_, serves ? replica_.committed() : replica_.last());
   Outcome outcome = replica_.cuts.take(request, last, context.now);
   if (!serves) replica_.cuts.include(request.key, last, replica_.tail());
+  outcome.value = encode_value(context.self);
   return outcome;
 }
 
@@ -166,7 +167,9 @@ Outcome Reads::page(const Request& request) {
     cut = *version;
     replica_.cuts.keep(request.key, services_.context.now);
   } else {
-    return {Status::kConflict};
+    // The generation tells the cut's owner whether this is its own answer, or a successor's.
+    return {.status = Status::kConflict,
+            .version = services_.context.view->version_at(generation_, 0)};
   }
   return outcome_with(page, cut);
 }
@@ -186,7 +189,6 @@ void Reads::note_replaced(const Entry& entry) {
 // A waiter needs no second confirmation. The key was older at a confirmed moment of its call, so
 // this value was the newest at some later moment of it.
 void Reads::on_commit(const Entry& entry) {
-  replica_.cuts.before_commit(entry, replica_.table);
   stripes_.on_commit(entry);
   if (entry.replaced_bytes >= kLargeValueBytes && !services_.blocks.is_idle()) {
     note_replaced(entry);

@@ -72,7 +72,7 @@ class Replica {
  public:
   Table table;
   Records records;
-  Cuts cuts;                         // Only while this rank is the primary.
+  Cuts cuts;
   std::optional<RecentKeys> recent;  // Only while the copy is, or may become, a filler's.
   // Only while the list is thin: the keys written from `first` on. They let a member that keeps
   // only the log hand its part over.
@@ -121,6 +121,7 @@ class Replica {
   // Applies the first entry of the tail.
   void commit_next() {
     const Entry& entry = tail_.front();
+    cuts.before_commit(entry, table);
     apply_to(table, entry);
     if (recent) {
       for_each_key(entry, [&](const std::string& key) { recent->note(key, committed_ + 1); });
@@ -149,6 +150,7 @@ class Replica {
 
   // Takes up the log at another place. The copy corrects the table, and brings the records.
   void restart_after(Sequence sequence) {
+    if (sequence < committed_) cuts = {};  // Their rows would be written again.
     truncate_after(committed_);
     committed_ = sequence;
     records = {};

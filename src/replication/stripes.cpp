@@ -102,7 +102,12 @@ bool Stripes::lacks_fragments(const Head& head) const {
 }
 
 void Stripes::on_denied(const Head& head, RowSet rows) {
-  if (rows.size() == 0 || !is_in_table(head.name) || !is_lost_without(head, rows)) return;
+  if (rows.size() == 0 || !is_lost_without(head, rows)) return;
+  if (!is_in_table(head.name)) {
+    // Another primary has dropped it while the cut was away. Giving a cut up needs no proof.
+    if (replica_.cuts.needs(head.name)) reports_[head.name].renounced = rows;
+    return;
+  }
   for (uint32_t row = 0; row < head.rows.size(); ++row) {
     if (!rows.has(row)) continue;
     services_.coding.send(head.rows[row].keeper, Drop{.range = term_.range, .missed = {head.name}});
@@ -207,6 +212,7 @@ void Stripes::drop_unneeded(bool lacks_room) {
     }
     tell_keepers(&Drop::names);
     services_.coding.gathers.forget(name);
+    reports_.erase(name);
     return true;
   };
   for (auto each = watched_.begin(); each != watched_.end();) {

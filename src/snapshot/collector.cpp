@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "flow/timing.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -70,7 +71,10 @@ bool PartCollector::collect() {
 void PartCollector::poll(std::span<Pending> window) {
   std::vector<Call> calls;
   for (const Pending& pending : window) {
-    calls.push_back({.op = Op::kSnapshot, .key = staging_, .target = pending.range.value});
+    calls.push_back({.op = Op::kSnapshot,
+                     .key = staging_,
+                     .value = cut_.owner_of(pending.range),
+                     .target = pending.range.value});
   }
   std::vector<Outcome> outcomes(calls.size());
   endpoint_.run(calls, outcomes);
@@ -85,6 +89,14 @@ void PartCollector::poll(std::span<Pending> window) {
 
 void PartCollector::record(Pending& pending, const Outcome& outcome) {
   refuse_if_closed(outcome);
+  if (outcome.status == Status::kConflict || outcome.status == Status::kTimeout) {
+    if (outcome.status == Status::kConflict || !awaits_owner(pending)) {
+      needs_new_cut_ = pending.is_over = true;
+    }
+    pending.silence.renew();
+    stall_.renew();
+    return;
+  }
   std::optional<PartReport> primarys = decode_value<PartReport>(outcome.value);
   if (!primarys) {
     if (pending.silence.exhausted()) throw unavailable_range(pending.range);
@@ -92,20 +104,12 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
     return;
   }
   pending.silence.renew();
+  pending.absence.reset();
   const Version cut = cut_.version_of(pending.range);
-  // A new primary's writer finds the cut missing only after its other files. Until then the other
-  // ranges' cuts would hold memory that repair needs, for a snapshot that cannot succeed.
-  const bool may_have_moved =
-      primarys->generation != generation_of(cut) &&
-      std::exchange(pending.generation, primarys->generation) != primarys->generation;
-  if (may_have_moved && !is_sealed() && !pending.stand_in &&
-      primarys->state == PartState::kWriting && cut_.is_lost_by(pending.range)) {
-    needs_new_cut_ = pending.is_over = true;
-    return;
-  }
   std::vector<PartReport> reports{*std::move(primarys)};
   if (pending.stand_in) {
-    const Outcome own = pending.stand_in->answer(pending.range, generation_of(cut), staging_);
+    const Outcome own =
+        pending.stand_in->answer(pending.range, reports.front().generation, staging_);
     reports.push_back(decode_value<PartReport>(own.value).value_or(PartReport{}));
   }
   uint64_t progress = 0;
@@ -129,6 +133,16 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   if (is_writing) return;
   if (!pending.has_lost_cut) return on_failure(pending, reports.front().error);
   needs_new_cut_ = pending.is_over = true;
+}
+
+// A sealed store keeps its finished files, so a new cut costs it less than a wait.
+bool PartCollector::awaits_owner(Pending& pending) const {
+  if (!pending.absence) {
+    const auto spent =
+        std::chrono::duration_cast<Duration>(Retrier::Clock::now() - progress_.began);
+    pending.absence.emplace(std::min(spent, kExpectedBack));
+  }
+  return !is_sealed() && !pending.absence->exhausted();
 }
 
 void PartCollector::on_failure(Pending& pending, const std::string& error) {

@@ -17,6 +17,7 @@ struct SaveProgress {
   std::vector<std::optional<PartReport>> written;
   std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
   uint32_t cuts = 0;
+  Retrier::Clock::time_point began = Retrier::Clock::now();
 };
 
 // Takes a cut, and polls each range's writer until it has written its part of it.
@@ -24,6 +25,9 @@ struct SaveProgress {
 // A range's writer is its primary. If a few of those fail, or stall while all others have finished,
 // their nodes are the likely cause. The asker then writes those ranges too, from the same cut, and
 // the file that is finished first is used.
+//
+// If a range fails over, its successor says whether the cut's owner may yet lead it again. That is
+// awaited for as long as the save has taken so far, which is what a new cut would throw away.
 class PartCollector {
  public:
   PartCollector(Endpoint& endpoint, const std::string& staging, const ViewImage& view,
@@ -37,15 +41,16 @@ class PartCollector {
     RangeId range;
     Retrier silence;
     std::unique_ptr<SnapshotWriter> stand_in;
-    uint64_t progress = 0;      // Of both writers.
-    bool has_lost_cut = false;  // One of the two has.
-    bool is_over = false;       // For this cut.
-    Generation generation;      // The last in which its primary was seen to have the cut.
+    uint64_t progress = 0;           // Of both writers.
+    bool has_lost_cut = false;       // One of the two has.
+    bool is_over = false;            // For this cut.
+    std::optional<Retrier> absence;  // Of the cut's owner.
   };
 
   [[nodiscard]] bool is_sealed() const { return view_.last_save.stage != LastSave::Stage::kOwed; }
   void poll(std::span<Pending> window);
   void record(Pending& pending, const Outcome& outcome);
+  [[nodiscard]] bool awaits_owner(Pending& pending) const;
   void on_failure(Pending& pending, const std::string& error);
   [[nodiscard]] bool may_stand_in_for(size_t ranges) const;
   void start_stand_in(Pending& pending);

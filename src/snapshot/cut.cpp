@@ -60,11 +60,6 @@ void StoreCut::release(std::span<const RangeId> ranges) {
   if (!calls.empty()) endpoint_.run(calls, outcomes);
 }
 
-bool StoreCut::is_lost_by(RangeId range) {
-  const Call check{.op = Op::kCheckCut, .key = name_, .argument = attempt_, .target = range.value};
-  return endpoint_.run(Call(check)).status == Status::kConflict;
-}
-
 std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());
@@ -101,6 +96,7 @@ bool StoreCut::attempt(const CutTerms& terms) {
   const std::vector<Outcome> taken = ask_all(Op::kCut, encode_value(terms));
   const std::vector<Outcome> checked = ask_all(Op::kCheckCut);
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
+  std::ranges::transform(taken, owners_.begin(), &Outcome::value);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&
            first.version == second.version;

@@ -17,6 +17,7 @@ class StoreCut {
       : endpoint_(endpoint),
         name_(std::move(name)),
         versions_(ranges),
+        owners_(ranges),
         on_step_(std::move(on_step)) {}
   StoreCut(const StoreCut&) = delete;
   StoreCut& operator=(const StoreCut&) = delete;
@@ -26,7 +27,8 @@ class StoreCut {
   void forget() { attempt_ = 0; }                 // Every range has been released.
   // Throws SnapshotError. `cuts_lost` is how many this save has taken in vain.
   void take(Duration patience, uint32_t cuts_lost);
-  [[nodiscard]] bool is_lost_by(RangeId range);  // False if its primary does not answer.
+  // The member that keeps the range's cut, as the value of an Op::kSnapshot.
+  [[nodiscard]] const Value& owner_of(RangeId range) const { return owners_[range.value]; }
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:
@@ -37,6 +39,7 @@ class StoreCut {
   Endpoint& endpoint_;
   std::string name_;
   std::vector<Version> versions_;
+  std::vector<Value> owners_;
   std::function<void()> on_step_;
   uint64_t attempt_ = 0;
 };

@@ -65,6 +65,45 @@ TEST_F(CutsTest, PagesShowTheInstantOfTheCutWhateverIsWrittenBetweenThem) {
   }
 }
 
+TEST_F(CutsTest, ACopyThatErasesAndRestoresRowsLeavesTheCutAsItWas) {
+  const auto copy = [&](const std::string& key, std::optional<Version> version) {
+    cuts.before_copy(key, version, table);
+    if (version) table.store(key, *version, Value::copy_of("value"));
+    if (!version) table.erase(key);
+  };
+  using Rows = std::multimap<std::string, Version>;
+  const auto rows = [&]() -> std::optional<Rows> {
+    Rows found;
+    const auto add = [&](uint64_t, const Row& row) {
+      found.emplace(row.key(), row.version());
+      return true;
+    };
+    return cuts.walk("cut", table, {}, add) ? std::optional(found) : std::nullopt;
+  };
+  const Rows before{{"erased", 2}, {"overwritten", 3}, {"restored", 4}, {"rewritten", 5}};
+  for (const auto& [key, version] : before) copy(key, version);
+  cuts.take(ask(1), 5, now);
+  cuts.check(ask(1));
+  cuts.step_down();
+  copy("erased", std::nullopt);
+  copy("overwritten", 6);
+  copy("restored", std::nullopt);
+  copy("restored", 4);
+  copy("rewritten", 5);
+  copy("new", 7);
+  EXPECT_EQ(rows(), before);
+  copy("erased before the cut", 1);
+  EXPECT_EQ(rows(), std::nullopt);
+}
+
+TEST_F(CutsTest, OneThatIsAwayNeedsEveryStripeUntilMemoryIsShort) {
+  EXPECT_TRUE(cuts.await("cut", {}, now));
+  EXPECT_TRUE(cuts.needs({}));
+  cuts.give_way(now, {});
+  EXPECT_FALSE(cuts.needs({}));
+  EXPECT_FALSE(cuts.await("cut", {}, now));
+}
+
 TEST_F(CutsTest, ASecondReaderSeesTheSameInstantUntilMemoryIsShort) {
   const auto overwrite_all = [&] {
     for (int key = 0; key < 100; ++key) commit(std::to_string(key));
