@@ -282,6 +282,13 @@ void SpeedTest::on_trial_over(const Effort& effort) {
     step_ = Step::kOver;
     return;
   }
+  // The rank that found it slow knows what mended means, and need try nobody else.
+  if (plan_.failing_rate > 0 && effort.busier_way(0) > kSlowByFactor * plan_.failing_rate &&
+      !is_slower({plan_.tried->by, effort}, peer_speed_.effort, kSlowByFactorToReturn)) {
+    suspects_.clear();
+    step_ = Step::kOver;
+    return;
+  }
   // It is tried until it gets no better. One trial may meet a hiccup, and TCP's window grows only
   // slowly on a link that has lost packets.
   if (suspects_.empty() ||

@@ -17,10 +17,6 @@ constexpr Duration kAnswersHold = seconds(3);
 // accuse them. Only this rank's return can then end that.
 constexpr uint32_t kMostRoundsUnwitnessed = 8;
 constexpr uint32_t kAsksOfOneExaminer = 4;
-constexpr uint32_t kAsksOfOneSpeedExaminer = 16;
-// Both kinds of test run side by side for as long as the rank is expected back.
-constexpr uint32_t kAsksBesideSpeed = kExpectedBack / kLongestRound;
-constexpr size_t kSpeedExaminers = 2;
 constexpr uint32_t kRoundsWorthLogging = 6;
 
 // Among the ranks that are up on other nodes.
@@ -45,7 +41,7 @@ Proof::Proof(const Context& context, bool of_speed)
     : context_(context),
       bad_path_(context.view->state(context.self.rank).bad_path),
       round_at_(context.now),
-      of_speed_(of_speed) {
+      awaits_speed_(of_speed) {
   find_partners();
 }
 
@@ -121,66 +117,12 @@ bool Proof::reaches_partners() const {
 }
 
 bool Proof::is_complete() const {
-  return reaches_partners() && (!examiner() || (carries_large_ && is_fast_enough()));
+  return reaches_partners() && (!examiner() || (carries_large_ && !awaits_speed_));
 }
 
-// All ranks of a node choose the same ones, and so share the tests.
-Members Proof::speed_examiners() const {
-  const View& view = *context_.view;
-  const Layout& layout = view.layout();
-  const NodeId own = layout.node_of(context_.self.rank);
-  Members examiners;
-  if (!of_speed_) return examiners;
-  const auto add = [&](NodeId node) {
-    const std::optional<Member> first = spokesman_of(view, node);
-    if (first && node != own && !contains(examiners, *first)) examiners.push_back(*first);
-  };
-  if (bad_path_ && bad_path_->peer.value < layout.size()) add(layout.node_of(bad_path_->peer));
-  // The others take turns, as one may be out of reach. They begin far from this node, which may
-  // share its fault with its neighbours.
-  const uint32_t nodes = layout.node_count();
-  const uint32_t first = own.value + nodes / 2 + speed_asks_ / kAsksOfOneSpeedExaminer;
-  for (uint32_t step = 0; step < nodes && examiners.size() < kSpeedExaminers; ++step) {
-    add({(first + step) % nodes});
-  }
-  return examiners;
-}
-
-bool Proof::is_fast_enough() const {
-  return std::ranges::all_of(speed_examiners(),
-                             [&](Member each) { return contains(speed_passed_by_, each); });
-}
-
-bool Proof::awaits_own_link() const {
-  return !carries_large_ && bad_path_ && !slows_whole_node(bad_path_->fault);
-}
-
-bool Proof::is_behind_own_link(Member who) const {
-  const Layout& layout = context_.layout();
-  return awaits_own_link() && bad_path_ && bad_path_->peer.value < layout.size() &&
-         layout.node_of(who.rank) == layout.node_of(bad_path_->peer);
-}
-
-void Proof::on_speed_tested(Member examiner, bool has_passed) {
-  const uint32_t turn = speed_asks_ / kAsksOfOneSpeedExaminer;
-  if (has_passed) {
-    last_turn_with_pass_ = turn;
-    if (!contains(speed_passed_by_, examiner)) speed_passed_by_.push_back(examiner);
-    return;
-  }
-  was_found_slow_ = true;
-  // The other end of a link that drops large packets fails every test. That must not have healthy
-  // examiners fill their links again and again, so the one that has passed this node stays.
-  if (is_behind_own_link(examiner) && !speed_passed_by_.empty() &&
-      !contains(speed_passed_by_, examiner)) {
-    speed_asks_ = turn * kAsksOfOneSpeedExaminer;
-    return;
-  }
-  // While none passes it, the fault is probably this node's. So it keeps its examiners for as long
-  // as they remember their controls' speed. After that, new ones cost no more trials.
-  if (last_turn_with_pass_ != turn && context_.now < turn_began_ + kExpectedBack)
-    speed_asks_ = turn * kAsksOfOneSpeedExaminer;
-  speed_passed_by_.clear();
+void Proof::on_speed_tested(bool has_passed) {
+  awaits_speed_ = awaits_speed_ && !has_passed;
+  was_found_slow_ = was_found_slow_ || !has_passed;
 }
 
 std::optional<Member> Proof::examiner() const {
@@ -233,14 +175,9 @@ void Proof::ask_a_witness(Member partner) {
 void Proof::examine() {
   examining_ = true;
   const std::optional<Member> peer = examiner();
-  const bool awaits_large = peer && !carries_large_;
-  // Each test of speed fills the links of healthy nodes, and large packets may be lost for good.
-  const bool spares_links = peer && awaits_own_link() && tests_asked_ > kAsksBesideSpeed;
-  if (++speed_asks_ % kAsksOfOneSpeedExaminer == 0) turn_began_ = context_.now;
-  for (const Member each : speed_examiners()) {
-    if (!spares_links && !contains(speed_passed_by_, each)) context_.send(each, AskSpeedTest{});
-  }
-  if (!awaits_large) return;
+  if (!peer) return;
+  if (awaits_speed_) context_.send(*peer, AskSpeedTest{});
+  if (carries_large_) return;
   ++tests_asked_;
   context_.send(*peer, AskPathTest{context_.self});
 }

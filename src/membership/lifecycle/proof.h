@@ -14,15 +14,14 @@ namespace holdfast::core {
 //    bad path to. One that a witness cannot reach either is excused.
 // 2. Its node passes a path test, in which a full-sized probe must be answered. The examiner is the
 //    other end of the bad path, or else on a partner's node.
-// 3. If its speed is in doubt, two nodes find that it is not slow. One is the node that found it
-// so.
+// 3. If its speed is in doubt, the same examiner finds that it is not slow.
 class Proof {
  public:
   Proof(const Context& context, bool of_speed);
 
   void on_probe_answer(Member from, Time sent);
   void on_path_passed() { carries_large_ = true; }
-  void on_speed_tested(Member examiner, bool has_passed);
+  void on_speed_tested(bool has_passed);
   void on_testimony(const Testimony& testimony);
   void on_refused(Member peer);
   // Sends what is due, and returns when to call again.
@@ -47,11 +46,6 @@ class Proof {
   [[nodiscard]] bool is_open(const Partner& partner) const;
   void ask_a_witness(Member partner);
   [[nodiscard]] std::optional<Member> examiner() const;
-  [[nodiscard]] Members speed_examiners() const;
-  [[nodiscard]] bool is_fast_enough() const;
-  // Whether it is out for one link, which a full-sized probe has yet to pass.
-  [[nodiscard]] bool awaits_own_link() const;
-  [[nodiscard]] bool is_behind_own_link(Member who) const;
   void examine();
 
   const Context& context_;
@@ -64,11 +58,7 @@ class Proof {
   uint32_t tests_asked_ = 0;
   bool examining_ = false;  // Step 2 has begun in this round.
   bool carries_large_ = false;
-  bool of_speed_;
-  uint32_t speed_asks_ = 0;
-  Members speed_passed_by_;                      // Since it last failed.
-  std::optional<uint32_t> last_turn_with_pass_;  // A turn is the time of one pair of examiners.
-  Time turn_began_ = context_.now;
+  bool awaits_speed_;
   bool was_found_slow_ = false;
 };
 
