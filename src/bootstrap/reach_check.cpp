@@ -23,9 +23,9 @@ ReachCheck::ReachCheck(StartContext& start, const Secret& secret, const View& vi
     if (std::ranges::binary_search(absent, rank)) continue;
     if (view.is_up(rank) && seen.insert(view.state(rank).address.ip).second) hosts.push_back(rank);
   }
-  const size_t count = std::min(hosts.size(), kMaxCheckedHosts);
-  for (size_t index = 0; index < count; ++index) {
-    const Rank rank = hosts[index * hosts.size() / count];
+  checked_ = std::min(hosts.size(), kMaxCheckedHosts);
+  for (size_t index = 0; index < checked_; ++index) {
+    const Rank rank = hosts[index * hosts.size() / checked_];
     targets_.push_back({view.member(rank), view.state(rank).address});
   }
 }

@@ -15,6 +15,7 @@ class ReachCheck {
   void dial();
   // Call at every turn of the reactor, as a connection that got through may soon end.
   bool passed();
+  [[nodiscard]] bool most_have_answered() const { return 2 * targets_.size() < checked_; }
   // A rank that has not answered. There must be one.
   [[nodiscard]] Rank missing() const { return targets_.front().member.rank; }
 
@@ -27,7 +28,8 @@ class ReachCheck {
 
   StartContext& start_;
   Secret secret_;
-  std::vector<Target> targets_;
+  std::vector<Target> targets_;  // Those that have yet to answer.
+  size_t checked_ = 0;
 };
 
 }  // namespace holdfast::core

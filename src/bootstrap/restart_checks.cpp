@@ -64,14 +64,16 @@ std::optional<Address> RestartChecks::address(const Address& reached) const {
             : fmt::format("this host has only {}; restart the rank on a node that is on it",
                           interfaces_text(start_.interfaces))));
   }
-  if (kind == Attachment::Kind::kRouted && !reaches_all(address)) return std::nullopt;
+  if (kind == Attachment::Kind::kRouted && !reaches_most(address)) return std::nullopt;
   return Address{address.ip, reached.port};
 }
 
-bool RestartChecks::reaches_all(const Address& own) const {
+// A few hosts that do not answer are cut links or fresh failures, which the job goes round.
+bool RestartChecks::reaches_most(const Address& own) const {
   ReachCheck check(start_, job_.secret, view_, own);
   check.dial();
-  if (start_.wait([&] { return check.passed(); }, kAnswerTimeout)) return true;
+  const auto suffices = [&] { return check.passed() || check.most_have_answered(); };
+  if (start_.wait(suffices, kAnswerTimeout)) return true;
   start_.obstacle = fmt::format(
       "rank {} does not answer at {} when called from {}, which is outside the job's network; "
       "restart this rank on a node that is on that network",

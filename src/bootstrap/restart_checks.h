@@ -23,7 +23,7 @@ class RestartChecks {
   [[nodiscard]] std::vector<Address> job_addresses() const;
   // The rank that is closest to this host, by address.
   [[nodiscard]] Interface neighbour() const;
-  [[nodiscard]] bool reaches_all(const Address& own) const;
+  [[nodiscard]] bool reaches_most(const Address& own) const;
 
   StartContext& start_;
   const JobRecord& job_;
