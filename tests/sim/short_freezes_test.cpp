@@ -192,6 +192,65 @@ TEST_F(FrozenCut, StaysWithTheSuccessorThatTookItUntilItIsReleased) {
   EXPECT_TRUE(leads(job.primary()));
 }
 
+// Any holder may freeze, two at once too, while keys of all sizes are overwritten and erased.
+class CutUnderFreezes : public FrozenCut, public testing::WithParamInterface<uint32_t> {
+ protected:
+  using Rows = std::map<std::string, std::pair<Version, std::string>>;
+
+  void write_some_key() {
+    const std::string& key = keys[random() % keys.size()];
+    const size_t size = random() % 3 == 0 ? CodedScript::kBlockBytes : 100;
+    const Value value = Value::copy_of(CodedScript::block(random(), size));
+    job.start(job.client(), random() % 4 == 0 ? Call{Op::kErase, key} : Call{Op::kPut, key, value});
+  }
+  // Returns nothing if the cut was given up.
+  std::optional<Rows> save(const std::function<void()>& between_polls) {
+    Rows rows;
+    for (Page page; !page.last;) {
+      do {
+        between_polls();
+        if (poll() == Status::kConflict) return std::nullopt;
+      } while (!leads(decode_value<Member>(owner).value().rank));
+      const Outcome outcome = ask(Op::kExport, page.next, Value::copy_of(page.next_key));
+      if (outcome.status != Status::kOk) continue;
+      page = decode_value<Page>(outcome.value).value();
+      for (const Item& item : page.items) {
+        EXPECT_TRUE(rows.try_emplace(item.key, item.version, item.value.bytes()).second);
+      }
+    }
+    return rows;
+  }
+
+  std::minstd_rand random{GetParam()};
+  std::vector<std::string> keys;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CutUnderFreezes, testing::Range(1U, 21U));
+
+TEST_P(CutUnderFreezes, ShowsItsOwnInstant) {
+  for (int number = 0; keys.size() < 60; ++number) {
+    const std::string key = std::to_string(number);
+    if (job.cluster.layout().range_of(key) == job.range()) keys.push_back(key);
+  }
+  for (int turn = 0; turn < 100; ++turn) {
+    write_some_key();
+    job.pass(10ms);
+  }
+  if (GetParam() % 2 == 0) suspend(job.primary(), 1s);
+  take_cut();
+  const std::optional<Rows> calm = save([] {});
+  ASSERT_TRUE(calm);
+  int polls = 0;
+  const std::optional<Rows> noisy = save([&] {
+    if (++polls == 1000) throw std::runtime_error("the save does not end");
+    write_some_key();
+    if (polls == 1) suspend(decode_value<Member>(owner).value().rank, 1s);
+    if (random() % 15 == 0) job.faults.apply(FaultKind::kPause, {job.holder(random() % 4)}, 500ms);
+    job.pass(100ms);
+  });
+  EXPECT_TRUE(noisy == calm);
+  EXPECT_GT(job.count("cut_awaited"), 0);
+}
+
 TEST_F(FrozenCut, IsGivenUpAtOnceIfItsOwnerIsDead) {
   take_cut();
   job.faults.apply(FaultKind::kKill, {job.primary()}, kForGood);
