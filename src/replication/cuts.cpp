@@ -67,7 +67,8 @@ void Cuts::drop(std::string_view name) {
 }
 
 void Cuts::step_up(Time now) {
-  cuts_.push_back({.expires = now + kResendBackstop, .stage = Stage::kAway});
+  cuts_.push_back(
+      {.last = kNeverStored - 1, .expires = now + kCallDeadline, .stage = Stage::kAway});
 }
 
 // An included tail may never be committed.
@@ -77,21 +78,18 @@ void Cuts::step_down() {
   hold_ends_ = kNever;
 }
 
-bool Cuts::await(std::string_view name, Member owner, Time now) {
+bool Cuts::await(std::string_view name, Version last, Time now) {
   if (find(name) == nullptr && cuts_.size() < kMaxCuts) {
-    cuts_.push_back({.name = std::string(name), .stage = Stage::kAway, .owner = owner});
+    cuts_.push_back({.name = std::string(name), .last = last, .stage = Stage::kAway});
   }
   keep(name, now);
   const Cut* cut = find(name);
   return cut != nullptr && cut->stage == Stage::kAway;
 }
 
-std::optional<Member> Cuts::owner(Member self) const {
-  for (const Cut& cut : cuts_) {
-    if (cut.stage == Stage::kChecked) return self;
-    if (cut.stage == Stage::kAway && cut.owner) return cut.owner;
-  }
-  return std::nullopt;
+bool Cuts::has(std::string_view name) const {
+  const auto found = std::ranges::find(cuts_, name, &Cut::name);
+  return found != cuts_.end() && found->stage == Stage::kChecked;
 }
 
 bool Cuts::holds(Time now) const {
@@ -138,9 +136,10 @@ void Cuts::before_copy(std::string_view key, std::optional<Version> version, con
   });
 }
 
-bool Cuts::needs(StripeName name) const {
+bool Cuts::needs(StripeName name, Version version) const {
   return std::ranges::any_of(cuts_, [&](const Cut& cut) {
-    return cut.stage == Stage::kAway || cut.replaced.heads().keys().contains(name);
+    return cut.stage == Stage::kAway ? version <= cut.last
+                                     : cut.replaced.heads().keys().contains(name);
   });
 }
 

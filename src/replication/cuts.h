@@ -18,11 +18,12 @@ namespace holdfast::core {
 // passes. Commits are held in between so that this succeeds under load. Only success depends on
 // the hold and on the clock, not safety.
 //
-// The rank that took a cut is its owner, and keeps it whatever role it has later. So a snapshot
-// goes on when a suspended owner is the primary again. Meanwhile its successor awaits the cut: it
-// frees no fragments, and lists no rank that would lead the range in the owner's place.
+// The rank that took a cut is its owner, and keeps and saves it whatever role it has later. A later
+// primary awaits that cut: it frees no fragments that the cut may need.
 class Cuts {
  public:
+  static constexpr Version kNeverStored = UINT64_MAX;
+
   // These answer confirmed reads. `last` is the version of the cut's last entry.
   Outcome take(const Request& request, Version last, Time now);
   Outcome check(const Request& request);
@@ -38,16 +39,16 @@ class Cuts {
   void step_up(Time now);  // Any cut may be away, until the askers have had time to say which.
   void step_down();
   // Returns false if this rank has had to give up waiting for that cut.
-  bool await(std::string_view name, Member owner, Time now);
-  // The owner of the oldest cut that is kept or awaited.
-  [[nodiscard]] std::optional<Member> owner(Member self) const;
+  bool await(std::string_view name, Version last, Time now);
+  [[nodiscard]] bool has(std::string_view name) const;  // As its owner.
 
   [[nodiscard]] bool allow_commits(Time now);
   void before_commit(const Entry& entry, const Table& table);
   // Before a copy stores that version of the key, or erases it if there is none.
   void before_copy(std::string_view key, std::optional<Version> version, const Table& table);
   // Whether a cut has, or may have, a head of this name that the table no longer has.
-  [[nodiscard]] bool needs(StripeName name) const;
+  // `version` is that of its row, or 0 if that is not known.
+  [[nodiscard]] bool needs(StripeName name, Version version = 0) const;
   // Whether a cut would keep that row if it were replaced.
   [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
   [[nodiscard]] uint64_t memory_bytes() const;
@@ -67,9 +68,8 @@ class Cuts {
     Time taken;
     Duration patience{};  // As in CutTerms.
     Stage stage = Stage::kTaken;
-    std::optional<Member> owner;  // Of one that is away, if that is known.
-    Table replaced;               // The cut's rows that have since been overwritten or erased.
-    uint64_t next_position = 0;   // With `next_key`, the furthest row that a reader has asked for.
+    Table replaced;              // The cut's rows that have since been overwritten or erased.
+    uint64_t next_position = 0;  // With `next_key`, the furthest row that a reader has asked for.
     std::string next_key;
     bool forgets_read_rows = false;
     // The keys of an included tail. Their rows are in `replaced`, whatever the table has.

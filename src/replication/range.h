@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "replication/cut_reader.h"
 #include "replication/follower.h"
 #include "replication/primary.h"
 
@@ -31,16 +32,18 @@ class Range {
   // An offered value has not arrived: that of `stage`, or if it is null, that of a page.
   void on_missed(const Stage* stage, bool is_lost);
   void on_link_lost(Member peer);
-  // Answers Op::kSnapshot, as the primary.
-  Outcome ask_writer(const Request& request);
+  void read_own_cut(Request&& request) { cut_reader_.on(std::move(request)); }
   Time flush();
 
   [[nodiscard]] RangeId id() const { return id_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
   [[nodiscard]] Table take_table() { return std::move(replica_.table); }
+  [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
   [[nodiscard]] uint64_t freeing_bytes() const;  // How much of its memory is about to be freed.
-  [[nodiscard]] bool is_useless() const { return services_.context.now >= discard_at_; }
+  [[nodiscard]] bool is_useless() const {
+    return services_.context.now >= discard_at_ && replica_.cuts.is_idle();
+  }
 
  private:
   void begin_generation(const RangeState& state);
@@ -56,6 +59,7 @@ class Range {
   const Services& services_;
   RangeId id_;
   Replica replica_;
+  CutReader cut_reader_{services_, replica_};
   RangeState state_;
   RanksUntil awaited_;
   uint32_t newest_copy_ = 0;                 // In this generation.

@@ -40,6 +40,8 @@ class Ranges {
   void on_link_lost(Member peer);
   Time flush();
 
+  // Whether this rank has that cut, though it no longer leads the range.
+  [[nodiscard]] bool keeps_cut(RangeId id, std::string_view name) const;
   [[nodiscard]] const Replica* replica(RangeId id) const;
   [[nodiscard]] std::optional<Head> head_of(std::string_view key) const;  // As in Location.
   [[nodiscard]] uint64_t memory_bytes() const;
@@ -51,6 +53,8 @@ class Ranges {
   [[nodiscard]] Primary* primary_for(const Request& request) const;  // Null if it is refused.
   [[nodiscard]] uint64_t freeing_bytes() const;
   [[nodiscard]] uint64_t largest_value() const;
+  void ask_writer(Request&& request);
+  void refer_to_owner(Request&& request, Member owner);
   Range& add(RangeId id);
   void add_listed();
   void update_charges();

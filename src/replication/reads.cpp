@@ -13,12 +13,6 @@ constexpr size_t kPageBytes = size_t{1} << 20;
 constexpr size_t kMaxWaiters = size_t{1} << 20;
 constexpr Duration kSweepInterval = kWaitHold;
 
-Outcome outcome_with(const auto& page, Version version) {
-  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
-  if (value.is_refused()) return {Status::kUnavailable};
-  return {.version = version, .value = std::move(value)};
-}
-
 void note_cut_read(const Services& services, const std::string& name) {
   constexpr Duration kBeyondAnyPatience = seconds(60);
   const Time now = services.context.now;
@@ -32,6 +26,39 @@ bool ends_with_erase(std::string_view key, Version newer_than) {
 }
 
 }  // namespace
+
+Outcome read_page(const Services& services, Replica& replica, const Request& request) {
+  const bool exports = request.op == Op::kExport;
+  PageView page{.last = true};
+  size_t rows = 0;
+  size_t bytes = 0;
+  const Cursor from{request.argument, request.value.bytes()};
+  const auto add = [&](uint64_t position, const Row& row) {
+    if (rows >= kPageRows || bytes >= kPageBytes) {
+      page.next = position;
+      page.next_key = row.key();
+      return page.last = false;
+    }
+    ++rows;
+    if (exports || row.key().starts_with(request.key)) {
+      Value value = exports ? row.value() : Value{};
+      bytes += row.key().size() + whole_size_of(value);
+      page.items.push_back({row.key(), row.version(), std::move(value)});
+    }
+    return true;
+  };
+  Version cut = 0;
+  if (exports && !request.key.empty()) note_cut_read(services, request.key);
+  if (!exports || request.key.empty()) {
+    replica.table.walk(from, add);
+  } else if (const auto version = replica.cuts.walk(request.key, replica.table, from, add)) {
+    cut = *version;
+    replica.cuts.keep(request.key, services.context.now);
+  } else {
+    return {Status::kConflict};
+  }
+  return outcome_with(page, cut);
+}
 
 // A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole
 // range.
@@ -68,7 +95,7 @@ void Reads::answer(Request&& request) {
   if (replica_.recent && needs_missing_key(request)) return turn_away(std::move(request));
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
-    outcome = page(request);
+    outcome = read_page(services_, replica_, request);
     if (request.op == Op::kExport) return answer_export(std::move(request), std::move(outcome));
   } else if (request.op == Op::kUsage) {
     const Cursor from{request.argument, request.value.bytes()};
@@ -137,41 +164,6 @@ void Reads::answer_export(Request&& request, Outcome outcome) {
     services_.replier.answer(std::move(back), outcome_with(page, version));
   };
   coded_.gather({std::move(request.path), request.expires, finish}, heads);
-}
-
-Outcome Reads::page(const Request& request) {
-  const bool exports = request.op == Op::kExport;
-  PageView page{.last = true};
-  size_t rows = 0;
-  size_t bytes = 0;
-  const Cursor from{request.argument, request.value.bytes()};
-  const auto add = [&](uint64_t position, const Row& row) {
-    if (rows >= kPageRows || bytes >= kPageBytes) {
-      page.next = position;
-      page.next_key = row.key();
-      return page.last = false;
-    }
-    ++rows;
-    if (exports || row.key().starts_with(request.key)) {
-      Value value = exports ? row.value() : Value{};
-      bytes += row.key().size() + whole_size_of(value);
-      page.items.push_back({row.key(), row.version(), std::move(value)});
-    }
-    return true;
-  };
-  Version cut = 0;
-  if (exports && !request.key.empty()) note_cut_read(services_, request.key);
-  if (!exports || request.key.empty()) {
-    replica_.table.walk(from, add);
-  } else if (const auto version = replica_.cuts.walk(request.key, replica_.table, from, add)) {
-    cut = *version;
-    replica_.cuts.keep(request.key, services_.context.now);
-  } else {
-    // The generation tells the cut's owner whether this is its own answer, or a successor's.
-    return {.status = Status::kConflict,
-            .version = services_.context.view->version_at(generation_, 0)};
-  }
-  return outcome_with(page, cut);
 }
 
 void Reads::note_replaced(const Entry& entry) {

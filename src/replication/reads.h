@@ -12,6 +12,15 @@
 
 namespace holdfast::core {
 
+Outcome outcome_with(const auto& page, Version version) {
+  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
+  if (value.is_refused()) return {Status::kUnavailable};
+  return {.version = version, .value = std::move(value)};
+}
+
+// For Op::kScan and Op::kExport. A coded block is given as its head.
+Outcome read_page(const Services& services, Replica& replica, const Request& request);
+
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
  public:
@@ -39,7 +48,6 @@ class Reads {
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
   Outcome take_cut(const Request& request);
   void turn_away(Request&& request);
-  [[nodiscard]] Outcome page(const Request& request);
   void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
                          Time expires);
   void answer_export(Request&& request, Outcome outcome);

@@ -187,20 +187,6 @@ bool Repair::fell_silent_near_an_exit(Rank rank) const {
   return services_.repair.last_exit.seen_at() > silent_at - delay;
 }
 
-// Whether listing `rank` would take the range from the owner of a snapshot's cut. The range is
-// planned again in a while if so.
-bool Repair::would_displace_cut(Rank rank) {
-  const Context& context = services_.context;
-  const std::optional<Member> owner = replica_.cuts.owner(context.self);
-  if (!owner || context.view->is_filling(term_.range) ||
-      state().lists(context.view->member(rank)) ||
-      !is_closer(context.layout(), term_.range, rank, owner->rank)) {
-    return false;
-  }
-  plan_at_ = std::min(plan_at_, context.now + kHoldUp);
-  return true;
-}
-
 // The ranks that are up among those that the placement rule wants. A ledger tries an exited rank's
 // task again only on a rank that its ranges can spare. So a range that lacks a spare member does
 // not wait for the silent then, or the task would wait as long.
@@ -211,19 +197,15 @@ Members Repair::wanted_ranks(bool skips_slow, bool lacks_spare) {
   const bool can_wait =
       view.serves(term_.range) && !state().thin &&
       std::ranges::none_of(state().list(), [&](Member who) { return view.is_leaving(who.rank); });
-  // One that must wait for a snapshot counts as silent.
-  const auto can_join = [&](Rank rank) {
-    return view.is_up(rank) && !(can_wait && would_displace_cut(rank));
-  };
   const Placement placement = view.placement(term_.range, [&](Rank rank) {
     if (view.is_leaving(rank)) return false;
-    if (can_join(rank)) return can_take_copy(rank, skips_slow);
-    return can_wait && (view.is_up(rank) || view.state(rank).keeps_its_places()) &&
-           is_in_force(awaited_, rank) && !(lacks_spare && fell_silent_near_an_exit(rank));
+    if (view.is_up(rank)) return can_take_copy(rank, skips_slow);
+    return can_wait && view.state(rank).keeps_its_places() && is_in_force(awaited_, rank) &&
+           !(lacks_spare && fell_silent_near_an_exit(rank));
   });
   Members wanted;
   for (const Rank rank : placement) {
-    if (can_join(rank)) wanted.push_back(view.member(rank));
+    if (view.is_up(rank)) wanted.push_back(view.member(rank));
   }
   return wanted;
 }

@@ -8,12 +8,6 @@
 
 namespace holdfast::core {
 
-// Whether `rank` comes before `other` as the range's primary.
-inline bool is_closer(const Layout& layout, RangeId range, Rank rank, Rank other) {
-  const KademliaId target = layout.id_of(range);
-  return distance(layout.id_of(rank), target) < distance(layout.id_of(other), target);
-}
-
 // Ranks that a range treats specially, each until a set time.
 using RanksUntil = absl::btree_map<Rank, Time>;
 
@@ -66,7 +60,6 @@ class Repair {
   bool is_in_force(const RanksUntil& ranks, Rank rank);
   bool can_take_copy(Rank rank, bool skips_slow);
   [[nodiscard]] bool fell_silent_near_an_exit(Rank rank) const;
-  bool would_displace_cut(Rank rank);
   [[nodiscard]] Members wanted_ranks(bool skips_slow, bool lacks_spare);
   [[nodiscard]] Members choose_list(bool skips_slow);
   [[nodiscard]] Members quickest_list(const Members& up, const Members& wanted, bool skips_slow);

@@ -120,7 +120,9 @@ void Stripes::on_commit(const Entry& entry) {
     const std::optional<Row> row = replica_.table.find(key);
     const std::optional<Head> replaced = row ? row->head() : std::nullopt;
     if (!replaced) return;
-    watch(*replaced).is_live = false;
+    Watched& watched = watch(*replaced);
+    watched.is_live = false;
+    watched.version = row->version();
     reports_.erase(replaced->name);
     services_.coding.whole_blocks.forget(replaced->name);
     undropped_bytes_ += replaced->size;
@@ -187,7 +189,7 @@ Time Stripes::needed_until(const Watched& watched, bool lacks_room) const {
   const Time now = services_.context.now;
   if (!watched.hold.expired()) return kNever;
   if (now < watched.lent_until && !lacks_room) return watched.lent_until;
-  return replica_.cuts.needs(watched.head.name) ? now + kHoldUp : now;
+  return replica_.cuts.needs(watched.head.name, watched.version) ? now + kHoldUp : now;
 }
 
 // A watched stripe was named by this primary, or was in its table. If it is neither held nor there

@@ -65,6 +65,7 @@ class Stripes {
   struct Watched {
     Head head;
     std::weak_ptr<const void> hold;
+    Version version = Cuts::kNeverStored;  // Of its row, once that has been replaced.
     Time lent_until = Time::min();
     bool is_live = true;        // It is in the table, or a write may be about to put it there.
     bool keepers_know = false;  // That it is not.

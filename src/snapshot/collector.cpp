@@ -74,6 +74,7 @@ void PartCollector::poll(std::span<Pending> window) {
     calls.push_back({.op = Op::kSnapshot,
                      .key = staging_,
                      .value = cut_.owner_of(pending.range),
+                     .argument = cut_.version_of(pending.range),
                      .target = pending.range.value});
   }
   std::vector<Outcome> outcomes(calls.size());
@@ -108,8 +109,7 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   const Version cut = cut_.version_of(pending.range);
   std::vector<PartReport> reports{*std::move(primarys)};
   if (pending.stand_in) {
-    const Outcome own =
-        pending.stand_in->answer(pending.range, reports.front().generation, staging_);
+    const Outcome own = pending.stand_in->answer(pending.range, generation_of(cut), staging_);
     reports.push_back(decode_value<PartReport>(own.value).value_or(PartReport{}));
   }
   uint64_t progress = 0;

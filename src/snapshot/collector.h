@@ -26,8 +26,8 @@ struct SaveProgress {
 // their nodes are the likely cause. The asker then writes those ranges too, from the same cut, and
 // the file that is finished first is used.
 //
-// If a range fails over, its successor says whether the cut's owner may yet lead it again. That is
-// awaited for as long as the save has taken so far, which is what a new cut would throw away.
+// After a failover the old primary goes on, and its successor passes the polls on. If it is
+// suspended, it is awaited for as long as the save has taken so far, which a new cut would waste.
 class PartCollector {
  public:
   PartCollector(Endpoint& endpoint, const std::string& staging, const ViewImage& view,

@@ -51,7 +51,7 @@ std::string unique_suffix() {
 // Its thread shares it, and so may outlive the SnapshotWriter.
 class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
  public:
-  PartReport report_on(RangeId range, Generation generation, std::string_view directory);
+  PartReport report_on(RangeId range, std::string_view directory);
   void start(Endpoint& endpoint, bool at_once);
   bool can_run();
   void stop();
@@ -61,15 +61,12 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
     RangeId range;
     std::string directory;
     PartReport report;
-    Generation generation;  // The latest in which this rank was asked for it, as the primary.
     bool begun = false;
   };
 
   void wake();
   void work();
-  std::optional<PartReport> write_range(const Task& task);
-  std::optional<Generation> await_turn(const Task& task, Generation least,
-                                       const std::filesystem::path& path);
+  std::optional<PartReport> write_range(RangeId range, const std::string& directory);
   Outcome call(const Call& call);
   bool rest_until(Clock::time_point time);
 
@@ -82,7 +79,6 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
   bool has_thread_ = false;
   bool is_writing_ = false;
   bool is_calling_ = false;  // The thread is using the endpoint.
-  bool is_wanted_ = false;   // For a task that has not begun, since the last await_turn().
   bool stopped_ = false;
 };
 
@@ -102,14 +98,12 @@ void SnapshotWriter::stop() {
 Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string_view directory) {
   // At the limit on threads, a hasty save does better to wait its turn than to fail.
   const bool goes_ahead = is_hasty(directory) && hasty_worker_->can_run();
-  PartReport report =
-      (goes_ahead ? hasty_worker_ : worker_)->report_on(range, generation, directory);
+  PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, directory);
   report.generation = generation;
   return {.value = encode_value(report)};
 }
 
-PartReport SnapshotWriter::Worker::report_on(RangeId range, Generation generation,
-                                             std::string_view directory) {
+PartReport SnapshotWriter::Worker::report_on(RangeId range, std::string_view directory) {
   const std::scoped_lock lock(mutex_);
   auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
     return known.range == range && known.directory == directory;
@@ -123,8 +117,6 @@ PartReport SnapshotWriter::Worker::report_on(RangeId range, Generation generatio
     task = tasks_.insert(tasks_.end(), {range, std::string(directory)});
     wake();
   }
-  is_wanted_ = is_wanted_ || !task->begun;
-  task->generation = std::max(task->generation, generation);
   task->report.progress = progress_;
   return task->report;
 }
@@ -179,8 +171,8 @@ void SnapshotWriter::Worker::work() {
     lock.unlock();
     std::optional<PartReport> report;
     try {
-      report =
-          task->directory.ends_with(kSyncRequest) ? sync_part(task->directory) : write_range(*task);
+      report = task->directory.ends_with(kSyncRequest) ? sync_part(task->directory)
+                                                       : write_range(task->range, task->directory);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }
@@ -208,27 +200,9 @@ Outcome SnapshotWriter::Worker::call(const Call& call) {
   return endpoint_->run(Call(call));
 }
 
-// Waits until this rank is asked for the task in generation `least` or later, and returns that
-// generation. Returns nothing if the thread has better things to do.
-std::optional<Generation> SnapshotWriter::Worker::await_turn(const Task& task, Generation least,
-                                                             const std::filesystem::path& path) {
-  std::unique_lock lock(mutex_);
-  is_wanted_ = false;
-  for (Retrier retrier(kExportPatience); task.generation < least;) {
-    if (stopped_ || is_wanted_ || retrier.exhausted()) return std::nullopt;
-    lock.unlock();
-    refuse_if_removed(path);
-    lock.lock();
-    changed_.wait_for(lock, retrier.rest());
-  }
-  return task.generation;
-}
-
-// Returns nothing if this rank is stopping, or no longer leads the range. That is no failure: the
-// next primary will be asked.
-std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) {
-  const RangeId range = task.range;
-  const std::string& directory = task.directory;
+// Returns nothing if this rank is stopping, which is no failure: its successor will be asked.
+std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
+                                                              const std::string& directory) {
   // A deposed primary may still be writing this range, so each attempt has a name of its own.
   const auto path = std::filesystem::path(directory) /
                     fmt::format("{}{}-{}", kPartPrefix, range.value, unique_suffix());
@@ -249,14 +223,7 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) 
     const Outcome outcome = call(next);
     ++progress_;
     if (outcome.status == Status::kClosed) return std::nullopt;
-    if (outcome.status == Status::kConflict) {
-      // A successor lacks the cut, but this rank goes on with its file once it leads again.
-      const Generation denied_in = generation_of(outcome.version);
-      const std::optional<Generation> asked_in = await_turn(task, denied_in, path);
-      if (!asked_in) return std::nullopt;
-      if (*asked_in == denied_in || outcome.version == 0) return PartReport{PartState::kCutLost};
-      continue;
-    }
+    if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
     if (outcome.is_lost) {
       throw SnapshotError(
           "a value is lost; write its key again, or run `holdfast recover --reset-lost`");

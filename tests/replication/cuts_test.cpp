@@ -96,12 +96,14 @@ TEST_F(CutsTest, ACopyThatErasesAndRestoresRowsLeavesTheCutAsItWas) {
   EXPECT_EQ(rows(), std::nullopt);
 }
 
-TEST_F(CutsTest, OneThatIsAwayNeedsEveryStripeUntilMemoryIsShort) {
-  EXPECT_TRUE(cuts.await("cut", {}, now));
+TEST_F(CutsTest, OneThatIsAwayNeedsEveryOlderStripeUntilMemoryIsShort) {
+  EXPECT_TRUE(cuts.await("cut", 5, now));
   EXPECT_TRUE(cuts.needs({}));
+  EXPECT_TRUE(cuts.needs({}, 5));
+  EXPECT_FALSE(cuts.needs({}, 6));
   cuts.give_way(now, {});
   EXPECT_FALSE(cuts.needs({}));
-  EXPECT_FALSE(cuts.await("cut", {}, now));
+  EXPECT_FALSE(cuts.await("cut", 5, now));
 }
 
 TEST_F(CutsTest, ASecondReaderSeesTheSameInstantUntilMemoryIsShort) {

@@ -1,4 +1,6 @@
 // Nodes that stop for a moment cost little, and no snapshot.
+#include <gmock/gmock.h>
+
 #include "tests/sim/coded_job.h"
 #include "wire/codec.h"
 
@@ -122,13 +124,16 @@ class FrozenCut : public ShortFreezes {
                     .value = value,
                     .argument = argument,
                     .target = job.range().value};
-    return job.finish(job.start(job.client(), call));
+    return job.finish(job.start(op == Op::kExport ? owner_rank() : job.client(), call));
   }
   void take_cut() {
-    owner = ask(Op::kCut, 1).value;
+    const Outcome taken = ask(Op::kCut, 1);
+    owner = taken.value;
+    cut = taken.version;
     ASSERT_EQ(ask(Op::kCheckCut, 1).status, Status::kOk);
   }
-  Status poll() { return ask(Op::kSnapshot, 0, owner).status; }
+  [[nodiscard]] Rank owner_rank() const { return decode_value<Member>(owner).value().rank; }
+  Status poll() { return ask(Op::kSnapshot, cut, owner).status; }
   void poll_until_leads(Rank rank) {
     for (int turn = 0; turn < 100 && !leads(rank); ++turn) {
       EXPECT_NE(poll(), Status::kConflict);
@@ -149,6 +154,7 @@ class FrozenCut : public ShortFreezes {
   }
 
   Value owner;
+  Version cut = 0;
 };
 
 TEST_F(FrozenCut, HasABlockThatWasOverwrittenBeforeTheFreeze) {
@@ -181,15 +187,17 @@ TEST_F(FrozenCut, HasAKeyThatTheSuccessorErasedAndNoneThatItAdded) {
   EXPECT_TRUE(saves(block));
 }
 
-TEST_F(FrozenCut, StaysWithTheSuccessorThatTookItUntilItIsReleased) {
+TEST_F(FrozenCut, IsSavedByTheSuccessorThatTookItAfterThePrimaryIsBack) {
   suspend(job.primary(), 1s);
   take_cut();
+  poll_until_leads(job.primary());
   ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
-  job.pass(10s);
+  for (int turn = 0; turn < 50; ++turn) {
+    ASSERT_THAT(poll(), testing::Not(testing::AnyOf(Status::kConflict, Status::kTimeout)));
+    job.pass(100ms);
+  }
   EXPECT_TRUE(saves(block));
-  ask(Op::kCheckCut, 2);
-  job.pass(2s);
-  EXPECT_TRUE(leads(job.primary()));
+  EXPECT_EQ(job.count("cut_read_by_former_primary"), 1);
 }
 
 // Any holder may freeze, two at once too, while keys of all sizes are overwritten and erased.
@@ -207,10 +215,10 @@ class CutUnderFreezes : public FrozenCut, public testing::WithParamInterface<uin
   std::optional<Rows> save(const std::function<void()>& between_polls) {
     Rows rows;
     for (Page page; !page.last;) {
-      do {
+      for (int turn = 0; turn < 5 || poll() == Status::kTimeout; ++turn) {
         between_polls();
         if (poll() == Status::kConflict) return std::nullopt;
-      } while (!leads(decode_value<Member>(owner).value().rank));
+      }
       const Outcome outcome = ask(Op::kExport, page.next, Value::copy_of(page.next_key));
       if (outcome.status != Status::kOk) continue;
       page = decode_value<Page>(outcome.value).value();
@@ -243,7 +251,7 @@ TEST_P(CutUnderFreezes, ShowsItsOwnInstant) {
   const std::optional<Rows> noisy = save([&] {
     if (++polls == 1000) throw std::runtime_error("the save does not end");
     write_some_key();
-    if (polls == 1) suspend(decode_value<Member>(owner).value().rank, 1s);
+    if (polls == 1) suspend(owner_rank(), 1s);
     if (random() % 15 == 0) job.faults.apply(FaultKind::kPause, {job.holder(random() % 4)}, 500ms);
     job.pass(100ms);
   });

@@ -191,31 +191,20 @@ TEST_F(Save, OnlyTheNextSaverRemovesThePartialOfASaverThatSeemsStuck) {
   EXPECT_FALSE(exists(partial));
 }
 
-// The last range's writer is deposed at its second page, and its successor is asked three times.
-TEST_F(Save, GoesOnWithAFileWhoseWriterLeadsAgain) {
-  FakeJob job(sample_contents(1000));
+TEST_F(Save, WaitsForACutsOwnerThatIsSuspendedForAMoment) {
+  FakeJob job(sample_contents(100));
   int cuts = 0;
-  int first_pages = 0;
-  std::optional<int> polls_of_successor;
+  int polls = 0;
   job.intercept = [&](const Call& call) -> std::optional<Outcome> {
-    if (call.target != FakeJob::kRanges - 1) return std::nullopt;
+    if (call.target != 3) return std::nullopt;
     // This makes the save worth a wait.
     if (call.op == Op::kCut && ++cuts == 1) std::this_thread::sleep_for(seconds(1));
-    if (call.op == Op::kExport && call.argument == 0) ++first_pages;
-    if (call.op == Op::kExport && call.argument > 0 && !polls_of_successor) polls_of_successor = 0;
-    if (polls_of_successor.value_or(3) == 3) return std::nullopt;
-    if (call.op == Op::kExport) {
-      return Outcome{.status = Status::kConflict, .version = make_version({2}, 0)};
-    }
-    if (call.op != Op::kSnapshot) return std::nullopt;
-    if (++*polls_of_successor == 3) job.generation = {3};
+    if (call.op != Op::kSnapshot || ++polls > 3) return std::nullopt;
     return Outcome{Status::kTimeout};
   };
   take_snapshot(job, path, seconds(10));
   EXPECT_EQ(contents_of(path), job.contents());
-  EXPECT_EQ(polls_of_successor, 3);
   EXPECT_EQ(cuts, 1);
-  EXPECT_EQ(first_pages, 1);
 }
 
 TEST_F(Save, BeginsAgainIfACutsOwnerIsDeadOrStaysAway) {
