@@ -290,9 +290,10 @@ void SpeedTest::on_trial_over(const Effort& effort) {
     return;
   }
   // It is tried until it gets no better. One trial may meet a hiccup, and TCP's window grows only
-  // slowly on a link that has lost packets.
-  if (suspects_.empty() ||
-      effort.busier_way(0) > kGainOfTrial * suspects_.front().effort.busier_way(0)) {
+  // slowly on a link that has lost packets. A return can wait for any gain, and must, as the
+  // window may shrink again before the next test.
+  const double gain = is_for_return() ? 1 : kGainOfTrial;
+  if (suspects_.empty() || effort.busier_way(0) > gain * suspects_.front().effort.busier_way(0)) {
     suspects_ = {{plan_.tried->by, effort}};
   } else {
     begin_controls();
