@@ -118,9 +118,12 @@ std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, c
        head.data_rows >= writes_.usual_data_rows() + kMissingKeepersWorthARewrite)) {
     return Urgency::kImprovable;
   }
-  if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite) return Urgency::kNarrow;
+  if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite &&
+      head.data_rows + choice.code.parity > keepers) {
+    return Urgency::kNarrow;
+  }
   if (choice.code.data <= head.data_rows) return std::nullopt;
-  // It was written while a keeper was out. A rewrite would only save room, so it waits until half
+  // It was written while keepers were out. A rewrite would only save room, so it waits until half
   // of the room is used.
   if (services_.room_beside_live().later < services_.memory_bytes()) return Urgency::kNarrow;
   scan_at_ = std::min(scan_at_, services_.context.now + kExpectedBack);

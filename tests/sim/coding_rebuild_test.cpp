@@ -54,7 +54,8 @@ TEST_F(Rebuilding, OneDeadKeeperMovesNothingAndASecondDoes) {
   EXPECT_EQ(job.head().rows.size(), 14);
   for (const Rank rank : keepers) job.cluster.restart(rank);
   job.pass(5s);
-  EXPECT_EQ(job.head().code(), (Code{10, 6}));
+  EXPECT_EQ(job.head().code().parity, 6);
+  EXPECT_EQ(job.count("block_rewritten"), 1);
 }
 
 TEST_F(Rebuilding, KeepersThatReturnFromAPauseCountAgainWithNoCopy) {

@@ -64,6 +64,27 @@ TEST_F(ShortFreezes, ABlockThatIsWrittenDuringOneStaysAsItIs) {
   EXPECT_EQ(job.count("block_rewritten"), 0);
 }
 
+TEST(ABlockOnFewerKeepers, IsWidenedOnlyOnceHalfOfTheRoomIsUsed) {
+  for (const size_t frozen : {1, 2}) {
+    Job small = CodedScript::job();
+    small.settings.memory_budget = 16 << 20;
+    CodedScript job(small);
+    ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+    job.faults.apply(FaultKind::kPause, job.plain_keepers(frozen), 2s);
+    job.pass(600ms);
+    ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+    job.pass(60s);
+    ASSERT_EQ(job.head().rows.size(), 16 - frozen);
+    const Value value = Value::copy_of(CodedScript::block(3));
+    for (int key = 0; key < 280; ++key) {
+      const Call put{Op::kPut, std::to_string(key), value};
+      ASSERT_EQ(job.finish(job.start(job.client(), put)).status, Status::kOk);
+    }
+    job.pass(35s);
+    EXPECT_EQ(job.head().code(), (Code{10, 6}));
+  }
+}
+
 // Five keepers are out, so that two more crashes could lose the block if their rows did not count.
 class KeptOutKeepers : public ShortFreezes {
  protected:
