@@ -130,7 +130,10 @@ void SpeedTest::end_survey() {
     }
     const bool is_tried = plan_.tried && each.who == plan_.tried->by;
     const bool is_unlucky = 2 * each.late_answers < each.answers && loss_.is_widespread();
-    if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : each.is_late())) {
+    // Two freezes can make three periods late. A node that keeps stalling does so in each.
+    const bool only_froze = each.stalls > 0 && each.late_answers <= 2;
+    const bool is_late = each.is_late() && !only_froze;
+    if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : is_late)) {
       suspects_.push_back(
           {each.who, each.while_late, std::max(each.mean_wait, Duration(1)), each.stalls >= 2});
       Suspect& suspect = suspects_.back();
