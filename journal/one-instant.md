@@ -2,6 +2,8 @@
 
 This supersedes "Saving" in [snapshots.md](snapshots.md), which held that a snapshot need not be one instant.
 
+[short-freezes.md](short-freezes.md) has since let a cut outlast a change of primary.
+
 ## The problem
 
 It needs to be. A program puts a result and then marks its task done. With each range saved at its own moment, a snapshot
