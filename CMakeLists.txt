@@ -79,7 +79,7 @@ target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
 holdfast_units(holdfast_core
   c_functions "^src/api/c_"
   membership "^src/(membership|kademlia)/"
-  data "^src/(peer|replication|transfer|storage|flow)/"
+  data "^src/(peer|pacing|replication|transfer|storage|flow)/"
   calls "^src/(api|config|policy|recipes|snapshot)/")
 holdfast_units(holdfast_tools sim "^sim/" harness "^harness/")
 holdfast_units(holdfast_cli testers "^cli/(bench|chaos|check|demo|sim)")

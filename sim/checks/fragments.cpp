@@ -186,12 +186,10 @@ void FragmentRules::on_send(const Process& from, Member to, const Envelope& enve
       check_range(drop->range);
   } else if (const auto* answer = std::get_if<NeedAnswer>(std::get_if<CodingMessage>(&message))) {
     on_need_answer(to, *answer);
-  } else if (const auto* offer = std::get_if<Offer>(std::get_if<TransferMessage>(&message))) {
-    if (const auto* put = std::get_if<Request>(&offer->carrier);
-        put != nullptr && is_put(put->op)) {
-      puts_[{put->path.origin, put->path.number}] = put->key;
-    }
   } else if (const auto* request = std::get_if<Request>(&message)) {
+    if (request->is_commit() && is_put(request->op)) {
+      puts_[{request->path.origin, request->path.number}] = request->key;
+    }
     // Its origin now asks only whether the write has happened.
     if (request->op == Op::kSettle) puts_.erase({request->path.origin, request->path.number});
   } else if (const auto* reply = std::get_if<Reply>(&message)) {

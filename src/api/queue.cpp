@@ -19,6 +19,9 @@ constexpr Duration kFarOff = std::chrono::hours(24 * 365);  // Added to a clock,
 // A submit gets this long even if an uncollected success is due.
 constexpr Duration kLeastWaitForRoom = std::chrono::milliseconds(100);
 
+// More blocks than this are never copied in one turn of the loop.
+constexpr size_t kMostRecalled = 8;
+
 using Times = std::multiset<Clock::time_point>;
 
 Clock::time_point first_of(const Times& times) {
@@ -259,8 +262,26 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
 
   if (session_->call_options().is_snapshot) return read_snapshot(*group, calls);
   const auto charge = [&](size_t turn) { return charge_of(calls[group->valid[turn]], scope_); };
+  absl::InlinedVector<std::pair<size_t, Value>, kMostRecalled> recalled;  // For the next copies.
+  const auto recall = [&](size_t turn, CallSource::FindEarlier find) {
+    const holdfast_call& call = calls[group->valid[turn]];
+    if (recalled.size() == kMostRecalled) return false;
+    try {
+      Value earlier = find(scope_.full_name({call.key, call.key_size}));
+      if (earlier.size() != call.value_size) return false;
+      recalled.emplace_back(turn, std::move(earlier));
+      return true;
+    } catch (const std::bad_alloc&) {
+      return false;
+    }
+  };
   const auto copy = [&](size_t turn) {
-    Call call = translate(calls[group->valid[turn]], scope_);
+    Value earlier;
+    while (!recalled.empty() && recalled.front().first <= turn) {
+      earlier = std::move(recalled.front().second);
+      recalled.erase(recalled.begin());
+    }
+    Call call = translate(calls[group->valid[turn]], scope_, earlier);
     call.retry_for = retry_for;
     call.is_alone = is_alone;
     group->members[group->valid[turn]].started = true;
@@ -268,9 +289,11 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     group->running += call.op != Op::kWait ? 1 : 0;
     return call;
   };
-  session_->endpoint().start({group->valid.size(), charge, copy, pace, -time_until(began),
-                              mailbox_.get(), patience, retry_for, std::move(asks_user)},
-                             std::move(done));
+  CallSource source{group->valid.size(), charge,         copy,     pace,
+                    -time_until(began),  mailbox_.get(), patience, retry_for,
+                    std::move(asks_user)};
+  source.recall.emplace(recall);
+  session_->endpoint().start(source, std::move(done));
 }
 
 // Each get is made alone, so that a damaged file fails only those that need it.

@@ -53,8 +53,9 @@ void check_batch_size(size_t calls);
 // Why the call is invalid, as a literal; null if it is valid.
 const char* fault_in(const holdfast_call& call, const Scope& scope);
 size_t charge_of(const holdfast_call& call, const Scope& scope);  // Of a valid call.
-// Copies a valid call. A value that there is no memory for is left refused.
-Call translate(const holdfast_call& call, const Scope& scope);
+// Copies a valid call. A value that there is no memory for is left refused. One that equals
+// `earlier` shares its bytes.
+Call translate(const holdfast_call& call, const Scope& scope, const Value& earlier = {});
 holdfast_status translate(Status status);
 // Copies the value to the caller's buffer, or makes the result own it.
 holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost = true);

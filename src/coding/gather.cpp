@@ -98,6 +98,7 @@ void Gather::fetch(uint32_t row) {
   }
   fetching_.add(row);
   rows_[row].deadline = deadline_;
+  rows_[row].received = 0;
   rows_[row].has_bytes = false;
   const auto current = [weak = weak_from_this(), row, fetch = rows_[row].fetch] {
     const std::shared_ptr<Gather> gather = weak.lock();
@@ -160,7 +161,17 @@ void Gather::on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival
   }
 }
 
-void Gather::report(uint32_t row, const Value& bytes, uint32_t received) const {
+double Gather::share_received() const {
+  double rows = arrived_.size();
+  for (uint32_t row = 0; row < rows_.size(); ++row) {
+    if (fetching_.has(row))
+      rows += static_cast<double>(rows_[row].received) / head_.fragment_bytes();
+  }
+  return rows / head_.data_rows;
+}
+
+void Gather::report(uint32_t row, const Value& bytes, uint32_t received) {
+  rows_[row].received = received;
   if (!watcher_ || row >= head_.data_rows) return;
   watcher_({head_.size, head_.digest, row * head_.fragment_bytes(), bytes, received});
 }

@@ -32,6 +32,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   [[nodiscard]] const Head& head() const { return head_; }
   [[nodiscard]] const Value& block() const { return block_; }  // Once it is whole.
   [[nodiscard]] RowSet denied() const { return denied_; }  // Their keepers lacked them when asked.
+  [[nodiscard]] double share_received() const;
   // Those that are up in the view, and whose rows have failed to arrive.
   [[nodiscard]] Members unreached_keepers() const;
 
@@ -49,6 +50,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
     uint32_t fetch = 0;  // Counts the fetches that have ended.
     Time deadline;
     Time retry_at = Time::min();
+    uint32_t received = 0;  // In the present fetch.
     bool has_bytes = false;
   };
 
@@ -64,7 +66,7 @@ class Gather : public std::enable_shared_from_this<Gather> {
   void fetch(uint32_t row);
   void cancel(uint32_t row);
   void on_arrival(uint32_t row, const Value& bytes, BlockReceiver::Arrival how);
-  void report(uint32_t row, const Value& bytes, uint32_t received) const;
+  void report(uint32_t row, const Value& bytes, uint32_t received);
   void note_failed(uint32_t row);
   void replace_late_rows();
   void fetch_enough();

@@ -18,6 +18,7 @@ class ScatterPace {
   }
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] Time last() const { return last_; }
   // How many more would arrive in that time. Nothing until enough have been timed. The longest gap
   // is left out, so that a dial or a pause is not taken for a slow link.
   [[nodiscard]] std::optional<uint64_t> bytes_in(Duration time) const {

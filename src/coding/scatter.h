@@ -21,7 +21,8 @@ class Scatter {
     Head head;
     KeepTerms terms;
     Value block;
-    bool is_repeat = false;  // As in ScatterOrder.
+    bool is_repeat = false;         // As in ScatterOrder.
+    std::optional<BlockId> source;  // The block's name at this rank's sender, if it has one.
   };
 
   Scatter(CodingParts& parts, FragmentSender& sender, Task task);
@@ -31,8 +32,9 @@ class Scatter {
   [[nodiscard]] const Head& head() const { return task_.head; }
   // Whether it has ended well, and a keeper that it left out may yet get its fragment.
   [[nodiscard]] bool serves_stragglers() const;
-  // Whether its put is likely to be repeated if it fails, and would gain by going on from here.
-  [[nodiscard]] bool is_worth_resuming() const;
+  [[nodiscard]] bool may_succeed() const;  // Or has.
+  [[nodiscard]] double share_delivered() const;
+  [[nodiscard]] std::optional<BlockId> source() const { return task_.source; }
   // Whether the block would be stored much sooner in whole copies, which cross the coder's link
   // only once. They load the other links more, so that never holds while many ranks put blocks.
   [[nodiscard]] bool is_slower_than_copies(const Keeper& own_keeper) const;

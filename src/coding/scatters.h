@@ -34,19 +34,12 @@ class Scatters {
     BlockId block;
     Time deadline;
     std::shared_ptr<const Scatter> scatter;
-    bool may_be_put_off = false;  // Its result may be left to the next try.
-    bool has_advised = false;     // That it is slow.
-  };
-  // A scatter goes on for a while after its put's time is up. The next try would otherwise code the
-  // block again, which on busy processors may be all that a try has time for.
-  struct Unfinished {
-    std::shared_ptr<const Scatter> scatter;
-    Time until;
+    bool has_advised = false;  // That it is slow.
+    bool has_reported = false;
   };
 
   [[nodiscard]] Scatter* find(StripeName name) const;
-  bool report(WriteId id, Order& order);
-  bool keep_unfinished(std::shared_ptr<const Scatter> scatter);
+  void report(WriteId id, Order& order);
   void forget_unwanted();
 
   CodingParts& parts_;
@@ -56,7 +49,6 @@ class Scatters {
   std::vector<std::shared_ptr<Scatter>> line_;
   std::map<StripeName, Scatter*> by_name_;
   std::map<WriteId, Order> orders_;
-  std::map<StripeName, Unfinished> unfinished_;
 };
 
 }  // namespace holdfast::core

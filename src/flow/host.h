@@ -35,6 +35,8 @@ class Host {
   // This rank's, which outlives the protocol, and that of a rank of its node. Either may be null.
   virtual Board* own_board() { return nullptr; }
   [[nodiscard]] virtual const Board* board_of(Member /*mate*/) const { return nullptr; }
+  // What to add to this rank's time to get the time that its node's ranks use on their boards.
+  [[nodiscard]] virtual Duration offset_of_node_clock() const { return {}; }
   // Whether the kernel says that a rank of this node waits for a processor or for memory.
   [[nodiscard]] virtual bool is_kept_waiting(Member /*mate*/) const { return false; }
   virtual void complete(CallId call, Outcome&& outcome) = 0;

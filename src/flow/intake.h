@@ -11,8 +11,6 @@ inline constexpr size_t kMostAwaitingCalls = 2048;
 // Which calls a rank wants now from the callers that can wait before they copy them.
 struct Intake {
   bool takes_small = true;
-  bool takes_large = true;
-  bool has_turn_for_blocks = true;        // See NodeTurns.
   Duration longest_wait = kCallDeadline;  // A call that is older would be turned away.
   bool is_unanswered = false;             // The queue stands for an outage, and not for overload.
 };

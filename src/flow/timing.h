@@ -36,7 +36,7 @@ inline constexpr int kSilentBackstops = 4;
 inline constexpr Duration kRestCheckPeriod = kCallDeadline / 2;
 // What has waited this long for a connection is no longer wanted: its sender has tried again.
 inline constexpr Duration kLongestWaitForLink = seconds(1);
-// Both ends keep a block that ran out of time for so long, for a repeated get to go on from.
+// A block's transfer outlasts its call by so long, for a repeat of the call to go on with.
 inline constexpr Duration kResumeWithin = kPromisedBound;
 // Once a queue has made something late, what has less time left gives way to what has more.
 inline constexpr Duration kAmpleTime = kCallDeadline * 5 / 8;

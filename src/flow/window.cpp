@@ -17,6 +17,9 @@ constexpr int kMostRoundTrips = 3;
 constexpr uint64_t kLeastBytes = 32;
 // A window of this size or more aims for the least delay.
 constexpr double kAmpleBytes = 2 << 20;
+// A piece of a fragment passes two windows, its coder's and its keeper's, and each sees the queue
+// that the other keeps. So they aim for a longer delay, or both would shrink and leave links idle.
+constexpr double kAmpleBytesOfBlocks = 2 * kAmpleBytes;
 // Ranks with small windows keep a queue at kMostQueueDelay. One that is behind that queue with all
 // its calls, as on a hot or starved node, must aim for more, or its window would close. That is for
 // calls of up to a packet, of which a few add little to any queue.
@@ -27,6 +30,8 @@ constexpr Duration kLongestGap = kCallDeadline / 2;  // Between two oversize mes
 // A window that was unused for so long knows no more than a new one. Doubling back from the least
 // size would take 12 s.
 constexpr Duration kRestToForget = 2 * kPromisedBound;
+// Callers that are turned away pause, but their transfers go on meanwhile.
+constexpr Duration kRestToForgetBlocks = kHalfLife;
 
 uint64_t total(Window::Cost cost) { return cost.small + cost.bulk; }
 
@@ -53,7 +58,8 @@ uint64_t Window::initial() const {
 }
 
 Duration Window::target_for(uint64_t size, Duration most) const {
-  const double scale = std::sqrt(kAmpleBytes / static_cast<double>(size));
+  const double scale =
+      std::sqrt((is_for_blocks_ ? kAmpleBytesOfBlocks : kAmpleBytes) / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
   const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
   const Duration late = is_for_blocks_ ? lateness_.when_busy(now_) : lateness_.usual();
@@ -92,7 +98,8 @@ Time Window::review(Time now) {
   }
   if (now - needed_at_ >= kHalfLife) {
     const auto shift = std::min<int64_t>((now - needed_at_) / kHalfLife, 16);
-    const bool has_rested = out_.empty() && std::ranges::max(last_sent_) <= now - kRestToForget;
+    const Duration rest = is_for_blocks_ ? kRestToForgetBlocks : kRestToForget;
+    const bool has_rested = out_.empty() && std::ranges::max(last_sent_) <= now - rest;
     resize(size_ > initial() || has_rested ? std::max(size_ >> shift, initial())
                                            : std::min(size_ << shift, initial()));
     queueing_ /= int64_t{1} << shift;

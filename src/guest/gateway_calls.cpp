@@ -288,7 +288,6 @@ void Gateway::submit(const ClientPtr& guest, Asked&& asked, uint64_t reserved) {
   const CallId id = machine_.calls.add(made.op, std::move(group));
   if (made.waits) guest->waits[number] = id;
   if (made.is_repeated) guest->writes[number] = id;
-  machine_.calls.recognize_repeat(id, call);  // Its first try may have been another guest's.
   machine_.submit(id, std::move(call), reactor_.now() - asked.began);
 }
 

@@ -7,9 +7,10 @@
 
 #include "directory/job_search.h"
 #include "flow/answer_sizes.h"
-#include "flow/block_window.h"
 #include "guest/answer_parts.h"
 #include "guest/attach.h"
+#include "guest/block_window.h"
+#include "guest/failed_puts.h"
 #include "guest/gateway_scout.h"
 #include "guest/guest_line.h"
 #include "guest/guest_link.h"
@@ -174,7 +175,8 @@ class Guest final : public Machine {
   std::deque<Window::Ticket> echoes_;
   uint64_t unconfirmed_ = 0;  // The bytes of small calls since the last echo.
   uint64_t small_bytes_ = 0;  // Of those that the gateway has.
-  BlockWindow large_window_{/*sharers=*/1, random_secret().front()};
+  FailedPuts failed_puts_;
+  BlockWindow large_window_;
   GuestLine small_;
   GuestLine large_;
   Time room_at_ = kNever;

@@ -50,6 +50,7 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (!lasts(call)) short_deadlines_.emplace(deadline, id);
   const bool is_large = call.value.large();
   const bool is_alone = call.is_alone;
+  failed_puts_.on_begun(id, call);
   pending_.emplace(id, Pending{std::move(call), began, deadline});
   if (!review_.is_set()) review_later();
   if (gateway_) {
@@ -188,7 +189,7 @@ bool Guest::has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_by
   const bool is_large = value_bytes >= kLargeValueBytes;
   // Each call keeps its part for longer on a long path.
   const uint64_t allowance = kGuestAllowance * (1 + link_->round_trip() / kLeastQueueDelay);
-  if (is_large ? !has_room(large_window_.room_at(charge))
+  if (is_large ? !large_window_.has_room(charge)
                : charge > 0 && small_bytes_ > 0 && small_bytes_ + charge > allowance) {
     return false;
   }
@@ -354,6 +355,7 @@ void Guest::finish(CallId id, Outcome&& outcome) {
   deadlines_.erase({pending.deadline, id});
   short_deadlines_.erase({pending.deadline, id});
   pending_.erase(found);
+  failed_puts_.on_ended(id, outcome.status);
   calls.complete(id, std::move(outcome));
 }
 

@@ -48,8 +48,6 @@ struct Context {
   SilenceClock silence_clock;
   // When a call of this rank last failed to reach enough keepers.
   mutable Time keepers_missed_at = Time::min();
-  // A scatter goes on here, for a put of this rank or for the repeat of one whose time was up.
-  mutable bool has_unfinished_scatter = false;
   mutable CallMeter meter{stats, now, self.rank.value};
   // As NeedPolls::need_for. The rank is flushed whenever the answer may have changed.
   std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };

@@ -1,7 +1,5 @@
 #include "peer/block_arrivals.h"
 
-#include "wire/late_answer.h"
-
 namespace holdfast::core {
 namespace {
 
@@ -18,15 +16,13 @@ BlockReceiver::Priority priority_of(const Carrier& carrier, Time deadline) {
 }  // namespace
 
 BlockArrivals::BlockArrivals(const Context& context, BlockReceiver& receiver,
-                             const BlockSender& sender, Gathers& gathers, Ranges& ranges,
-                             Replier& replier, Origin& origin, Dispatch dispatch, OnReply on_reply)
+                             const BlockSender& sender, Ranges& ranges, Replier& replier,
+                             Dispatch dispatch, OnReply on_reply)
     : context_(context),
       receiver_(receiver),
       sender_(sender),
-      gathers_(gathers),
       ranges_(ranges),
       replier_(replier),
-      origin_(origin),
       dispatch_(std::move(dispatch)),
       on_reply_(std::move(on_reply)) {
   receiver.set_room_to_keep([this] { return room_to_keep(); });
@@ -45,90 +41,12 @@ bool BlockArrivals::is_write_here(const Carrier& carrier) const {
                             : std::holds_alternative<Stage>(carrier);
 }
 
-// A wait may time out at any moment of the transfer. That is no error, and no sign of overload.
-Time BlockArrivals::deadline_of_answer(uint64_t number) const {
-  return std::max(origin_.deadline_of(number),
-                  origin_.is_lasting_wait(number) ? context_.now + kCallDeadline : Time::min());
-}
-
-void BlockArrivals::gather_answer(Reply&& reply) {
-  const uint64_t number = reply.path.number;
-  const std::optional<Head> head = head_in(reply.outcome.value);
-  if (!head || context_.now >= origin_.deadline_of(number) || gatherings_.contains(number)) return;
-  origin_.on_offered(number);
-  gatherings_[number] = {std::move(reply), gathers_.begin(*head, Gather::Purpose::kReader,
-                                                          deadline_of_answer(number))};
-  gatherings_[number].gather->watch([=, this](const auto& part) { origin_.on_part(number, part); });
-}
-
-// After a failure the call is sent again at once, for the primary to gather. A keeper that denies
-// having its fragment only shows that the key was overwritten.
-Reply BlockArrivals::ending_of(Gathering&& gathering) const {
-  auto& [reply, gather] = gathering;
-  const uint32_t size = gather->head().size;
-  if (gather->state() == Gather::State::kWhole) {
-    reply.outcome.value = gather->block();
-  } else if (gather->state() == Gather::State::kTooLate &&
-             !origin_.is_lasting_wait(reply.path.number)) {
-    reply.outcome = late_answer(size);
-  } else {
-    if (gather->denied().size() == 0) context_.keepers_missed_at = context_.now;
-    reply.verdict = Verdict::kOversize;
-    reply.outcome = {.number = size};
-  }
-  return std::move(reply);
-}
-
 Time BlockArrivals::tick() {
   if (kept_.bytes() > 0 && context_.now >= count_kept_at_) {
     count_kept_at_ = context_.now + kSetbackPause;
     kept_.set(receiver_.kept_bytes());
   }
-  std::vector<Reply> ended;
-  for (auto each = gatherings_.begin(); each != gatherings_.end();) {
-    const bool has_ended = each->second.gather->state() != Gather::State::kUnderWay;
-    if (has_ended) ended.push_back(ending_of(std::move(each->second)));
-    const bool is_over = has_ended || origin_.deadline_of(each->first) == Time::min();
-    each = is_over ? gatherings_.erase(each) : std::next(each);
-  }
-  for (Reply& reply : ended) on_reply_(std::move(reply));
   return kNever;
-}
-
-void BlockArrivals::pull_answer(Reply&& reply) {
-  const BlockHandle block = *std::exchange(reply.block, {});
-  const uint64_t number = reply.path.number;
-  const bool is_lasting = origin_.is_lasting_wait(number);
-  const Time deadline = deadline_of_answer(number);
-  const auto on_arrival = [=, this, reply = std::move(reply)](const Value& value, Arrival how) {
-    if (how == Arrival::kBegun) return;
-    Reply whole = reply;
-    if (how == Arrival::kWhole) {
-      whole.outcome.value = value;
-    } else if (how == Arrival::kTooLate && !is_lasting) {
-      whole.outcome = late_answer(block.size);
-      context_.detours.late = block.source;
-    } else {
-      // Another reader's failure is no reason to pause before asking again.
-      whole.verdict = block.is_referral() ? Verdict::kOversize : Verdict::kRefused;
-      whole.outcome = {.number = block.size};
-    }
-    on_reply_(std::move(whole));
-  };
-  if (!context_.view->is_current(block.source) ||
-      (block.is_referral() && !context_.view->is_up(block.source))) {
-    return on_arrival({}, Arrival::kLost);
-  }
-  const auto on_progress = [=, this](const Value& value, uint32_t received) {
-    origin_.on_part(number, {block.size, value.digest(), 0, value, received});
-  };
-  origin_.on_offered(number);
-  receiver_.fetch(block,
-                  {.deadline = deadline,
-                   .may_resume = true,
-                   .is_wanted = [=, this] { return context_.now < origin_.deadline_of(number); },
-                   .on_arrival = on_arrival,
-                   .on_progress = on_progress});
 }
 
 // Once the reader has the offer, the sender of blocks tells it of any loss.
@@ -174,6 +92,9 @@ void BlockArrivals::pull_carried(Member from, Epoch epoch, Offer&& offer) {
     fetch_carried(from, epoch, handle, carrier, deadline, room);
   };
   const auto* request = std::get_if<Request>(carrier.get());
+  if (request != nullptr && ranges_.renew(*request, from, pull)) {
+    return context_.send(from, Release{offer.handle.block, offer.handle.series, 1});
+  }
   if (request == nullptr || !ranges_.leave_at_origin(*request, offer.handle, pull)) pull();
 }
 

@@ -3,11 +3,6 @@
 
 namespace holdfast::core {
 
-bool Origin::is_lasting_wait(uint64_t number) const {
-  const auto found = sent_.find(number);
-  return found != sent_.end() && found->second.is_lasting_wait();
-}
-
 void Origin::on_not_yet(uint64_t number, Pending& pending) {
   const Time deadline = pending.began + pending.call.timeout;
   if (context_.now >= deadline) return finish(number, {Status::kTimeout});

@@ -55,6 +55,8 @@ class Peer {
   // Whether a write that was sent has yet to be answered or settled.
   [[nodiscard]] bool has_open_writes() const;
   [[nodiscard]] Intake intake() const;
+  // The block that this rank keeps for a repeat of the key's put; else no bytes.
+  [[nodiscard]] Value value_of_failed_put(std::string_view key) const;
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.

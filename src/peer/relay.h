@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "peer/hop_gate.h"
+#include "pacing/hop_gate.h"
 #include "peer/origin.h"
 #include "replication/replier.h"
 

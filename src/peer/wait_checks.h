@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "peer/call_cost.h"
+#include "pacing/call_cost.h"
 #include "wire/request_messages.h"
 
 namespace holdfast::core {

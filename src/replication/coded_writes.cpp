@@ -65,6 +65,43 @@ void CodedWrites::add(Write&& write) {
   static_cast<Write&>(pending) = std::move(write);
 }
 
+// The origin is sent its order again, as that tells it of the new deadline.
+bool CodedWrites::renew(const Request& upload, Member source, const std::function<void()>& pull) {
+  const auto found = pending_.find(upload.write_id());
+  if (found == pending_.end()) return false;
+  Pending& pending = found->second;
+  if (pending.offer) {
+    if (pending.offer->source != source || upload.path.coder == Coder::kPrimary) return false;
+    pending.began = kNever;
+    pending.pull = pull;  // The earlier one has the earlier deadline.
+  }
+  core::renew(pending.request, upload);
+  return true;
+}
+
+void CodedWrites::forget_stripe(Pending& pending) {
+  pending.stripe = {};
+  pending.scatter.reset();
+  pending.result.reset();
+  pending.began = kNever;
+  pending.is_set_aside = false;
+}
+
+void CodedWrites::give_up_idle() {
+  const Time now = services_.context.now;
+  failed_.clear();
+  for (auto& [id, pending] : pending_) {
+    if (now < idle_from(pending.request) || !pending.stripe.hold) continue;
+    forget_stripe(pending);
+    pending.request.expires = now;
+  }
+}
+
+void CodedWrites::set_aside(Pending& pending, bool is_aside) {
+  if (!pending.stripe.hold || std::exchange(pending.is_set_aside, is_aside) == is_aside) return;
+  stripes_.set_aside(pending.stripe.head, is_aside);
+}
+
 void CodedWrites::on(Member from, Scattered&& scattered) {
   const auto found = pending_.find(scattered.id);
   if (found == pending_.end()) return;
@@ -230,10 +267,7 @@ bool CodedWrites::has_lost_its_origin(const Pending& pending) const {
 // These three return whether the write has come to an end here.
 bool CodedWrites::begin_again(WriteId id, Pending& pending, std::vector<Request>& ready) {
   services_.context.count("stripe_begun_again");
-  pending.stripe = {};
-  pending.scatter.reset();
-  pending.result.reset();
-  pending.began = kNever;
+  forget_stripe(pending);
   return advance(id, pending, ready);
 }
 
@@ -287,8 +321,10 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
       turn_to_copies(pending, ready);
       return true;
     }
+    set_aside(pending, !pending.result && now >= idle_from(request));
     if (!pending.result) {
-      due_ = std::min(due_, request.expires);
+      due_ = std::min(due_, now < idle_from(request) ? std::min(idle_from(request), request.expires)
+                                                     : request.expires);
       return false;
     }
     if (ends_full(pending)) {

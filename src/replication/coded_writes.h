@@ -5,6 +5,7 @@
 #include <map>
 
 #include "replication/block_room.h"
+#include "replication/ready_uploads.h"
 #include "replication/stripes.h"
 
 namespace holdfast::core {
@@ -42,9 +43,11 @@ class CodedWrites {
   // Whether a try to scatter this block has lately been given up for whole copies.
   [[nodiscard]] bool was_too_slow(std::string_view key, uint32_t checksum) const;
   void add(Write&& write);
+  // For a later attempt at an upload, which `source` has offered. False if that must be added.
+  bool renew(const Request& upload, Member source, const std::function<void()>& pull);
   void on(Member from, Scattered&& scattered);
   void on_link_lost(Member peer);
-  void forget_failed_tries() { failed_.clear(); }
+  void give_up_idle();  // A keeper needs the room of the stripes that no call waits for.
 
   // Takes out the writes that have come to an end here. The value of each is its head, or the block
   // if it is to be stored whole, or refused. Those whose time is up are cancelled.
@@ -63,6 +66,7 @@ class CodedWrites {
     std::shared_ptr<const Scatter> scatter;  // If it runs here.
     std::optional<ScatterResult> result;
     bool is_slow = false;                 // Its origin has said so.
+    bool is_set_aside = false;            // As in Stripes.
     uint32_t most_data_rows = kMostRows;  // Fewer, once it has met too many full keepers.
   };
   // The stripe of a write that was never ordered. A repeat of the write goes on with it.
@@ -82,6 +86,8 @@ class CodedWrites {
   [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;
   [[nodiscard]] bool may_code_wider(const Pending& pending) const;
   [[nodiscard]] bool ends_full(const Pending& pending) const;
+  void set_aside(Pending& pending, bool is_aside);
+  static void forget_stripe(Pending& pending);
   void begin(WriteId id, Pending& pending);
   bool begin_again(WriteId id, Pending& pending, std::vector<Request>& ready);
   void keep_for_repeat(Pending& pending);

@@ -134,6 +134,9 @@ Lack Follower::take(Append& append) {
     if (!occupied || replica_.at(matched_ + 1).generation != entry.generation) {
       // A write that was refused leaves its staged value here too.
       auto staged = staged_.extract(entry.id);
+      if (auto uploaded = entry.upload ? staged_.extract(*entry.upload) : decltype(staged){}) {
+        staged = std::move(uploaded);
+      }
       if (entry.effect == Effect::kStoreStaged) {
         if (!staged) return Lack::kValue;
         entry.value = std::move(staged.mapped().value);
@@ -152,7 +155,8 @@ Lack Follower::take(Append& append) {
 bool Follower::wants(const Stage& stage) const {
   for (Sequence place = replica_.committed() + 1; place <= std::min(matched_, replica_.last());
        ++place) {
-    if (replica_.at(place).id == stage.id) return false;
+    const Entry& entry = replica_.at(place);
+    if (entry.id == stage.id || entry.upload == stage.id) return false;
   }
   return !staged_.contains(stage.id) && replica_.records.find(stage.id) == nullptr &&
          !replica_.records.is_stale(stage.id);

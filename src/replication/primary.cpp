@@ -24,6 +24,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       stripes_(services, replica, pipeline_, term),
       census_(services, replica, pipeline_, stripes_, term.range),
       coded_writes_(services, replica, pipeline_, stripes_, term),
+      uploads_(services, replica, stripes_),
       rewrites_(services, replica, stripes_, coded_writes_, term,
                 [this](const Request& each) { return ask_for_room(each, each.value.size()); }),
       held_answers_(services, replica, stripes_, rewrites_),
@@ -59,6 +60,7 @@ void Primary::charge(Request& request) {
 
 void Primary::on(Request&& request) {
   request.path.rest_ms = 0;
+  if (request.is_upload() && renew(request, services_.context.self, nullptr)) return;
   if (services_.context.precedence.is_copying()) charge(request);
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
@@ -67,6 +69,7 @@ void Primary::on(Request&& request) {
   }
   const WriteId id = request.write_id();
   if (!writes_.admit(request)) return staging_.on_missed(id);
+  if (request.is_commit()) return take_commit(std::move(request));
   if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
   if (!request.is_block() && (writes_.is_backed_up() || !backlog_.empty())) {
     add_to_backlog(std::move(request));
@@ -76,8 +79,28 @@ void Primary::on(Request&& request) {
     take_block(std::move(request), is_coded);
   } else {
     if (request.is_block()) staging_.on_missed(id);
-    order(std::move(request));
+    const bool is_unsent = !request.value.is_refused() && !pipeline_.links().empty();
+    request.is_upload() ? uploads_.add(std::move(request), is_unsent) : order(std::move(request));
   }
+}
+
+bool Primary::renew(const Request& upload, Member source, const std::function<void()>& pull) {
+  return writes_.is_new(upload) &&
+         (uploads_.renew(upload) || coded_writes_.renew(upload, source, pull) ||
+          staging_.renew(upload));
+}
+
+// A commit that is late leaves its upload to the next try.
+void Primary::take_commit(Request&& commit) {
+  using enum ReadyUploads::Claim;
+  const auto claim = services_.context.now < commit.expires ? uploads_.claim(commit) : kMissing;
+  if (claim == kRepeat)
+    return services_.replier.pass_back({std::move(commit.path), Verdict::kHeld});
+  if (claim == kMissing || (claim == kUnsent && !writes_.would_conflict(commit))) {
+    services_.context.count("commit_without_upload");
+    commit.cancel();
+  }
+  order(std::move(commit));
 }
 
 // A write that has begun in one way goes on in that way.
@@ -124,13 +147,18 @@ void Primary::cancel_if_unsafe(Request& request) const {
 }
 
 void Primary::on(Member from, const Inventory& inventory) {
-  if (inventory.lacks_room) coded_writes_.forget_failed_tries();
+  if (inventory.lacks_room) {
+    coded_writes_.give_up_idle();
+    uploads_.cancel_idle();
+  }
   if (inventory.holds_too_much) reads_.make_cuts_give_way();
   stripes_.on(from, inventory);
 }
 
 void Primary::on_filling(Request&& request) {
-  if (codes(request, request.value.size(), request.value.checksum())) return;
+  if (uploads_.has(request.write_id()) ||
+      codes(request, request.value.size(), request.value.checksum()))
+    return;
   if (is_write(request.op) && !pipeline_.links().empty() && writes_.is_new(request) &&
       !writes_.lacks_memory_for(request) && !writes_.would_conflict(request)) {
     const BlockRoom::Ticket ticket = ask_for_room(request, request.value.size());
@@ -173,12 +201,16 @@ uint64_t Primary::block_limit() const {
 // Room may have been freed since the followers last reported, so ask them before saying "full".
 void Primary::order(Request&& request) {
   // A block's write is never ordered once it has expired, and the network makes no copies of an
-  // offer. So an origin that has made no other attempt need not wait for the commit.
+  // offer. So an origin that has made no other attempt need not wait for the round.
   if ((request.is_block() || request.was_block) && services_.context.now >= request.expires) {
+    const bool was_offered = request.upload == 0 || request.upload == request.path.number;
     request.cancel();
-    if (request.path.hops.empty()) services_.replier.pass_back({request.path, Verdict::kDropped});
+    if (was_offered && request.path.hops.empty()) {
+      services_.replier.pass_back({request.path, Verdict::kDropped});
+    }
   }
   cancel_if_unsafe(request);
+  if (request.is_upload()) return uploads_.add(std::move(request), /*is_unsent=*/false);
   if (!writes_.order(request, /*room_is_fresh=*/false)) {
     await_round(short_of_room_, pipeline_.want_round(), std::move(request));
   }
@@ -275,6 +307,9 @@ Time Primary::flush(Time leases_end) {
   for (Request& request : staging_.take_ready()) {
     if (writes_.admit(request)) order(std::move(request));
   }
+  for (Request& request : uploads_.take_cancelled()) {
+    if (writes_.admit(request)) order(std::move(request));
+  }
   advance();
   Time pipeline_at = pipeline_.flush();
   // With no follower to wait for, a round is confirmed as it begins.
@@ -287,8 +322,8 @@ Time Primary::flush(Time leases_end) {
   // The receiver begins a block that has got its room in the next turn.
   const Time room_at = block_room_.is_idle() ? kNever : block_room_.review(block_limit());
   return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
-                   coded_writes_.due(), held_answers_.tick(), stripes_.tick(), census_.tick(),
-                   room_at});
+                   coded_writes_.due(), uploads_.due(), held_answers_.tick(), stripes_.tick(),
+                   census_.tick(), room_at});
 }
 
 }  // namespace holdfast::core

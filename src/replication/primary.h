@@ -39,6 +39,7 @@ class Primary {
   // As in Ranges.
   bool leave_at_origin(const Request& request, const BlockHandle& offer,
                        const std::function<void()>& pull);
+  bool renew(const Request& upload, Member source, const std::function<void()>& pull);
   void on(Member from, Scattered&& scattered) { coded_writes_.on(from, std::move(scattered)); }
   void on(Member from, const Inventory& inventory);
   void on(Member from, const NeedQuery& query) { census_.on(from, query); }
@@ -58,6 +59,7 @@ class Primary {
   [[nodiscard]] bool codes(const Request& request, size_t bytes, uint32_t checksum);
   void take_block(Request&& request, bool is_coded);
   void take_coded_writes();
+  void take_commit(Request&& commit);
   void cancel_if_unsafe(Request& request) const;
   void order(Request&& request);
   void await_round(std::deque<Unconfirmed>& queue, uint64_t round, Request&& request);
@@ -78,6 +80,7 @@ class Primary {
   Stripes stripes_;
   BlockCensus census_;
   CodedWrites coded_writes_;
+  ReadyUploads uploads_;
   Rewrites rewrites_;
   HeldAnswers held_answers_;
   Writes writes_;

@@ -19,6 +19,9 @@ class Ranges {
   // A write whose block is only offered. Returns false, and takes nothing, if that must be pulled.
   bool leave_at_origin(const Request& request, const BlockHandle& offer,
                        const std::function<void()>& pull);
+  // Another attempt at an upload, which `source` has offered. Returns whether its primary is here,
+  // and needs no bytes of it.
+  bool renew(const Request& upload, Member source, const std::function<void()>& pull);
   // For this rank's keeper, one of its scatters, or one of its primaries.
   void on(Member from, CodingMessage&& message);
   std::optional<Outcome> answer_walk(RangeId id, std::string_view key);  // As in Publisher.

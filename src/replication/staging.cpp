@@ -1,6 +1,7 @@
 #include "replication/staging.h"
 
 #include "replication/follower.h"
+#include "replication/ready_uploads.h"
 
 namespace holdfast::core {
 
@@ -20,6 +21,13 @@ void Staging::add(Request&& request, const BlockRoom::Ticket& room, bool is_whol
   pending.request = std::move(request);
   pending.request.room = pending.room = room;
   pending.is_whole = is_whole;
+}
+
+bool Staging::renew(const Request& upload) {
+  const auto found = pending_.find(upload.write_id());
+  if (found == pending_.end() || !found->second.is_whole) return false;
+  core::renew(found->second.request, upload);
+  return true;
 }
 
 void Staging::on_missed(WriteId id) {
@@ -92,7 +100,8 @@ std::vector<Request> Staging::take_ready() {
         });
     const bool is_late =
         (!is_everywhere || pending.has_failed) &&
-        (services_.context.now >= pending.request.expires || pending.room->is_recalled);
+        (services_.context.now >= pending.request.expires || pending.room->is_recalled ||
+         replica_.records.find(entry->first) != nullptr);
     if (!is_everywhere && !is_late && !pending.has_failed) {
       ++entry;
       continue;

@@ -22,6 +22,8 @@ class Staging {
   // The followers get the block once `room` is granted.
   void add(Request&& request, const BlockRoom::Ticket& room, bool is_whole);
   [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
+  // For a later attempt at an upload. False unless all of its value is here.
+  bool renew(const Request& upload);
   // The write's value will not arrive whole.
   void on_missed(WriteId id);
   // The follower cannot take its next entry, for want of the value.

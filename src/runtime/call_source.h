@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "flow/deadlines.h"
@@ -40,6 +41,11 @@ struct CallSource {
   std::function<bool()> gives_up;
   // Set for a call that closes or leaves, which goes ahead however short memory is.
   enum class Ending : uint8_t { kNo, kInGoodOrder, kAfterError } ending = Ending::kNo;
+  // Called under the lock for a block, before `copy`. `find` gives the value that a failed put of a
+  // key has left with the machine. Returns whether that has the block's size, in which case `copy`
+  // compares the two, and copies nothing if they are equal.
+  using FindEarlier = absl::FunctionRef<Value(std::string_view key)>;
+  std::optional<absl::FunctionRef<bool(size_t index, FindEarlier find)>> recall;
 };
 
 // Calls `use` with a source that moves from `calls`.

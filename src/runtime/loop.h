@@ -27,6 +27,7 @@ class Machine {
   // The memory for calls under way, in each of their accounts.
   [[nodiscard]] virtual uint64_t room() const = 0;
   [[nodiscard]] virtual Intake intake() const { return {}; }
+  [[nodiscard]] virtual Value value_of_failed_put(std::string_view /*key*/) const { return {}; }
   virtual bool hears_nobody() { return false; }                     // As in Peer.
   [[nodiscard]] virtual bool is_in_doubt() const { return false; }  // Likewise.
   virtual void admit(const GuestLife& /*life*/) {}                  // Likewise.
@@ -124,7 +125,7 @@ class Loop {
                               bool is_last_chance) const;
   [[nodiscard]] bool ends_batch(const CallSource& source, size_t next, Time latest) const;
   [[nodiscard]] bool may_start(const CallSource& source) const;
-  bool await_turn(const CallSource& source, size_t next, Time began, Time latest);
+  bool is_repeat(const CallSource& source, size_t index);
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
   bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,

@@ -2,8 +2,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
-#include <ranges>
-
 #include "flow/deadlines.h"
 #include "runtime/loop.h"
 
@@ -16,10 +14,6 @@ constexpr size_t kCallsPerTurn = 512;
 constexpr size_t kBytesPerTurn = size_t{1} << 20;
 // So many calls, or the bytes of the largest value, keep a job busy.
 constexpr size_t kEnoughCalls = 8 * kCallsPerTurn;
-// Even the busiest rank gives a call longer than this.
-constexpr Duration kLongestWaitForTurn = kCallDeadline / 2;
-// A block that began later would end unknown, or waste the turn. That is kept for its repeat.
-constexpr Duration kLatestStartInTurn = kCallDeadline / 8;
 constexpr Duration kGivingUpInterval = 100ms;
 
 // Small values are copied again when they are sent, perhaps all of them in one step.
@@ -37,7 +31,6 @@ void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
                  call.op == Op::kSettle ? machine.calls.settle_given_up(call) : std::nullopt) {
     machine.calls.complete(id, std::move(*known));
   } else {
-    machine.calls.recognize_repeat(id, call);
     machine.submit(id, std::move(call), waited);
   }
 }
@@ -108,12 +101,13 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   size_t next = 0;
   for (bool all_went = true; all_went && next < source.count;) {
     const size_t charge = source.charge(next);
-    if (!await_turn(source, next, began, patient_until) ||
-        !await_room(visit, source, *group, charge, std::min(latest, patient_until)) ||
-        ends_batch(source, next, latest)) {
+    const bool repeats = is_repeat(source, next) && may_start(source) &&
+                         machine_.calls.charged(PendingCalls::kLarge) < 2 * machine_.room();
+    if (!repeats && (!await_room(visit, source, *group, charge, std::min(latest, patient_until)) ||
+                     ends_batch(source, next, latest))) {
       break;
     }
-    if (would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
+    if (!repeats && would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
       group->done(next++, {.status = Status::kUnavailable});
       continue;
     }
@@ -166,7 +160,7 @@ bool Loop::has_room(const CallSource& source, size_t charge, uint64_t room,
   // With retry_for the caller would wait here for as long as an outage lasts.
   const bool takes_small = intake.takes_small || is_last_chance ||
                            (intake.is_unanswered && is_patient(source.retry_for));
-  if (!(account == PendingCalls::kSmall ? takes_small : intake.takes_large)) return false;
+  if (account == PendingCalls::kSmall && !takes_small) return false;
   return machine_.calls.charged(account) < room;
 }
 
@@ -174,21 +168,13 @@ bool Loop::may_start(const CallSource& source) const {
   return source.ending == CallSource::Ending::kNo ? !is_starved() : !stalled_;
 }
 
-// Blocks wait for their node's turn before they are copied. On busy processors, the copies of all
-// that are turned away would leave no time for those that have the turn. A call with retry_for is
-// copied only once, and smaller calls of a batch must not wait.
-bool Loop::await_turn(const CallSource& source, size_t next, Time began, Time latest) {
-  if (source.pace == CallSource::Pace::kAtOnce || is_patient(source.retry_for)) return true;
-  const auto is_block = [&](size_t index) {
-    return source.charge(index) > charge_for(/*is_wait=*/false, kMaxKeyBytes, kMostLoggedBytes);
-  };
-  const auto has_turn = [&] {
-    return stopped_ || stalled_ || machine_.intake().has_turn_for_blocks;
-  };
-  if (!is_block(next) || has_turn()) return true;
-  if (!std::ranges::all_of(std::views::iota(next, source.count), is_block)) return true;
-  return await({has_turn, std::min(began + kLongestWaitForTurn, latest)}) &&
-         reactor_.now() <= began + kLatestStartInTurn;
+// The machine has such a block in memory already. Its upload goes on only while it is asked for, so
+// the call must not wait behind others for room. Its bytes may yet differ, so that has a bound too.
+bool Loop::is_repeat(const CallSource& source, size_t index) {
+  if (!source.recall || stopped_ || stalled_ || source.charge(index) <= kMostLoggedBytes)
+    return false;
+  return (*source.recall)(index,
+                          [&](std::string_view key) { return machine_.value_of_failed_put(key); });
 }
 
 // Callers get room in the order in which they came, or the one that drives would take it all.
@@ -247,6 +233,7 @@ Loop::Turn Loop::charge_turn(const CallSource& source, PendingCalls::Group& grou
         turn.end == first || needs_no_room(source.pace, charge) ||
         (!has_enough(source.pace, group) && has_room(source, charge, room, is_last_chance));
     if (!goes) break;
+    if (turn.end != first) is_repeat(source, turn.end);
     machine_.calls.charge(group, charge);
     turn.bytes += charge;
   }

@@ -9,7 +9,6 @@
 
 #include "base/shrink.h"
 #include "flow/deadlines.h"
-#include "flow/failed_puts.h"
 #include "runtime/call_shares.h"
 #include "runtime/late_outcomes.h"
 #include "wire/answer_part.h"
@@ -88,18 +87,11 @@ class PendingCalls {
            shares_.is_small(found->second.group->guest);
   }
 
-  // For a call of this process's own, before the machine has it.
-  void recognize_repeat(CallId id, Call& call) {
-    const Busy busy(*this);
-    failed_puts_.on_begun(id, call);
-  }
-
   // Does nothing for a call that has ended.
   void complete(CallId id, Outcome&& outcome) {
     const auto node = calls_.extract(id);
     if (!node) return;
     const Entry& entry = node.mapped();
-    if (const Busy busy(*this); is_write(entry.op)) failed_puts_.on_ended(id, outcome.status);
     entry.group ? tell(id, entry, std::move(outcome)) : late_.keep(id, std::move(outcome));
   }
 
@@ -206,7 +198,6 @@ class PendingCalls {
   std::array<uint64_t, kAccounts> accounts_{};
   CallShares shares_;
   LateOutcomes late_;
-  FailedPuts failed_puts_;
 };
 
 }  // namespace holdfast::core

@@ -1,6 +1,7 @@
 #include "storage/board.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/checksum.h"
 #include "wire/codec.h"
@@ -55,6 +56,17 @@ void Board::withdraw(RangeId range) {
   for (Word& notice : header_.notices) {
     if (is_notice_of(notice, range)) notice = 0;
   }
+}
+
+void Board::post(Line line, const LinePart& part) {
+  const auto words = std::bit_cast<std::array<uint64_t, kLinePartWords>>(part);
+  std::copy(words.begin(), words.end(), header_.lines[static_cast<size_t>(line)].begin());
+}
+
+Board::LinePart Board::part_in(Line line) const {
+  std::array<uint64_t, kLinePartWords> words{};
+  std::copy_n(header_.lines[static_cast<size_t>(line)].begin(), words.size(), words.begin());
+  return std::bit_cast<LinePart>(words);
 }
 
 // The era is read after the notice, as a new era may use the same generations again.

@@ -38,17 +38,25 @@ class Board {
   void publish(Term term, std::string_view key, const Outcome& answer);
   void forget(std::string_view key);
 
-  // The owner's place in its node's line for moving blocks, and when that lapses. It is only a
-  // hint, so a reader may see the halves of two.
-  struct Turn {
-    uint64_t place = 0;
-    uint64_t until = 0;
+  // The owner's part in one of its node's two lines for blocks; pacing/node_line has the rules.
+  // It is only a hint, so a reader may see the halves of two. Times are by the node's clock.
+  struct LinePart {
+    uint64_t posted_at = 0;
+    uint64_t oldest_since = 0;  // These three are of its oldest block that waits.
+    uint64_t oldest_bytes = 0;  // 0 if none does.
+    uint64_t oldest_destination = 0;
+    uint64_t largest_bytes = 0;  // What is left to move of its largest block under way,
+    uint64_t other_bytes = 0;    // of the others,
+    uint64_t slow_bytes = 0;     // and of those that it has set apart.
+    uint64_t slow_destination = 0;
+    uint64_t moved_bytes = 0;  // A fading sum, as it was when it last grew.
+    uint64_t moved_at = 0;
+
+    bool operator==(const LinePart&) const = default;
   };
-  void post_turn(Turn turn) {
-    header_.turn_place = turn.place;
-    header_.turn_until = turn.until;
-  }
-  [[nodiscard]] Turn turn() const { return {header_.turn_place, header_.turn_until}; }
+  enum class Line : uint8_t { kOutgoing, kIncoming };
+  void post(Line line, const LinePart& part);
+  [[nodiscard]] LinePart part_in(Line line) const;
 
   // Whether the owner lives, and has not left the term.
   [[nodiscard]] bool confirms(Term term, Era era) const;
@@ -58,15 +66,17 @@ class Board {
  private:
   using Word = std::atomic<uint64_t>;
   static constexpr size_t kWays = 8;
+  static constexpr size_t kLinePartWords = sizeof(LinePart) / sizeof(uint64_t);
 
   struct Header {
     std::atomic<uint32_t> life;
     Word era;
     std::array<Word, 64> notices;
-    Word turn_place;
-    Word turn_until;
-    std::array<Word, 11> padding;  // Keeps the next word off the cache lines of the others.
-    Word log_end;                  // In words since the start. It rises before they are written.
+    // The paddings keep what often changes off the cache lines of the others.
+    std::array<Word, 6> padding;
+    std::array<std::array<Word, kLinePartWords>, 2> lines;
+    std::array<Word, 11> more_padding;
+    Word log_end;  // In words since the start. It rises before they are written.
   };
 
   [[nodiscard]] std::span<Word, kWays> bucket_of(uint64_t hash) const;

@@ -235,9 +235,21 @@ void BlockSender::on(Member from, const Pull& pull) {
   }
 }
 
-void BlockSender::note_left(BlockId id) {
+std::optional<BlockId> BlockSender::name_of(const Value& value) const {
+  const auto id = ids_.find(value.bytes().data());
+  return id != ids_.end() ? std::optional(id->second) : std::nullopt;
+}
+
+double BlockSender::share_moved(const Value& value) const {
+  const std::optional<BlockId> id = name_of(value);
+  if (!id) return 0;
+  const Block& block = blocks_.at(*id);
+  return std::max(block.share_scattered, block.sent / static_cast<double>(value.size()));
+}
+
+void BlockSender::note_scattered(BlockId id, double share) {
   const auto block = blocks_.find(id);
-  if (block != blocks_.end()) note_sent(block->second, block->second.ready);
+  if (block != blocks_.end()) block->second.share_scattered = share;
 }
 
 void BlockSender::note_sent(Block& block, uint32_t bytes) {

@@ -35,7 +35,11 @@ class BlockSender {
   [[nodiscard]] std::shared_ptr<bool> make_watcher(const Value& value);
   // Sets the flag once the last byte of an offered value has been sent to anybody.
   void watch(const Value& value, const std::shared_ptr<bool>& has_left);
-  void note_left(BlockId id);  // Its bytes have been sent in another form.
+  // How far a value on offer has got, from 0 to 1: as pieces that have been sent, or as fragments
+  // that keepers have confirmed.
+  [[nodiscard]] double share_moved(const Value& value) const;
+  [[nodiscard]] std::optional<BlockId> name_of(const Value& value) const;
+  void note_scattered(BlockId id, double share);
   // The table has let go of a value. It stays on offer to its readers only if all such values but
   // the largest fit `limit`. Otherwise they ask again, and get the new one.
   void on_replaced(const Value& value, uint64_t limit);
@@ -78,6 +82,7 @@ class BlockSender {
     Value value;
     uint32_t ready = 0;
     uint32_t sent = 0;  // To the receiver that is furthest.
+    double share_scattered = 0;
     uint32_t holds = 0;
     uint32_t referrals_made = 0;
     uint32_t own_referral = 0;  // Under which this rank pulls it.

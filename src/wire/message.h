@@ -15,7 +15,7 @@ namespace holdfast::core {
 
 using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
                              CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage,
-                             CodingMessage, Walk, LinkProbe, Forwarded>;
+                             CodingMessage, Walk, LinkProbe, Forwarded, TurnHasCome>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {

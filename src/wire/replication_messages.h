@@ -48,7 +48,9 @@ struct Entry {
   std::string key;
   Value value;                  // Left out of an Append for kStoreStaged: it travels in a Stage.
   uint64_t replaced_bytes = 0;  // Of the keys and values that it overwrites or erases.
-  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value, replaced_bytes)
+  // The ID under which the value was staged, if that was not this write's own.
+  std::optional<WriteId> upload;
+  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value, replaced_bytes, upload)
 };
 
 // Makes an Append pass from follower to follower. The last one answers for all.

@@ -96,15 +96,18 @@ struct Request {
   std::optional<WriteId> guest;   // The write is a guest's, and so is `released`.
   Epoch epoch;                    // Of a write: the origin's.
   std::optional<GuestLife> life;  // As in Authorship.
+  // The number of an upload of the origin's, or 0. See is_upload and is_commit.
+  uint64_t upload = 0;
   TimeLeft time_left;
   Time expires = kNever;   // By the clock of the rank that has the request. It is not sent.
   Duration age{};          // Of the call, when this left the last rank.
   Time began;              // Like `expires`.
   bool was_block = false;  // Until this rank cancelled it. It is not sent.
+  bool is_staged = false;  // The followers have the value under the upload's ID. It is not sent.
   // A block's place in its primary's memory, which lasts as long as any copy of this. Not sent.
   std::shared_ptr<const void> room;
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
-                  epoch, life, time_left, age)
+                  epoch, life, upload, time_left, age)
 
   // Between the clock of the rank that has the request, and what travels.
   void note_departure(Time now) {
@@ -120,6 +123,17 @@ struct Request {
   [[nodiscard]] bool is_block() const {
     return value.is_block() || (value.large() && value.size() > path.credit);
   }
+
+  // An upload only brings a block to its holders or keepers. It has a write's number, but the only
+  // entry that it can get is its own cancellation.
+  [[nodiscard]] bool is_upload() const {
+    return op != Op::kSettle && upload == path.number && upload != 0;
+  }
+  // A commit is a write with no value of its own. Its primary takes that from the upload.
+  [[nodiscard]] bool is_commit() const {
+    return op != Op::kSettle && upload != path.number && upload != 0;
+  }
+  [[nodiscard]] WriteId upload_id() const { return {path.origin, upload}; }
 
   // Makes sure that a write which is too late never happens, and has that answered.
   void cancel() {
@@ -144,7 +158,8 @@ enum class Verdict : uint8_t {
   kDropped,    // This attempt at writing a block will never be ordered. The answer follows.
   kNeedsRound,  // A walk cannot answer this get, so it must go to the primary.
   kImpassable,  // The same, as a link or a board is missing that other walks need too.
-  kLast = kImpassable,
+  kUploaded,    // The upload is complete, and waits for a commit.
+  kLast = kUploaded,
 };
 
 struct Reply {

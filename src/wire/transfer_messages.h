@@ -67,6 +67,13 @@ struct Release {
   HOLDFAST_FIELDS(block, series, offers, may_resume)
 };
 
+// To another rank of the sender's node: its oldest block now fits in the node's line. The receiver
+// reads the boards itself, so this only wakes it.
+struct TurnHasCome {
+  bool is_outgoing = false;
+  HOLDFAST_FIELDS(is_outgoing)
+};
+
 using TransferMessage = std::variant<Offer, Ready, Pull, Piece, Release>;
 
 }  // namespace holdfast::core

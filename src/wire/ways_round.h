@@ -13,7 +13,7 @@ enum class WayRound : uint8_t {
   kComplaint,  // The primary that it holds up has one end suspended, or replaces the follower.
                // If the job can do without neither end, it takes the detour.
   kOtherRank,  // Its sender turns to another rank, which does as well.
-  kNone,       // It is there to test that very link, or is on a detour already.
+  kNone,       // It tests that very link, is on a detour already, or stays within a node.
 };
 
 template <class T, class... Types>
@@ -38,7 +38,7 @@ constexpr WayRound way_round(const T& /*message*/) {
     return WayRound::kOtherRank;
   } else {
     static_assert(OneOf<T, Heartbeat, Probe, ProbeAnswer, FullProbe, SpeedProbe, Congested,
-                        LinkProbe, Forwarded>,
+                        LinkProbe, Forwarded, TurnHasCome>,
                   "say how this message gets round a bad link");
     return WayRound::kNone;
   }

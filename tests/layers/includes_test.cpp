@@ -26,7 +26,8 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"transfer", {"flow"}},
     {"coding", {"transfer", "membership"}},
     {"replication", {"coding", "storage"}},
-    {"peer", {"replication"}},
+    {"pacing", {"membership", "storage"}},
+    {"peer", {"replication", "pacing"}},
     {"runtime", {"flow"}},
     {"directory", {"runtime", "membership"}},
     {"bootstrap", {"directory"}},
@@ -118,7 +119,7 @@ TEST(Layers, TheProtocolIncludesNoThreadsClocksOrSockets) {
                                         "ctime",   "time.h", "unistd.h", "condition_variable",
                                         "fstream", "cstdio", "iostream", "filesystem"};
   for (const char* folder : {"src/flow", "src/kademlia", "src/membership", "src/transfer",
-                             "src/replication", "src/peer"}) {
+                             "src/replication", "src/pacing", "src/peer"}) {
     for (const auto& [file, header, is_ours] : includes_under(folder)) {
       EXPECT_FALSE(forbidden.contains(header) || header.starts_with("sys/"))
           << file << " includes " << header;

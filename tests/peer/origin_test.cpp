@@ -246,17 +246,18 @@ TEST_F(Unanswered, AQueueBehindAnOutageIsToldFromOneThatMoves) {
   EXPECT_FALSE(intake().is_unanswered);
 }
 
-TEST_F(Unanswered, SlowAnswersMakeAPrimaryGiveUpSoonerOnAllButLargeBlocks) {
+TEST_F(Unanswered, SlowAnswersMakeAPrimaryGiveUpSoonerOnAllButUploads) {
   const auto time_given = [&](std::string key, size_t bytes) {
     submit({Op::kPut, remote_key(std::move(key)), Value::hollow("", bytes)});
+    jump({});
     const std::vector<Request> sent = take_sent();
-    answer(sent);
+    if (!sent.at(0).is_upload()) answer(sent);
     return sent.at(0).time_left.span;
   };
   EXPECT_EQ(time_given("a", 100), kCallDeadline);
   hear_slow_answer(120ms);  // Of which 20 are ordinary.
   EXPECT_EQ(time_given("b", 100), kCallDeadline - 200ms);
-  EXPECT_EQ(time_given("c", 1'000'000), kCallDeadline);
+  EXPECT_EQ(time_given("c", 1'000'000), kCallDeadline + kResumeWithin);
 }
 
 TEST_F(Unanswered, AFewCallsHaveAllTheirTime) {

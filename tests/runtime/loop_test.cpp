@@ -300,6 +300,8 @@ class Room : public testing::Test {
     };
     CallSource source{count, charge_of, copy, pace, {}, this, patience};
     source.retry_for = retry_for;
+    const auto recall = [&](size_t, CallSource::FindEarlier) { return are_repeats; };
+    source.recall.emplace(recall);
     loop.start(source, [&](size_t, Outcome&& outcome) { ++ended[outcome.status]; });
     return copied;
   }
@@ -310,6 +312,7 @@ class Room : public testing::Test {
 
   Duration patience = kCallDeadline;
   Duration retry_for{};
+  bool are_repeats = false;
   std::map<Status, size_t> ended;
   std::atomic<size_t> all_copied = 0;
   Reactor reactor;
@@ -317,25 +320,20 @@ class Room : public testing::Test {
   Loop loop{reactor, machine};
 };
 
-TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankTakesNoneOrWouldTurnItAway) {
+TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankWouldTurnItAway) {
   patience = 10ms;
-  loop.locked([&] { machine.taken = {.takes_large = false}; });
-  EXPECT_EQ(start(3, kLargeValueBytes), 0);
   loop.locked([&] { machine.taken = {.longest_wait = -1s}; });
   EXPECT_EQ(start(3, kLargeValueBytes), 0);
-  EXPECT_EQ(ended[Status::kUnavailable], 6);
+  EXPECT_EQ(ended[Status::kUnavailable], 3);
   EXPECT_EQ(start(3, 100), 3);
   end_all();
 }
 
-TEST_F(Room, ABlockIsNotCopiedBeforeItsNodesTurn) {
+TEST_F(Room, TheRepeatOfABlockDoesNotWaitForRoomWithinABound) {
   patience = 10ms;
-  loop.locked([&] { machine.taken = {.has_turn_for_blocks = false}; });
-  EXPECT_EQ(start(2, 256 << 10), 0);
-  EXPECT_EQ(ended[Status::kUnavailable], 2);
-  EXPECT_EQ(start(1, kMostLoggedBytes), 1);
-  retry_for = 30s;
-  EXPECT_EQ(start(1, 256 << 10), 1);
+  EXPECT_EQ(start(8, 256 << 10), 4);
+  are_repeats = true;
+  EXPECT_EQ(start(8, 256 << 10), 4);
   end_all();
 }
 

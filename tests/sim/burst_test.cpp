@@ -83,12 +83,13 @@ TEST(BlockBursts, HoldersThatHadAllOfALatePutKeepIt) {
   EXPECT_TRUE(job.get(job.client()) == block);
 }
 
-// Its origin says "unavailable" by itself, as it has sent no byte.
+// The first upload has ended by then. The repeat's origin says "unavailable" by itself, as it has
+// sent no commit.
 TEST(BlockBursts, KeptBytesAloneNeverCompleteARepeatedPut) {
   Script job(burst_job(9, 1));
   const std::string block(size_t{6} << 20, 'b');
   lose_put_to_slow_follower(job, block);
-  job.pass(100ms);
+  job.pass(kResumeWithin + 100ms);
   job.faults.obstruct(job.faults.all_but({job.client()}), {job.client()}, {}, 3s);
   EXPECT_EQ(job.put(block).status, Status::kUnavailable);
   EXPECT_GT(job.count("block_resumed"), 0);

@@ -31,17 +31,6 @@ class BusyProcessors : public testing::Test {
     job.cluster.agenda().after(pause + 1ms, [=, this] { keep_waiting(rank, wait); });
   }
 
-  // Simulated processes have a clock each, and the ranks of a real node share one.
-  void share_clocks() {
-    job.pass(1s);
-    for (const Rank rank : first_ranks(kRanks)) job.start(rank, Op::kGet);
-    job.pass(1ms);
-    for (const Rank rank : first_ranks(kRanks)) {
-      job.cluster.process(rank).jump_clock(Time(2000h) - job.cluster.process(rank).now());
-    }
-    job.pass(20s);
-  }
-
   void keep_calling(Rank rank) {
     if (!job.cluster.process(rank).live()) return;
     const std::string key = fmt::format("small/{}", dice.up_to(1ms).count() % 100);
@@ -80,22 +69,14 @@ TEST_F(BusyProcessors, ARankThatWaitsForOneIsSuspendedOnlyIfThatLasts) {
   EXPECT_FALSE(job.view().is_up(rank));
 }
 
-TEST_F(BusyProcessors, ANodesRanksTakeTurnsAtBlocksOnlyWhileTheyAreShort) {
-  share_clocks();
-  const auto turns_awaited_in_burst = [&](const Ranks& ranks) {
-    stored_at.clear();
-    for (const Rank rank : ranks) put_blocks(rank, 4);
-    job.until([&] { return stored_at.size() == 4 * ranks.size(); });
-    return job.count("block_awaited_turn");
-  };
-  EXPECT_EQ(turns_awaited_in_burst(first_ranks(kRanks)), 0);
-  crowd(20ms);
-  EXPECT_EQ(turns_awaited_in_burst({{0}, {2}, {4}}), 0);
-  EXPECT_GT(turns_awaited_in_burst(first_ranks(kRanks)), 2 * kRanks);
+TEST_F(BusyProcessors, ABurstCodesEachBlockOnce) {
+  crowd(60ms);
+  for (const Rank rank : first_ranks(kRanks)) put_blocks(rank, 4);
+  job.until([&] { return stored_at.size() == 4 * kRanks; });
+  EXPECT_EQ(job.count("block_coded"), 4 * kRanks);
 }
 
-TEST_F(BusyProcessors, ARankKeepsItsNodesTurnBetweenTheTriesOfABlock) {
-  share_clocks();
+TEST_F(BusyProcessors, ABlockKeepsItsPlaceInTheNodesLineBetweenItsTries) {
   crowd(60ms);
   const Rank first{0};
   const Rank mate = job.cluster.layout().ranks_of(job.cluster.layout().node_of(first)).back();
@@ -107,25 +88,15 @@ TEST_F(BusyProcessors, ARankKeepsItsNodesTurnBetweenTheTriesOfABlock) {
   job.pass(200ms);
   const auto sent_by_mate = [&] { return job.cluster.process(mate).peer().stats().requests_sent; };
   const uint64_t sent_before = sent_by_mate();
-  put_blocks(mate, 1);
+  const auto other =
+      job.start(mate, {.op = Op::kPut, .key = "other", .value = block, .retry_for = 30s});
   ASSERT_EQ(job.finish(attempt).status, Status::kUnavailable);
   job.pass(150ms);
   attempt = job.start(first, put);
   job.pass(200ms);
   EXPECT_EQ(sent_by_mate(), sent_before);
   job.finish(attempt);
-  job.until([&] { return !stored_at.empty(); });
-}
-
-TEST_F(BusyProcessors, AStreamOfBlocksRestsWhileSmallCallsAreSlow) {
-  crowd(60ms);
-  put_blocks({0}, 1000);
-  job.pass(10s);
-  const size_t alone = std::exchange(stored_at, {}).size();
-  keep_calling({0});
-  job.pass(20s);
-  EXPECT_LT(stored_at.size(), alone * 2 / 3);
-  EXPECT_GT(stored_at.size(), 2);
+  EXPECT_EQ(job.finish(other).status, Status::kOk);
 }
 
 TEST_F(BusyProcessors, RewritesYieldToSmallCallsAndEndSoonAfterThem) {

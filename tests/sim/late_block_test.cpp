@@ -95,19 +95,19 @@ TEST(LateBlock, AWriteWhoseValueHasNotLeftIsUnavailableEvenIfNobodyAnswers) {
   job.pass(1ms);
   job.faults.apply(FaultKind::kPause, job.faults.all_but({job.client()}), 3s);
   EXPECT_EQ(job.finish(put).status, Status::kUnavailable);
-  EXPECT_EQ(job.count("block_write_withdrawn"), 1);
   job.pass(10s);
+  EXPECT_FALSE(job.cluster.process(job.client()).peer().has_open_writes());
   EXPECT_EQ(job.get(job.client()), "before");
 }
 
-TEST(LateBlock, AWriteThatItsPrimaryDroppedIsUnavailableBeforeThatIsCommitted) {
+TEST(LateBlock, AWriteThatOnlyItsPrimaryHasIsUnavailableThoughNoFollowerAnswers) {
   Script job(fast_job());
   ASSERT_EQ(job.put("before").status, Status::kOk);
   const Script::Pending put = job.start(job.client(), Op::kPut, std::string(1 << 20, 'b'));
   job.faults.apply(FaultKind::kPause, job.faults.all_but({job.client(), job.primary()}), 3s);
   EXPECT_EQ(job.finish(put).status, Status::kUnavailable);
-  EXPECT_EQ(job.count("block_write_dropped"), 1);
   job.pass(10s);
+  EXPECT_FALSE(job.cluster.process(job.client()).peer().has_open_writes());
   EXPECT_EQ(job.get(job.client()), "before");
 }
 

@@ -35,7 +35,7 @@ TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
   Script job(slow_job(0.05));
   ASSERT_EQ(job.put("old").status, Status::kOk);
   EXPECT_EQ(job.put(patterned_block(size_t{16} << 20)).status, Status::kUnavailable);
-  job.pass(500ms);
+  job.pass(kResumeWithin + 500ms);
   const Instant quiet_since = job.cluster.network().last_bulk_arrival();
   EXPECT_EQ(job.get(job.client()), "old");
   job.pass(5s);

@@ -7,19 +7,18 @@
 #include <optional>
 
 #include "flow/answer_sizes.h"
-#include "flow/block_window.h"
 #include "flow/intake.h"
 #include "flow/slow_start.h"
 #include "flow/triage.h"
 #include "flow/window.h"
 #include "kademlia/router.h"
-#include "peer/node_turns.h"
-#include "peer/node_windows.h"
+#include "pacing/node_windows.h"
 
 namespace holdfast::core {
 
 // Decides when each of a rank's calls may leave, its guests' included. Those that the window has no
 // room for wait here, where giving up costs nothing and is certain. The oldest goes first.
+// Blocks wait in the node's line instead.
 class CallGate {
  public:
   // What admission knows of a call. It must not change while the call waits.
@@ -31,7 +30,6 @@ class CallGate {
     RangeId range;
     uint32_t key_bytes = 0;
     uint32_t value_bytes = 0;  // Of a write; of a read's answer, if that is known.
-    uint64_t digest = 0;       // As in Value.
     bool is_write = false;
     AnswerSizes::Kind key_kind = 0;  // Of a read.
     bool is_light_read = false;      // As far as was known when it was made.
@@ -44,10 +42,8 @@ class CallGate {
   // An attempt's share of the network, from when it is sent until it is given back.
   struct Permit {
     Window::Ticket ticket = Window::kNoTicket;
-    uint32_t credit = 0;        // As in ReturnPath.
-    BlockWindow::Flight block;  // In place of the ticket, for a write of a block.
+    uint32_t credit = 0;  // As in ReturnPath.
     bool is_scout = false;
-    std::optional<NodeTurns::Use> turn;
     Time small_call_sent = kNever;
     NodeWindows::Share share;  // Unless a hop does that for it.
   };
@@ -65,8 +61,7 @@ class CallGate {
       : context_(context),
         router_(router),
         window_(context.ranks_per_node(), /*crossings=*/4, context.lateness, context.now,
-                std::make_shared<BaseDelays>(context.least_round_trip)),
-        blocks_(context.ranks_per_node(), context.random()) {}
+                std::make_shared<BaseDelays>(context.least_round_trip)) {}
 
   // A permit, or else the call waits.
   std::optional<Permit> request(const Demand& demand);
@@ -74,7 +69,7 @@ class CallGate {
   void withdraw(const Demand& demand);
 
   // All four end the permit, and do nothing if it has ended.
-  void on_written(Permit& permit, bool in_time);
+  void on_written(Permit& permit);
   void on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes);
   void on_heard(Permit& permit);  // A read's answer has been offered.
   void abandon(Permit& permit);
@@ -100,9 +95,9 @@ class CallGate {
 
  private:
   // Each kind can be stuck while the others move.
-  enum Kind : uint8_t { kLightWrite, kLightRead, kOtherRead, kHeavyWrite, kBlock, kKinds };
+  enum Kind : uint8_t { kLightWrite, kLightRead, kOtherRead, kHeavyWrite, kKinds };
   // What a call needs room in.
-  enum Limit : uint8_t { kSmallTrack, kBulkTrack, kPulledWrites, kLimits };
+  enum Limit : uint8_t { kSmallTrack, kBulkTrack, kLimits };
   // The calls of one kind that go ahead, or those that do not.
   static constexpr size_t kClasses = size_t{2} * kKinds;
 
@@ -133,7 +128,6 @@ class CallGate {
   [[nodiscard]] Window::Cost cost_of(const Demand& demand) const;
   [[nodiscard]] Limit limit_of(const Demand& demand) const;
   [[nodiscard]] Precedence::Traffic traffic_of(const Demand& demand) const;
-  [[nodiscard]] bool moves_block(const Demand& demand) const;
   [[nodiscard]] bool has_waited_long(const Demand& demand) const;
   [[nodiscard]] bool is_starving(const Demand& demand) const;
   [[nodiscard]] bool is_held(const Demand& demand);
@@ -148,8 +142,6 @@ class CallGate {
   [[nodiscard]] bool is_negligible(uint64_t bytes) const;
   bool has_room(Track track, uint64_t bytes);
   std::optional<Permit> permit(const Demand& demand);
-  std::optional<Permit> permit_windowed(const Demand& demand);
-  std::optional<Permit> permit_pulled(const Demand& demand);
   [[nodiscard]] uint32_t credit_for_answer(const Demand& demand, Window::Cost cost) const;
 
   const Demand* oldest(bool goes_ahead, Pass& pass);
@@ -161,18 +153,13 @@ class CallGate {
   const Router& router_;
   Window window_;
   SlowStart slow_start_{context_.ranks_per_node()};
-  BlockWindow blocks_;
-  NodeTurns turns_{context_};
-  BulkRest block_rest_{4 * kPromisedBound};
-  Time block_began_;  // The last first try.
   NodeWindows node_windows_{context_};
   Duration margin_{};
   Duration grace_ = kWriteGrace;
   absl::flat_hash_map<LineId, Line> lines_;  // None is empty.
   std::array<absl::btree_set<Head>, kClasses> heads_;
-  absl::btree_set<Deadline> deadlines_;   // Of all that wait.
-  size_t held_calls_ = 0;                 // Those whose range is down.
-  std::array<bool, kLimits> was_full_{};  // In the last pass.
+  absl::btree_set<Deadline> deadlines_;  // Of all that wait.
+  size_t held_calls_ = 0;                // Those whose range is down.
   bool is_turn_ahead_ = true;
   Run run_;
   // The class whose call last found no room. It keeps the turn if that call is turned away, or

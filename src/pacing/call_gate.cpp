@@ -1,6 +1,6 @@
-#include "peer/call_gate.h"
+#include "pacing/call_gate.h"
 
-#include "peer/call_cost.h"
+#include "pacing/call_cost.h"
 
 namespace holdfast::core {
 namespace {
@@ -31,7 +31,6 @@ const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::De
 
 CallGate::Kind CallGate::kind_of(const Demand& demand) {
   if (!demand.is_write) return demand.is_light_read ? kLightRead : kOtherRead;
-  if (demand.value_bytes > kMostLoggedBytes) return kBlock;
   return demand.value_bytes < kHeavyBytes ? kLightWrite : kHeavyWrite;
 }
 
@@ -64,18 +63,12 @@ Window::Cost CallGate::cost_of(const Demand& demand) const {
 }
 
 CallGate::Limit CallGate::limit_of(const Demand& demand) const {
-  if (kind_of(demand) == kBlock) return kPulledWrites;
   return cost_of(demand).track() == Track::kSmall ? kSmallTrack : kBulkTrack;
 }
 
 Precedence::Traffic CallGate::traffic_of(const Demand& demand) const {
   return {demand.range, demand.is_write,
           demand.is_write ? demand.value_bytes : answer_bytes_of(demand)};
-}
-
-bool CallGate::moves_block(const Demand& demand) const {
-  return kind_of(demand) == kBlock ||
-         (kind_of(demand) == kOtherRead && answer_bytes_of(demand) > kMostLoggedBytes);
 }
 
 bool CallGate::is_ready(Time ready_at) {
@@ -121,16 +114,14 @@ bool CallGate::is_starving(const Demand& demand) const {
 bool CallGate::is_held(const Demand& demand) {
   if (!context_.view->serves(demand.range)) return true;
   if (is_scout(demand) || passes_as_repeat(demand)) return false;
-  // A read that is sent again has waited at its hop already, and a rest could outlast it. A
-  // repeated block goes on from its earlier pieces, and would otherwise rest once for each try.
-  const bool rests = demand.is_write ? !blocks_.is_repeat(demand.digest) : !demand.was_refused;
+  // A read that is sent again has waited at its hop already, and a rest could outlast it.
+  const bool rests = demand.is_write || !demand.was_refused;
   const bool starves = is_starving(demand);
   return (!starves && window_.is_stuck(destination_of(demand))) ||
          window_.has_its_share(destination_of(demand)) || has_its_share_of_slow_start(demand) ||
          (rests && !is_ready(context_.precedence.ready_at(traffic_of(demand), context_.now))) ||
-         (!starves && kind_of(demand) != kBlock &&
-          !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority))) ||
-         (!demand.is_write && moves_block(demand) && !is_ready(turns_.ready_at(NodeTurns::kReads)));
+         (!starves &&
+          !is_ready(node_windows_.room_at(demand.range, cost_of(demand), demand.seniority)));
 }
 
 Time CallGate::end_of(bool is_patient, Time deadline) const {
@@ -148,19 +139,12 @@ std::pair<Time, uint64_t> CallGate::first_to_end() const {
   return patient == deadlines_.end() ? first : std::min(first, end_at(patient));
 }
 
-// A block can be cancelled for certain however little time it has.
 bool CallGate::has_time(const Demand& demand) const {
   if (demand.must_try) return true;
-  Duration needs = kMostQueueDelay;
-  if (kind_of(demand) != kBlock) {
-    const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
-    needs = std::clamp(kSlowestPerMean * window_.delay() - grace, needs, 2 * kWayBack);
-  }
+  const Duration grace = demand.deadline == demand.began + kCallDeadline ? grace_ : Duration{};
+  const Duration needs =
+      std::clamp(kSlowestPerMean * window_.delay() - grace, kMostQueueDelay, 2 * kWayBack);
   const Time deadline = end_of(demand.is_patient, demand.deadline);
-  // A repeat that was slow to copy must not lose its turn, and with that its earlier pieces.
-  if (kind_of(demand) == kBlock && context_.lateness.is_short_of_processors(context_.now) &&
-      blocks_.is_repeat(demand.digest))
-    return context_.now + needs <= deadline;
   return triage_.has_time({demand.began, deadline, needs, ample_time()}, context_.now);
 }
 
@@ -195,7 +179,6 @@ void CallGate::withdraw(const Demand& demand) {
   held_calls_ = std::min(held_calls_, deadlines_.size());
   const auto found = lines_.find(id);
   if (found == lines_.end() || found->second.erase(place) == 0) return;
-  if (kind_of(demand) == kBlock) turns_.on_put_withdrawn();
   Line& line = found->second;
   if (!line.empty() && line.begin()->first < place) return;
   auto& heads = heads_[class_of(demand)];
@@ -219,17 +202,6 @@ bool CallGate::has_room(Track track, uint64_t bytes) {
 }
 
 std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
-  const Limit limit = limit_of(demand);
-  auto given = limit == kPulledWrites ? permit_pulled(demand) : permit_windowed(demand);
-  if (!given) return given;
-  context_.precedence.on_call(traffic_of(demand), context_.now);
-  if (moves_block(demand)) {
-    turns_.on_begun(given->turn.emplace(demand.is_write ? NodeTurns::kWrites : NodeTurns::kReads));
-  }
-  return given;
-}
-
-std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) {
   const Window::Cost cost = cost_of(demand);
   const bool scouts = is_scout(demand);
   if (passes_as_repeat(demand)) {
@@ -253,20 +225,8 @@ std::optional<CallGate::Permit> CallGate::permit_windowed(const Demand& demand) 
   permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
   if (cost.track() == Track::kSmall) permit.small_call_sent = context_.now;
   if (is_direct) permit.share = node_windows_.take(demand.range, cost, primary);
+  context_.precedence.on_call(traffic_of(demand), context_.now);
   return permit;
-}
-
-std::optional<CallGate::Permit> CallGate::permit_pulled(const Demand& demand) {
-  const Time now = context_.now;
-  if (!is_ready(blocks_.room_at(demand.value_bytes, demand.digest))) return std::nullopt;
-  // A repeat goes on from its earlier pieces, which are kept only for a while.
-  const bool is_new = !blocks_.is_repeat(demand.digest);
-  const double rest_factor = is_new ? context_.small_call_delay.rest_factor(now) : 0;
-  if (!is_ready(block_rest_.ready_at(rest_factor, now)) ||
-      !is_ready(turns_.ready_at(NodeTurns::kWrites)))
-    return std::nullopt;
-  if (is_new) block_began_ = now;
-  return Permit{.block = blocks_.take(demand.value_bytes, now, demand.digest)};
 }
 
 uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) const {
@@ -278,19 +238,12 @@ uint32_t CallGate::credit_for_answer(const Demand& demand, Window::Cost cost) co
   return static_cast<uint32_t>(std::min<uint64_t>(credit, kMostLoggedBytes));
 }
 
-void CallGate::on_written(Permit& permit, bool in_time) {
-  if (permit.turn && in_time) turns_.on_served(*permit.turn);
-  if (permit.block.charge > 0) {
-    block_rest_.begin(context_.now - block_began_, context_.now, context_.random());
-  }
-  in_time ? blocks_.on_done(permit.block, context_.now)
-          : blocks_.on_late(permit.block, context_.now);
+void CallGate::on_written(Permit& permit) {
   on_heard(permit);
   abandon(permit);
 }
 
 void CallGate::on_read(Permit& permit, AnswerSizes::Kind key_kind, size_t answer_bytes) {
-  if (permit.turn && answer_bytes > 0) turns_.on_served(*permit.turn);
   answer_sizes_.note(key_kind, answer_bytes);
   on_heard(permit);
 }
@@ -309,8 +262,6 @@ void CallGate::on_heard(Permit& permit) {
 }
 
 void CallGate::abandon(Permit& permit) {
-  if (const auto turn = std::exchange(permit.turn, {})) turns_.on_ended(*turn);
-  blocks_.abandon(permit.block);
   window_.abandon(permit.ticket);
   permit.share.abandon(context_.now);
 }
@@ -320,11 +271,8 @@ void CallGate::abandon(Permit& permit) {
 Intake CallGate::intake() const {
   const bool stands =
       context_.now - kLongestBreak < queue_seen_ && queue_seen_ - queue_began_ >= kCallDeadline / 2;
-  const bool has_turn = !turns_.awaits_turn_for_repeat();
-  if (!stands && !is_overloaded()) return {.has_turn_for_blocks = has_turn};
+  if (!stands && !is_overloaded()) return {};
   return {.takes_small = deadlines_.size() < held_calls_ + kShortQueueCalls,
-          .takes_large = !was_full_[kPulledWrites],
-          .has_turn_for_blocks = has_turn,
           .longest_wait = is_overloaded() ? ample_time() : kCallDeadline,
           .is_unanswered = heard_at_ <= queue_began_};
 }
@@ -335,11 +283,10 @@ Time CallGate::tick(Duration margin, Caller& caller) {
   margin_ = margin + grace_;
   due_at_ = kNever;
   held_calls_ = 0;
-  was_full_ = {};
   while (!deadlines_.empty() && (first_to_end().first <= now || context_.closed())) {
     caller.on_waited_out(first_to_end().second);
   }
-  if (deadlines_.empty()) return turns_.tick();
+  if (deadlines_.empty()) return kNever;
 
   window_.review(now);
   Pass pass;
@@ -350,13 +297,12 @@ Time CallGate::tick(Duration margin, Caller& caller) {
     if (next == nullptr) break;
     serve(first_of_range(*next), pass, caller);
   }
-  was_full_ = pass.is_full;
   if (deadlines_.size() > held_calls_) {
     if (now - kLongestBreak >= queue_seen_) queue_began_ = now;
     queue_seen_ = now;
   }
   if (!deadlines_.empty()) due_at_ = std::min(due_at_, first_to_end().first);
-  return std::min({due_at_, window_.review(now), turns_.tick()});
+  return std::min(due_at_, window_.review(now));
 }
 
 // Among the calls that neither their range nor an older call that found no room holds back.

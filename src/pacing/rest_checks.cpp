@@ -1,4 +1,4 @@
-#include "peer/rest_checks.h"
+#include "pacing/rest_checks.h"
 
 namespace holdfast::core {
 namespace {

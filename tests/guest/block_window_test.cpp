@@ -1,4 +1,4 @@
-#include "flow/block_window.h"
+#include "guest/block_window.h"
 
 #include <gtest/gtest.h>
 
@@ -13,21 +13,19 @@ class Blocks : public testing::Test {
  protected:
   std::vector<BlockWindow::Flight> fill(uint64_t bytes) {
     std::vector<BlockWindow::Flight> flights;
-    while (window.room_at(bytes) <= now) flights.push_back(window.take(bytes, now));
+    while (window.has_room(bytes)) flights.push_back(window.take(bytes, now));
     return flights;
   }
 
   // Returns how many blocks went.
-  size_t round_of(uint64_t bytes, Duration takes, bool in_time = true) {
+  size_t round_of(uint64_t bytes, Duration takes) {
     std::vector<BlockWindow::Flight> flights = fill(bytes);
     now += takes;
-    for (BlockWindow::Flight& flight : flights) {
-      in_time ? window.on_done(flight, now) : window.on_late(flight, now);
-    }
+    for (BlockWindow::Flight& flight : flights) window.on_done(flight, now);
     return flights.size();
   }
 
-  BlockWindow window{1, 1};
+  BlockWindow window;
   Time now{seconds(100)};
 };
 
@@ -41,14 +39,6 @@ TEST_F(Blocks, QuickRoundsOpenItAndSlowOnesCloseIt) {
 TEST_F(Blocks, OneHugeBlockNeverShutsOutTheNext) {
   window.take(64 * kMebibyte, now);
   EXPECT_GE(fill(kMebibyte).size(), 2);
-}
-
-TEST_F(Blocks, OnlyASecondLateRoundMakesThemPauseAndAQuickBlockEndsThat) {
-  round_of(8 * kMebibyte, milliseconds(1300), false);
-  EXPECT_EQ(round_of(8 * kMebibyte, milliseconds(1300), false), 2);
-  EXPECT_GT(window.room_at(8 * kMebibyte), now);
-  ASSERT_GT(round_of(kMebibyte / 4, milliseconds(1)), 0);
-  EXPECT_LE(window.room_at(8 * kMebibyte), now);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "peer/node_windows.h"
+#include "pacing/node_windows.h"
 
 namespace holdfast::core {
 namespace {

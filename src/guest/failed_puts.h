@@ -9,9 +9,9 @@
 
 namespace holdfast::core {
 
-// Gives the repeat of a block's failed put the digest of its first try, by which ranks find the
-// pieces and fragments that they have kept. Only blocks that were offered and then failed, and
-// their repeats, are hashed.
+// Gives the repeat of a block's failed put the digest of its first try, by which a gateway finds
+// the pieces that it has kept. Only blocks that were offered and then failed, and their repeats,
+// are hashed.
 class FailedPuts {
  public:
   void on_begun(CallId id, Call& call);

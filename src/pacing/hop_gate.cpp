@@ -1,6 +1,6 @@
-#include "peer/hop_gate.h"
+#include "pacing/hop_gate.h"
 
-#include "peer/call_cost.h"
+#include "pacing/call_cost.h"
 
 namespace holdfast::core {
 namespace {

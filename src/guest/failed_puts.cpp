@@ -1,4 +1,4 @@
-#include "flow/failed_puts.h"
+#include "guest/failed_puts.h"
 
 #include <utility>
 

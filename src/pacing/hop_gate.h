@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "flow/answer_sizes.h"
-#include "peer/node_windows.h"
+#include "pacing/node_windows.h"
 
 namespace holdfast::core {
 

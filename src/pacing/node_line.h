@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <optional>
+
+#include "flow/triage.h"
+#include "membership/context.h"
+#include "storage/board.h"
+
+namespace holdfast::core {
+
+// One rank's part in its node's line for blocks, outgoing or incoming. The line decides when a
+// block may begin to move. Without it a node's blocks would share its link and processors, and all
+// be late.
+//
+// - The oldest block goes first.
+// - A node may have as many bytes left to move as it has moved in about the last 0.4 s. That is its
+//   allowance.
+// - One block of any size fits, and leaves a third of the allowance for others.
+// - A block that has stopped moving does not count.
+// - A block that takes longer than a call holds up only blocks for the same destination.
+//
+// Each rank posts its part on its board and reads those of the others, so no rank is in charge. A
+// rank that is dead, suspended or silent does not count. See journal/uploads.md.
+class NodeLine {
+ public:
+  using Id = uint64_t;
+  struct Block {
+    Time since;  // When its caller first asked for it.
+    uint64_t bytes = 0;
+    uint64_t destination = 0;  // As destination_of gives it.
+  };
+
+  NodeLine(const Context& context, Board::Line which) : context_(context), which_(which) {}
+
+  // Blocks with the same destination are slow together: it names the range's crew, or its primary's
+  // node if all ranges have one crew.
+  [[nodiscard]] uint64_t destination_of(RangeId range) const;
+
+  void join(Id id, Block block);
+  [[nodiscard]] bool is_waiting(Id id) const { return waiting_.contains(id); }
+  [[nodiscard]] size_t waiting() const { return waiting_.size(); }
+  // The block that may begin now. The user then calls either begin or leave.
+  [[nodiscard]] std::optional<Id> next_turn();
+  // Whether that block would probably be late, so that a first try had better not begin.
+  [[nodiscard]] bool is_too_late(Id id, Time deadline);
+  void on_late() { triage_.on_late(context_.now); }  // A block has run out of time.
+  [[nodiscard]] bool is_overloaded() const { return triage_.is_overloaded(context_.now); }
+  void begin(Id id);
+  // These three do nothing for a block that is not in the line.
+  void finish(Id id);
+  void leave(Id id);
+  // Asks what share of each block under way has moved, unless it has just done so.
+  void measure(absl::FunctionRef<double(Id)> share_moved);
+
+  // Posts what has changed, and wakes the ranks whose turn has come by that.
+  Time tick();
+
+ private:
+  struct Waiting {
+    Block block;
+    Time joined;
+  };
+  struct Moving {
+    uint64_t bytes = 0;
+    uint64_t left = 0;
+    uint64_t destination = 0;
+    Time began;
+    Time moved_at;
+  };
+  struct Part : Board::LinePart {
+    Rank rank;
+  };
+  // The whole line, as the boards show it now.
+  struct Node {
+    absl::InlinedVector<Part, 8> parts;  // This rank's is the last.
+    uint64_t allowance = 0;
+    uint64_t moved_at = 0;
+
+    [[nodiscard]] bool is_slow(uint64_t destination) const;
+    [[nodiscard]] uint64_t charge(uint64_t bytes) const;
+    [[nodiscard]] uint64_t load_before(const Part& waiting) const;
+    [[nodiscard]] bool has_room_for(const Part& waiting) const;
+  };
+  struct Told {
+    uint64_t since = 0;
+    Time at;
+  };
+
+  [[nodiscard]] uint64_t stamp(Time time) const;
+  [[nodiscard]] Duration memory() const;
+  [[nodiscard]] double faded(double bytes, Duration age) const;
+  [[nodiscard]] Part as_oldest(Part own, const Block& block) const;
+  [[nodiscard]] Node read();
+  void add_own_part(Node& node);
+  [[nodiscard]] bool may_set_apart(const Node& node, uint64_t destination) const;
+  void note_left(Moving& block, uint64_t left);
+  void wake_mates(const Node& node);
+
+  const Context& context_;
+  Board::Line which_;
+  std::map<Id, Waiting> waiting_;
+  absl::btree_set<std::pair<Time, Id>> by_age_;  // The same.
+  std::map<Id, Moving> moving_;
+  double moved_bytes_ = 0;  // A fading sum, as it was at moved_at_.
+  Time moved_at_;
+  Time measured_at_;
+  Triage triage_;
+  bool has_changed_ = false;  // Since the last tick.
+  Time due_ = kNever;
+  std::map<Rank, Told> told_;
+};
+
+}  // namespace holdfast::core
