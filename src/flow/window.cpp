@@ -19,6 +19,7 @@ constexpr uint64_t kLeastBytes = 32;
 constexpr double kAmpleBytes = 2 << 20;
 // A piece of a fragment passes two windows, its coder's and its keeper's, and each sees the queue
 // that the other keeps. So they aim for a longer delay, or both would shrink and leave links idle.
+// On busy processors a longer queue would gain nothing.
 constexpr double kAmpleBytesOfBlocks = 2 * kAmpleBytes;
 // Ranks with small windows keep a queue at kMostQueueDelay. One that is behind that queue with all
 // its calls, as on a hot or starved node, must aim for more, or its window would close. That is for
@@ -58,8 +59,9 @@ uint64_t Window::initial() const {
 }
 
 Duration Window::target_for(uint64_t size, Duration most) const {
+  const bool fills_links = is_for_blocks_ && !lateness_.is_short_of_processors(now_);
   const double scale =
-      std::sqrt((is_for_blocks_ ? kAmpleBytesOfBlocks : kAmpleBytes) / static_cast<double>(size));
+      std::sqrt((fills_links ? kAmpleBytesOfBlocks : kAmpleBytes) / static_cast<double>(size));
   const auto queued = std::chrono::duration_cast<Duration>(kLeastQueueDelay * scale);
   const Duration least = is_urgent_ ? kMostQueueDelay : kLeastQueueDelay;
   const Duration late = is_for_blocks_ ? lateness_.when_busy(now_) : lateness_.usual();

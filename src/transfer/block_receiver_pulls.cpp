@@ -204,8 +204,9 @@ bool BlockReceiver::gives_way(const Block& block) {
   return true;
 }
 
-// See PullWindows.
+// See PullWindows. A rank that waits for a processor would find healthy senders slow.
 void BlockReceiver::test_holder_of_window() {
+  if (windows_.waits_for_processor()) return;
   const auto first = first_in_line_ ? blocks_.find(*first_in_line_) : blocks_.end();
   if (first == blocks_.end() || !first->second.has_begun ||
       host_.now() < first->second.began + kHeadStart || windows_.is_testing()) {
