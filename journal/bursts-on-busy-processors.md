@@ -1,5 +1,7 @@
 # A burst of blocks on processors that cannot finish one in time
 
+[uploads.md](uploads.md) has since replaced most of these rules.
+
 Continues [busy-processors.md](busy-processors.md). The loads are those of [bug 2112](bugs/2112-burst-beside-repair-starves-blocks.md), a burst of 228 blocks, and [bug 2114](bugs/2114-weak-node-cannot-put-while-all-read.md), a weak node.
 
 ## The problem

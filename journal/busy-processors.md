@@ -1,5 +1,7 @@
 # Blocks beside small calls, where processors are the limit
 
+[uploads.md](uploads.md) has since replaced the turns, and the rests of puts.
+
 ## The problem
 
 [Two runs of 1,024 ranks](full-job.md) on 128 slow cores failed. Small calls alone kept the machines 82% busy, and the links were idle.

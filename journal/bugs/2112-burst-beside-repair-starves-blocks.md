@@ -1,6 +1,6 @@
 # After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s
 
-Rank: 2. Status: open. Tests: `cases.overload.burst_beside_repair_starves_blocks`, `sim.BusyProcessors.ARankKeepsItsNodesTurnBetweenTheTriesOfABlock`, `sim.SlowWriter.GoesOnWithItsScatterBetweenTwoTries`, `runtime.Room.ABlockIsNotCopiedBeforeItsNodesTurn`.
+Rank: 2. Status: open. Tests: `cases.overload.burst_beside_repair_starves_blocks`, `sim.BusyProcessors.ABlockKeepsItsPlaceInTheNodesLineBetweenItsTries`, `sim.SlowWriter.GoesOnWithItsScatterBetweenTwoTries`, `sim.BusyProcessors.ABurstCodesEachBlockOnce`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -33,3 +33,5 @@ Two more runs could not be set up, as other programs kept the cores busy. Each o
 
 **Open,** as one of those runs still kept a key unwritable for over 30 s.
 In three runs beside other tests the cores were over 85% busy even before the burst, which the case now counts as its fault. The keepers' checks of their fragments, in 240 ranks on two cores, took about a quarter of a core, by the figures of [bug 3060](3060-scrub-never-rests.md). The case has not been run since that was fixed.
+
+**Since then,** [uploads and the node's line](../uploads.md) have replaced that fix. The case passed six runs of six, two of them on the final code.

@@ -22,3 +22,5 @@ Before, one put succeeded and another had no success for 30.5 s. In two runs of 
 **Cost.** The longest repeated get rose from 4.6 s to 9.7 and 15.7.
 
 **Open.** Among the other tests, on a crowded machine, the case failed again: the weak node's puts stalled for 30 s, and a get for 34 s.
+
+**Since then,** [uploads and the node's line](../uploads.md) have replaced that fix. The case passed two runs of two, as did the code before them.
