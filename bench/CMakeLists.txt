@@ -5,6 +5,9 @@ add_executable(bench_tcp tcp_streams.cpp)
 target_link_libraries(bench_valkey PRIVATE holdfast_tools)
 target_link_libraries(bench_tcp PRIVATE holdfast_tools)
 
+add_executable(bench_mesh mesh.cpp)
+target_link_libraries(bench_mesh PRIVATE holdfast_tools)
+
 add_executable(log_bench log_bench.cpp)
 target_link_libraries(log_bench PRIVATE holdfast_tools)
 

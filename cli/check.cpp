@@ -34,7 +34,7 @@ int check(const Options& options) {
     throw std::runtime_error("a picture needs the directory that `holdfast chaos --out` wrote");
   }
   if (!timeline) return options.report.print(harness::check(history));
-  if (timeline->machines > 1 && !options.uncertainty_ms) {
+  if (timeline->machines.size() > 1 && !options.uncertainty_ms) {
     throw std::runtime_error(
         "these records are from several machines; say with --clock-uncertainty by how many "
         "milliseconds their clocks may differ");

@@ -43,7 +43,14 @@ void gather(const RunFiles& files, const Script& script, std::span<const core::R
   Timeline& timeline = evidence.timeline;
   load(files.directory, evidence.history);
   if (fs::exists(files.views())) timeline.views = read_entries<ViewNote>(files.views());
+  std::vector<StageNote>& stages = timeline.machines.front().stages;
+  for (const fs::path& file : tools::files_below(files.directory, {kStagesExtension})) {
+    std::ranges::move(read_entries<StageNote>(file), std::back_inserter(stages));
+  }
   for (const core::Rank rank : ranks) {
+    if (const std::optional<Time> opened = files.marked(rank, "opened")) {
+      stages.push_back({"open", rank, timeline.costs.last_launch, opened->time_since_epoch()});
+    }
     const auto note_last = [&](std::string_view stage, Duration& last) {
       last = std::max(last, files.marked(rank, stage).value_or(Time{}) - Time(timeline.start));
     };

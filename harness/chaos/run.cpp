@@ -39,6 +39,7 @@ class ChaosRun {
       timeline().troubles.push_back(fmt::format("interrupted after {:.1f} s", elapsed()));
     }
     std::ranges::copy(director_->incidents(), std::back_inserter(evidence_.history.incidents));
+    timeline().machines = {{timeline().nodes.front(), gauge_.finish()}};
     director_.reset();
     machine_.progress("gathering the records");
     gather(files_, script_, ranks_, evidence_);
@@ -164,6 +165,7 @@ class ChaosRun {
   tools::ScratchDirectory scratch_;
   RunFiles files_;
   std::vector<core::Rank> ranks_;
+  MachineGauge gauge_;
   std::optional<Director> director_;
   Time launched_;
   Time start_;

@@ -65,7 +65,7 @@ void Timeline::merge(const Timeline& other) {
   if (std::ranges::find_first_of(nodes, other.nodes) != nodes.end()) {
     throw std::runtime_error("two timelines are of the same nodes; give each machine's files once");
   }
-  machines += other.machines;
+  append(machines, other.machines);
   append(nodes, other.nodes);
   opening = std::max(opening, other.opening);
   loading = std::max(loading, other.loading);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "harness/chaos/costs.h"
+#include "harness/chaos/stages.h"
 #include "harness/checker/checker.h"
 #include "harness/load/histogram.h"
 #include "wire/stats.h"
@@ -90,7 +91,7 @@ struct ViewNote {
 struct Timeline {
   std::string plan;
   Duration start{};  // Since the Unix epoch.
-  uint32_t machines = 1;
+  std::vector<MachineNote> machines;
   std::vector<uint32_t> nodes;
   bool drops_packets = false;
   Duration opening{};  // From launch until the last rank had opened, and had stored its data.

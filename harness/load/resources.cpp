@@ -39,10 +39,15 @@ core::Duration unstarved_time() {
 }
 
 core::Duration processor_time(pid_t process) {
+  if (const auto time = processor_time_if_running(process)) return *time;
+  throw std::runtime_error(fmt::format("process {} is not running", process));
+}
+
+std::optional<core::Duration> processor_time_if_running(pid_t process) {
   clockid_t clock = 0;
   timespec time{};
   if (clock_getcpuclockid(process, &clock) != 0 || clock_gettime(clock, &time) != 0) {
-    throw std::runtime_error(fmt::format("process {} is not running", process));
+    return std::nullopt;
   }
   return std::chrono::seconds(time.tv_sec) + core::Duration(time.tv_nsec / 1000);
 }

@@ -65,6 +65,7 @@ uint64_t estimate_missed(const Incident& absence, const Report& report) {
 Report::Report(const History& history, Timeline merged)
     : timeline(std::move(merged)), plan(plan_from_json_text(timeline.plan)), script(plan) {
   list_phases();
+  stages = time_stages(timeline, plan, script);
   measure_load();
   measure_absences(history);
   measure_failures(history);
@@ -106,6 +107,7 @@ void Report::measure_load() {
   const auto per_second = [&](uint64_t count, int64_t ticks) {
     return static_cast<double>(count) / milliseconds(step * ticks) * 1e3;
   };
+  calm_cores = cores_between(timeline, 1s, calm_end);
   int64_t calm_ticks = 0;
   uint64_t recent_requests = 0;
   for (int64_t index = 0; index < std::ssize(timeline.ticks); ++index) {

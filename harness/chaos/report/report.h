@@ -5,6 +5,7 @@
 #include <string>
 
 #include "harness/chaos/plan.h"
+#include "harness/chaos/report/time_spent.h"
 #include "harness/chaos/timeline.h"
 
 namespace holdfast::harness {
@@ -35,6 +36,8 @@ struct Report {
   Verdict verdict;
 
   std::vector<Phase> phases;
+  std::vector<StageTime> stages;
+  MachineReading calm_cores;
   Tick whole;
   Tick calm;
   Tick struck;  // From the first fault on.

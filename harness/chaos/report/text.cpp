@@ -163,7 +163,9 @@ std::string to_text(const Report& report) {
                              : stopped_instead ? ", with no packets dropped"
                                                : ""));
   }
-  row("Calm", stall_line(report.calm));
+  row("Calm",
+      fmt::format("median {}; {}", to_text(report.calm.latency(0.5)), stall_line(report.calm)));
+  row("Calm cores", to_text(report.calm_cores));
   if (!report.script.faults.empty()) {
     row("After faults", stall_line(report.struck));
     row("Requests",
@@ -190,8 +192,8 @@ std::string to_text(const Report& report) {
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
     row("TROUBLE", fmt::format("{:?}", trouble));
   }
-  return fmt::format("{}\n{}\n{}{}", text, phase_table(report), to_text(report.verdict),
-                     criteria_table(report));
+  return fmt::format("{}\n{}\n{}\n{}{}", text, to_text(report.stages), phase_table(report),
+                     to_text(report.verdict), criteria_table(report));
 }
 
 void to_json(Json& json, const Report& report) {
@@ -245,11 +247,15 @@ void to_json(Json& json, const Report& report) {
                               {"at_ms", milliseconds(phase.begin)},
                               {"stall_ms", milliseconds(phase.load.stall)},
                               {"small_stall_ms", milliseconds(phase.load.small_stall)},
+                              {"p50_ms", milliseconds(phase.load.latency(0.5))},
+                              {"p99_ms", milliseconds(p99(phase.load))},
                               {"errors", phase.load.errors},
                               {"small_errors", phase.load.small_errors},
                               {"views", phase.views},
                               {"healthy_suspensions", phase.healthy_suspensions}});
   }
+  json["stages"] = report.stages;
+  json["calm_cores"] = report.calm_cores;
   if (report.plan.costs) json["costs"] = costs_json(timeline.costs);
   json["events"] = Json::object();
   for (const auto& [name, count] : timeline.events) json["events"][name] = count;

@@ -23,10 +23,16 @@ void Worker::fill_and_audit() {
   // By then every rank's last call has ended.
   const Time load_end = start_ + plan_.length() + Limits{}.call;
   caller_.work_until(load_end);
+  caller_.begin_stage("fill");
   const std::vector<uint64_t> filled = fill();
+  if (plan_.fill_blocks() > 0) caller_.end_stage();
+  caller_.begin_stage("audit");
+  audit(filled, load_end + plan_.storing_time(plan_.fill_bytes()));
+  caller_.end_stage();
+}
 
+void Worker::audit(const std::vector<uint64_t>& filled, Time begin) {
   // Waits until so many of the job's blocks are due to have been read.
-  const Time begin = load_end + plan_.storing_time(plan_.fill_bytes());
   const uint64_t all_blocks = plan_.fill_blocks() + plan_.blocks().keys + 1;
   const auto keep_pace = [&](uint64_t blocks) {
     caller_.work_until(begin +

@@ -43,7 +43,17 @@ Caller::Caller(Store& store, const Plan& plan, core::Member self, const std::str
       self_(self),
       queue_(store.queue().value()),
       history_(stem + std::string(kHistoryExtension)),
-      acknowledged_(stem + std::string(kAcknowledgedExtension)) {}
+      acknowledged_(stem + std::string(kAcknowledgedExtension)),
+      stages_(stem + std::string(kStagesExtension)) {}
+
+void Caller::begin_stage(std::string stage) {
+  stage_ = {std::move(stage), self_.rank, wall_time().time_since_epoch()};
+}
+
+void Caller::end_stage() {
+  stage_.end = wall_time().time_since_epoch();
+  stages_.append(stage_);
+}
 
 void Caller::expect(std::vector<Incident> incidents) {
   incidents_ = std::move(incidents);
@@ -88,11 +98,16 @@ void Caller::step(Time deadline) {
   if (!calls.empty()) queue_.submit(calls).check();
 
   if (!waiting_.empty()) deadline = std::min(deadline, waiting_.begin()->first);
-  const Duration patience = std::max(deadline - wall_time(), Duration{});
-  if (pending_.size() == waiting_.size()) return std::this_thread::sleep_for(patience);
+  const Time before = wall_time();
+  const Duration patience = std::max(deadline - before, Duration{});
+  if (pending_.size() == waiting_.size()) {
+    (pending_.empty() ? stage_.effort.paced : stage_.effort.failed) += patience;
+    return std::this_thread::sleep_for(patience);
+  }
   const Result collected = queue_.collect(results_, patience);
   if (collected.status() != Status::kTimeout) collected.check();
   const Time now = wall_time();
+  awaited_ += now - before;
   for (const Result& result : results_) receive(result, now);
   results_.clear();
 }
@@ -120,6 +135,8 @@ void Caller::receive(const Result& result, Time now) {
 
   const bool is_unknown = response.status == core::Status::kUnknown;
   const bool failed = is_error(response.status) || response.status == core::Status::kCancelled;
+  (failed ? stage_.effort.failed : stage_.effort.answered) += std::exchange(awaited_, {});
+  if (!failed) stage_.effort.bytes += pending.operation.call.value.size() + result.value().size();
   if (is_unknown && !pending.ticket) pending.ticket = response.ticket;
   if (!is_error(response.status)) pending.ticket.reset();
   const Time give_up = pending.ticket ? std::max(pending.operation.retry_until,

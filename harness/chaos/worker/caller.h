@@ -8,6 +8,7 @@
 #include "harness/chaos/plan.h"
 #include "harness/chaos/timeline.h"
 #include "harness/checker/timeliness.h"
+#include "harness/history/entry_file.h"
 #include "harness/history/history_file.h"
 #include "holdfast/store.h"
 
@@ -40,6 +41,10 @@ class Caller {
     if (pending_.size() >= window) work_down_to(window / 2);
   }
 
+  // Notes how this thread spends the time between the two.
+  void begin_stage(std::string stage);
+  void end_stage();
+
   // Calls are measured as a healthy rank's unless one of these touches this rank.
   void expect(std::vector<Incident> incidents);
   // Moves what was measured since the last time into `sample`. Any thread may call this.
@@ -70,6 +75,9 @@ class Caller {
   Queue queue_;
   HistoryWriter history_;
   HistoryWriter acknowledged_;  // The load's writes that the history leaves out, for the audit.
+  EntryFile stages_;
+  StageNote stage_;
+  Duration awaited_{};  // Since the last answer. The next one decides how it counts.
   std::vector<Incident> incidents_;
   IncidentIndex incident_index_{{}, {}};
 

@@ -1,4 +1,6 @@
 // The worker's open-loop load: calls are made when they are due, whatever became of earlier ones.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <future>
@@ -95,8 +97,10 @@ void Worker::offer_bursts() {
   if (plan_.bursts.empty()) return;
   Schedule schedule(start_);
   for (size_t burst = 0; burst < plan_.bursts.size(); ++burst) {
-    schedule.every(kOther, plan_.length(), plan_.burst_time(burst),
-                   [this, burst](Time) { rewrite_block(burst, 0); });
+    schedule.every(kOther, plan_.length(), plan_.burst_time(burst), [this, burst](Time) {
+      burst_caller_.begin_stage(fmt::format("burst {}", burst + 1));
+      rewrite_block(burst, 0);
+    });
   }
   follow(schedule, burst_caller_, start_ + plan_.length());
 }
@@ -113,7 +117,7 @@ void Worker::rewrite_block(size_t burst, uint32_t turn) {
     findings.bursts.push_back({is_stored ? call.value.size() : 0,
                                response.end - start_ - plan_.burst_time(burst), gives_up ? 1U : 0});
     burst_caller_.note(findings);
-    if (!is_last && !gives_up) rewrite_block(burst, turn + 1);
+    is_last || gives_up ? burst_caller_.end_stage() : rewrite_block(burst, turn + 1);
   };
   const uint64_t own = self_.rank.value + (burst * plan_.burst_blocks + turn) * plan_.shape.ranks();
   burst_caller_.start({.call = burst_blocks_.put(own % plan_.blocks().keys),

@@ -65,7 +65,9 @@ Worker::Worker(RunFiles files, Store& store, core::Incarnation incarnation)
 void Worker::run(uint64_t opening_bytes) {
   if (self_.incarnation.value == 0) {
     files_.mark(self_.rank, "opened", wall_time());
+    caller_.begin_stage("store");
     store_share();
+    caller_.end_stage();
     files_.mark(self_.rank, "loaded", wall_time());
     files_.mark(self_.rank, "start", agree_on_start());
   }
@@ -75,7 +77,9 @@ void Worker::run(uint64_t opening_bytes) {
   fill_and_audit();
   write_sample(Sample::kNoTick);
   files_.mark(self_.rank, "audited", wall_time());
+  caller_.begin_stage("close");
   const Result closed = store_.close(kClosePatience);
+  caller_.end_stage();
   if (closed.ok()) files_.mark(self_.rank, "closed", wall_time());
   if (!plan_.beyond_promises) closed.check();
 }

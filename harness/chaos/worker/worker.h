@@ -65,6 +65,7 @@ class Worker {
 
   // In audit.cpp.
   void fill_and_audit();
+  void audit(const std::vector<uint64_t>& filled, Time begin);
   std::optional<uint64_t> draw(std::string_view counter, uint64_t shares);
   std::optional<uint64_t> draw_share(std::string_view work, uint64_t shares);
   void audit_writes(const std::filesystem::path& file);
