@@ -1,5 +1,8 @@
 #include "sim/faults/slow_snapshots.h"
 
+#include <fmt/format.h>
+
+#include "replication/replica.h"
 #include "wire/codec.h"
 #include "wire/cut_terms.h"
 
@@ -12,10 +15,12 @@ SlowSnapshots::SlowSnapshots(Cluster& cluster, Span time_per_page, Duration pati
   }
 }
 
-// The range's primary asks, as a real writer does. Any failure ends the cut.
+// The cut's owner reads it, as a real writer does, and the primary makes the other calls. Any
+// failure ends the cut.
 void SlowSnapshots::ask(Save save, Call call, std::function<void(const Outcome&)> then) {
-  const std::optional<Member> primary = cluster_.view().primary(save.range);
-  Process* process = primary ? cluster_.find(*primary) : nullptr;
+  const std::optional<Member> asker =
+      call.op == Op::kExport ? save.owner : cluster_.view().primary(save.range);
+  Process* process = asker ? cluster_.find(*asker) : nullptr;
   if (process == nullptr || is_stopped_) return release(save);
   call.key = "/slow";
   call.target = save.range.value;
@@ -29,10 +34,39 @@ void SlowSnapshots::begin(Save save) {
   const Call cut{.op = Op::kCut,
                  .value = encode_value(CutTerms{kCutHold, patience_}),
                  .argument = save.attempt};
-  ask(save, cut, [this, save](const Outcome&) {
-    ask(save, {.op = Op::kCheckCut, .argument = save.attempt},
-        [this, save](const Outcome&) { read(save, 0, ""); });
+  ask(save, cut, [this, save](const Outcome& taken) {
+    Save own = save;
+    own.owner = decode_value<Member>(taken.value).value();
+    own.cut = taken.version;
+    note_rows(own);
+    ask(own, {.op = Op::kCheckCut, .value = encode_value(own.cut), .argument = own.attempt},
+        [this, own](const Outcome&) { read(own, 0, ""); });
   });
+}
+
+void SlowSnapshots::note_rows(Save& save) const {
+  const Process* owner = cluster_.find(save.owner);
+  const core::Replica* replica = owner != nullptr ? owner->peer().replica(save.range) : nullptr;
+  if (replica == nullptr) return;
+  const View& view = owner->peer().view();
+  if (view.version_at(view.range(save.range).generation, replica->committed()) != save.cut) return;
+  save.unread = std::make_shared<std::map<std::string, Version>>();
+  replica->table.walk(core::Cursor(), [&](uint64_t, const core::Row& row) {
+    return save.unread->emplace(row.key(), row.version()).second;
+  });
+}
+
+void SlowSnapshots::check(const Save& save, const Page& page) {
+  const auto fail = [&](std::string_view fault, std::string_view key, Version version) {
+    throw Violation("one instant", fmt::format("the cut of range {} {} version {} of {:?}",
+                                               save.range.value, fault, version, key));
+  };
+  for (const Item& item : page.items) {
+    const auto row = save.unread->extract(std::string(item.key));
+    if (!row || row.mapped() != item.version) fail("should not have", item.key, item.version);
+  }
+  if (!page.last || save.unread->empty()) return;
+  fail("lacks", save.unread->begin()->first, save.unread->begin()->second);
 }
 
 void SlowSnapshots::read(Save save, uint64_t position, const std::string& key) {
@@ -40,6 +74,8 @@ void SlowSnapshots::read(Save save, uint64_t position, const std::string& key) {
   cluster_.agenda().after(time_per_page_, [this, save, next] {
     ask(save, next, [this, save](const Outcome& outcome) {
       const std::optional<Page> page = decode_value<Page>(outcome.value);
+      if (outcome.version != save.cut) return release(save);
+      if (page && save.unread) check(save, *page);
       if (page && !page->last) return read(save, page->next, page->next_key);
       if (page) ++saved_;
       release(save);

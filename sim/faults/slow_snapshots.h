@@ -1,11 +1,14 @@
 #pragma once
 
+#include <map>
+
 #include "sim/cluster.h"
 
 namespace holdfast::sim {
 
 // Keeps a cut of every range, and reads each as slowly as a bad disk would have it. A range's next
-// cut begins when the last has been read or lost.
+// cut begins when the last has been read or lost. A cut that is read to its end, in whatever role
+// its owner has by then, must have the rows that the range had when it was taken.
 class SlowSnapshots {
  public:
   // `patience` is as in CutTerms.
@@ -17,12 +20,18 @@ class SlowSnapshots {
   struct Save {
     RangeId range;
     uint64_t attempt = 0;
+    Member owner;
+    Version cut = 0;
+    // The rows still to come. Null if the range had changed before they could be noted.
+    std::shared_ptr<std::map<std::string, Version>> unread;
   };
 
   void ask(Save save, Call call, std::function<void(const Outcome&)> then);
   void begin(Save save);
   void read(Save save, uint64_t position, const std::string& key);
   void release(Save save);
+  void note_rows(Save& save) const;
+  static void check(const Save& save, const Page& page);
 
   Cluster& cluster_;
   Span time_per_page_;

@@ -14,6 +14,7 @@ class CutReader {
   CutReader(const Services& services, Replica& replica) : services_(services), replica_(replica) {}
 
   void on(Request&& request);
+  void clear() { reads_.clear(); }  // Their origins ask again.
   Time tick();
 
  private:

@@ -16,11 +16,33 @@ constexpr Duration kCutLife = seconds(30);  // After the last word from its aske
 // A writer that is not stuck in an earlier file has read its first page by then.
 constexpr Duration kAwaitFirstRead = kCallDeadline / 2;
 
+CutTerms terms_of(const Request& request) {
+  return decode_value<CutTerms>(request.value).value_or(CutTerms{kCutHold});
+}
+
 }  // namespace
 
 Cuts::Cut* Cuts::find(std::string_view name) {
   const auto found = std::ranges::find(cuts_, name, &Cut::name);
   return found != cuts_.end() ? &*found : nullptr;
+}
+
+// Cuts that overlap share one hold, so no write waits for more than one.
+void Cuts::begin_hold(Duration length, Time now) {
+  owes_turn_ = true;
+  hold_ends_ = std::min(hold_ends_, now + length);
+}
+
+void Cuts::on_asked(const Request& request, Time now) {
+  if (const Cut* known = find(request.key); known != nullptr && known->attempt >= request.argument)
+    return;
+  is_asked_ = true;
+  begin_hold(terms_of(request).hold, now);
+}
+
+void Cuts::follow_hold(Duration left, Time now) {
+  is_asked_ = left > Duration::zero();
+  hold_ends_ = is_asked_ ? now + std::min(left, kCallDeadline) : kNever;
 }
 
 Outcome Cuts::take(const Request& request, Version last, Time now) {
@@ -30,23 +52,25 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
   }
   drop(request.key);
   if (cuts_.size() >= kMaxCuts) return {Status::kFull};
-  const CutTerms terms = decode_value<CutTerms>(request.value).value_or(CutTerms{kCutHold});
+  const CutTerms terms = terms_of(request);
   cuts_.push_back({request.key, request.argument, last, now + kCutLife, now, terms.patience});
-  // Cuts that overlap share one hold, so no write waits for more than one.
-  owes_turn_ = true;
-  hold_ends_ = std::min(hold_ends_, now + terms.hold);
+  begin_hold(terms.hold, now);
   return {.version = last};
 }
 
-Outcome Cuts::check(const Request& request) {
+Outcome Cuts::check(const Request& request, std::optional<Version> unchanged) {
+  is_asked_ = false;
   Cut* cut = find(request.key);
   if (cut != nullptr && cut->attempt == request.argument &&
+      cut->last == unchanged.value_or(cut->last) &&
       (cut->stage == Stage::kTaken || cut->stage == Stage::kChecked)) {
     cut->stage = Stage::kChecked;
     return {.version = cut->last};
   }
-  if (cut != nullptr && cut->attempt <= request.argument) drop(request.key);
-  return {Status::kConflict};
+  if (cut != nullptr && cut->attempt <= request.argument && cut->last != unchanged) {
+    drop(request.key);
+  }
+  return unchanged ? Outcome{.version = *unchanged} : Outcome{Status::kConflict};
 }
 
 void Cuts::include(std::string_view name, Version last, const std::deque<Entry>& tail) {
@@ -73,9 +97,10 @@ void Cuts::step_up(Time now) {
 
 // An included tail may never be committed.
 void Cuts::step_down() {
-  cuts_.remove_if(
-      [](const Cut& cut) { return cut.stage != Stage::kChecked || !cut.of_tail.empty(); });
-  hold_ends_ = kNever;
+  cuts_.remove_if([](Cut& cut) {
+    if (cut.stage == Stage::kTaken) cut.stage = Stage::kLeft;
+    return !cut.is_kept() || !cut.of_tail.empty();
+  });
 }
 
 bool Cuts::await(std::string_view name, Version last, Time now) {
@@ -89,22 +114,30 @@ bool Cuts::await(std::string_view name, Version last, Time now) {
 
 bool Cuts::has(std::string_view name) const {
   const auto found = std::ranges::find(cuts_, name, &Cut::name);
-  return found != cuts_.end() && found->stage == Stage::kChecked;
+  return found != cuts_.end() && found->is_kept();
 }
 
-bool Cuts::holds(Time now) const {
-  return now < hold_ends_ && std::ranges::count(cuts_, Stage::kTaken, &Cut::stage) > 0;
+bool Cuts::awaits_check() const {
+  return std::ranges::count(cuts_, Stage::kTaken, &Cut::stage) > 0;
 }
 
+Duration Cuts::hold_left(Time now) const {
+  const bool holds = hold_ends_ != kNever && now < hold_ends_ && (is_asked_ || awaits_check());
+  return holds ? hold_ends_ - now : Duration::zero();
+}
+
+// What entered the log before the hold commits until the cut is taken.
 bool Cuts::allow_commits(Time now) {
-  if (hold_ends_ != kNever && holds(now)) return false;
-  hold_ends_ = kNever;
+  if (hold_left(now) > Duration::zero()) return !awaits_check();
+  follow_hold({}, now);
   return true;
 }
 
 void Cuts::before_commit(const Entry& entry, const Table& table) {
-  if (cuts_.empty() || is_rewrite(entry.id)) return;
+  if (cuts_.empty()) return;
   for_each_key(entry, [&](const std::string& key) {
+    // A learner may have missed the write of the version that is rewritten.
+    if (is_rewrite(entry.id)) return before_copy(key, entry.result.version, table);
     const std::optional<Row> row = table.find(key);
     for (Cut& cut : cuts_) {
       if (cut.stage == Stage::kTaken) {
@@ -144,8 +177,7 @@ bool Cuts::needs(StripeName name, Version version) const {
 }
 
 bool Cuts::Cut::would_keep(std::string_view key, Version version) const {
-  return stage == Stage::kChecked && version <= last && Cursor::at(key) >= first_kept() &&
-         !of_tail.contains(key);
+  return is_kept() && version <= last && Cursor::at(key) >= first_kept() && !of_tail.contains(key);
 }
 
 bool Cuts::would_keep(std::string_view key, Version version) const {
@@ -184,7 +216,7 @@ bool Cuts::Cut::forget_read_rows() {
 std::optional<Version> Cuts::walk(std::string_view name, const Table& table, Cursor from,
                                   Table::Visitor visit) {
   Cut* cut = find(name);
-  if (cut == nullptr || cut->stage != Stage::kChecked || from < cut->first_kept()) {
+  if (cut == nullptr || !cut->is_kept() || from < cut->first_kept()) {
     return std::nullopt;
   }
   if (cut->next() < from) {
@@ -221,8 +253,9 @@ Time Cuts::tick(Time now, bool is_short_of_memory) {
     // If that frees too little, the cut goes at the next tick.
     return is_short_of_memory && cut.replaced.size() > 0 && !cut.forget_read_rows();
   });
+  if (now >= hold_ends_) follow_hold({}, now);
   // A hold that has just ended needs one more turn for its commits.
-  Time next = holds(now) ? hold_ends_ : kNever;
+  Time next = hold_left(now) > Duration::zero() ? hold_ends_ : kNever;
   if (next == kNever && std::exchange(owes_turn_, false)) next = now;
   for (const Cut& cut : cuts_) next = std::min(next, cut.expires);
   return next;

@@ -15,8 +15,12 @@ namespace holdfast::core {
 //
 // A snapshot's asker reads every range twice: Op::kCut, and once all have answered, Op::kCheckCut.
 // If no range changed between its two reads, all the cuts show the store as it was between the two
-// passes. Commits are held in between so that this succeeds under load. Only success depends on
+// passes. Writes are held in between so that this succeeds under load. Only success depends on
 // the hold and on the clock, not safety.
+//
+// A large job always has some failover between the passes. So held writes stay out of the log, and
+// followers learn of the hold. A successor then goes on with it, and can see that the log still
+// ends at the cut.
 //
 // The rank that took a cut is its owner, and keeps and saves it whatever role it has later. A later
 // primary awaits that cut: it frees no fragments that the cut may need.
@@ -24,9 +28,12 @@ class Cuts {
  public:
   static constexpr Version kNeverStored = UINT64_MAX;
 
-  // These answer confirmed reads. `last` is the version of the cut's last entry.
+  void on_asked(const Request& request, Time now);  // An Op::kCut has arrived.
+  void follow_hold(Duration left, Time now);        // As a follower.
+  // These answer confirmed reads. `last` is the version of the cut's last entry. `unchanged` is the
+  // version that the check names, if the range's log still ends there.
   Outcome take(const Request& request, Version last, Time now);
-  Outcome check(const Request& request);
+  Outcome check(const Request& request, std::optional<Version> unchanged = std::nullopt);
   // Makes the cut `name`, if it was taken at `last`, show the entries of `tail` as committed.
   void include(std::string_view name, Version last, const std::deque<Entry>& tail);
   // Visits the rows of the cut `name` from `from` on. Returns the cut's version, or nothing if the
@@ -42,6 +49,7 @@ class Cuts {
   bool await(std::string_view name, Version last, Time now);
   [[nodiscard]] bool has(std::string_view name) const;  // As its owner.
 
+  [[nodiscard]] Duration hold_left(Time now) const;  // No write may enter the log for so long.
   [[nodiscard]] bool allow_commits(Time now);
   void before_commit(const Entry& entry, const Table& table);
   // Before a copy stores that version of the key, or erases it if there is none.
@@ -59,7 +67,8 @@ class Cuts {
   Time tick(Time now, bool is_short_of_memory);
 
  private:
-  enum class Stage : uint8_t { kTaken, kSpoilt, kChecked, kAway };
+  // kLeft is a cut whose owner has stepped down before its check, which a successor may make.
+  enum class Stage : uint8_t { kTaken, kSpoilt, kChecked, kLeft, kAway };
   struct Cut {
     std::string name;
     uint64_t attempt = 0;
@@ -75,6 +84,7 @@ class Cuts {
     // The keys of an included tail. Their rows are in `replaced`, whatever the table has.
     std::set<std::string, std::less<>> of_tail;
 
+    [[nodiscard]] bool is_kept() const { return stage == Stage::kChecked || stage == Stage::kLeft; }
     [[nodiscard]] Cursor next() const { return {next_position, next_key}; }
     [[nodiscard]] Cursor first_kept() const { return forgets_read_rows ? next() : Cursor(); }
     [[nodiscard]] bool would_keep(std::string_view key, Version version) const;
@@ -82,10 +92,12 @@ class Cuts {
   };
 
   [[nodiscard]] Cut* find(std::string_view name);
-  [[nodiscard]] bool holds(Time now) const;
+  [[nodiscard]] bool awaits_check() const;
+  void begin_hold(Duration length, Time now);
 
   std::list<Cut> cuts_;
   Time hold_ends_ = kNever;  // kNever once commits have been allowed again.
+  bool is_asked_ = false;    // The hold has begun, though this rank may have taken no cut.
   bool owes_turn_ = false;
 };
 

@@ -61,6 +61,7 @@ void Follower::on(Append&& append) {
   if (services_.context.precedence.is_copying()) {
     for (const Entry& entry : append.entries) rest = charge(entry.value.size());
   }
+  replica_.cuts.follow_hold(append.hold, services_.context.now);
   // Whatever is committed is on every listed holder already. A learner has no such past.
   if (is_listed_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
   std::optional<Append> chained;  // A copy, as take() moves the entries out.

@@ -294,6 +294,7 @@ void Pipeline::ask_each() {
 Append Pipeline::next_append(Sequence& sent) const {
   Append append{term_, round_, replica_.committed(), inherited_, sent + 1};
   append.leases = lease_.has_value();
+  append.hold = replica_.cuts.hold_left(services_.context.now);
   append.entries.reserve(std::min(shipped_ - std::min(shipped_, sent), Sequence{256}));
   for (size_t bytes = 0; sent < shipped_ && bytes < kAppendBytes;) {
     Entry& entry = append.entries.emplace_back(replica_.at(++sent));

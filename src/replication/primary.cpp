@@ -62,6 +62,10 @@ void Primary::on(Request&& request) {
   request.path.rest_ms = 0;
   if (request.is_upload() && renew(request, services_.context.self, nullptr)) return;
   if (services_.context.precedence.is_copying()) charge(request);
+  if (request.op == Op::kCut) {
+    replica_.cuts.on_asked(request, services_.context.now);
+    pipeline_.want_round();  // Even under a lease, as it tells the followers of the hold.
+  }
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
     // can have served before then, however long this rank was paused and whatever its clock says.
@@ -71,7 +75,7 @@ void Primary::on(Request&& request) {
   if (!writes_.admit(request)) return staging_.on_missed(id);
   if (request.is_commit()) return take_commit(std::move(request));
   if (writes_.lacks_memory_for(request)) request.value = Value::refused(request.value.size());
-  if (!request.is_block() && (writes_.is_backed_up() || !backlog_.empty())) {
+  if (!request.is_block() && (writes_.is_backed_up() || !backlog_.empty() || is_held())) {
     add_to_backlog(std::move(request));
   } else if (request.is_block() && !request.value.is_refused() && !pipeline_.links().empty() &&
              !writes_.would_conflict(request)) {
@@ -200,6 +204,7 @@ uint64_t Primary::block_limit() const {
 
 // Room may have been freed since the followers last reported, so ask them before saying "full".
 void Primary::order(Request&& request) {
+  if (is_held() && !request.is_upload()) return postpone(std::move(request));
   // A block's write is never ordered once it has expired, and the network makes no copies of an
   // offer. So an origin that has made no other attempt need not wait for the round.
   if ((request.is_block() || request.was_block) && services_.context.now >= request.expires) {
@@ -238,6 +243,10 @@ void Primary::on_link_lost(Member peer) {
   repair_.on_link_lost(peer);
 }
 
+bool Primary::is_held() const {
+  return replica_.cuts.hold_left(services_.context.now) > Duration::zero();
+}
+
 // A snapshot's cut holds commits, but not those that an earlier primary may have acknowledged.
 Sequence Primary::committable() {
   if (replica_.cuts.allow_commits(services_.context.now)) return pipeline_.matched();
@@ -264,7 +273,7 @@ void Primary::advance() {
     census_.on_commit(replica_.at(replica_.committed() + 1));
     writes_.commit_next();
   }
-  for (; !backlog_.empty() && !writes_.is_backed_up(); backlog_.pop_front()) {
+  for (; !backlog_.empty() && !writes_.is_backed_up() && !is_held(); backlog_.pop_front()) {
     Request& request = backlog_.front();
     backlog_bytes_ -= queued_bytes_of(request);
     if (services_.context.now >= request.expires) request.cancel();
@@ -273,6 +282,7 @@ void Primary::advance() {
   // An earlier primary may have acknowledged any part of the inherited tail.
   if (replica_.committed() < pipeline_.inherited()) return;
   answer_reads();
+  if (is_held()) return;
   for (; !short_of_room_.empty() && short_of_room_.front().round <= pipeline_.confirmed();
        short_of_room_.pop_front()) {
     Request& request = short_of_room_.front().request;
@@ -313,8 +323,9 @@ Time Primary::flush(Time leases_end) {
   advance();
   Time pipeline_at = pipeline_.flush();
   // With no follower to wait for, a round is confirmed as it begins.
-  while (pipeline_.links().empty() && (!unconfirmed_.empty() || !short_of_room_.empty() ||
-                                       (serves_ && replica_.committed() < committable()))) {
+  while (pipeline_.links().empty() &&
+         (!unconfirmed_.empty() || (!short_of_room_.empty() && !is_held()) ||
+          (serves_ && replica_.committed() < committable()))) {
     advance();
     pipeline_at = pipeline_.flush();
   }

@@ -66,6 +66,7 @@ class Primary {
   void shed(Request&& request);
   void add_to_backlog(Request&& request);
   [[nodiscard]] size_t queue_limit() const;
+  [[nodiscard]] bool is_held() const;  // By a snapshot's cut.
   [[nodiscard]] Sequence committable();
   [[nodiscard]] uint64_t block_limit() const;
   void answer_reads();
@@ -91,7 +92,7 @@ class Primary {
   BlockRoom& block_room_;
   std::deque<Unconfirmed> unconfirmed_;
   std::deque<Unconfirmed> short_of_room_;
-  std::vector<Request> postponed_;  // For room that is about to be freed.
+  std::vector<Request> postponed_;  // For room that is about to be freed, or for a cut.
   Time retry_at_ = kNever;          // For those.
   std::deque<Request> backlog_;     // Small writes that wait for the tail to shrink.
   size_t backlog_bytes_ = 0;

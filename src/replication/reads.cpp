@@ -91,6 +91,20 @@ Outcome Reads::take_cut(const Request& request) {
   return outcome;
 }
 
+// The cut may be an earlier primary's.
+Outcome Reads::check_cut(const Request& request) {
+  const View& view = *services_.context.view;
+  const std::optional<Version> cut = decode_value<Version>(request.value);
+  const bool is_unchanged = cut && view.serves(request.range) &&
+                            view.range(request.range).born <= generation_of(*cut) &&
+                            view.version_at(generation_of(*cut), replica_.committed()) == *cut;
+  Outcome outcome = replica_.cuts.check(request, is_unchanged ? cut : std::nullopt);
+  if (is_unchanged && replica_.cuts.await(request.key, *cut, services_.context.now)) {
+    services_.context.count("cut_checked_by_successor");
+  }
+  return outcome;
+}
+
 void Reads::answer(Request&& request) {
   if (replica_.recent && needs_missing_key(request)) return turn_away(std::move(request));
   Outcome outcome;
@@ -103,7 +117,7 @@ void Reads::answer(Request&& request) {
   } else if (request.op == Op::kCut) {
     outcome = take_cut(request);
   } else if (request.op == Op::kCheckCut) {
-    outcome = replica_.cuts.check(request);
+    outcome = check_cut(request);
   } else if (const auto row = replica_.table.find(request.key);
              row && (request.op == Op::kGet || row->version() > request.argument)) {
     return answer_with_value(std::move(request.path),

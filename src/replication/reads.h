@@ -47,6 +47,7 @@ class Reads {
 
   [[nodiscard]] bool needs_missing_key(const Request& request) const;
   Outcome take_cut(const Request& request);
+  Outcome check_cut(const Request& request);
   void turn_away(Request&& request);
   void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
                          Time expires);

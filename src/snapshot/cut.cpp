@@ -60,12 +60,12 @@ void StoreCut::release(std::span<const RangeId> ranges) {
   if (!calls.empty()) endpoint_.run(calls, outcomes);
 }
 
-std::vector<Outcome> StoreCut::ask_all(Op op, const Value& value) {
+std::vector<Outcome> StoreCut::ask_all(Op op, const std::function<Value(uint32_t)>& value_for) {
   std::vector<Call> calls;
   calls.reserve(versions_.size());
   for (uint32_t range = 0; range < versions_.size(); ++range) {
-    calls.push_back(
-        {.op = op, .key = name_, .value = value, .argument = attempt_, .target = range});
+    calls.push_back({.op = op, .key = name_, .argument = attempt_, .target = range});
+    if (value_for) calls.back().value = value_for(range);
   }
   std::vector<Outcome> outcomes(calls.size());
   endpoint_.run(calls, outcomes);
@@ -93,9 +93,11 @@ void StoreCut::await_every_range(Duration patience) {
 
 bool StoreCut::attempt(const CutTerms& terms) {
   ++attempt_;
-  const std::vector<Outcome> taken = ask_all(Op::kCut, encode_value(terms));
-  const std::vector<Outcome> checked = ask_all(Op::kCheckCut);
+  const std::vector<Outcome> taken =
+      ask_all(Op::kCut, [&](uint32_t) { return encode_value(terms); });
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
+  const std::vector<Outcome> checked =
+      ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(versions_[range]); });
   std::ranges::transform(taken, owners_.begin(), &Outcome::value);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&

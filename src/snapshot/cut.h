@@ -32,7 +32,7 @@ class StoreCut {
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:
-  std::vector<Outcome> ask_all(Op op, const Value& value = {});
+  std::vector<Outcome> ask_all(Op op, const std::function<Value(uint32_t)>& value_for = {});
   void await_every_range(Duration patience);
   bool attempt(const CutTerms& terms);
 

@@ -75,7 +75,8 @@ struct Append {
   std::vector<Entry> entries;
   bool leases = false;  // Confirming the round also grants a lease.
   std::optional<Chain> chain;
-  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases, chain)
+  Duration hold{};  // For so long a snapshot keeps writes out of the log. A successor does too.
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases, chain, hold)
 };
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };

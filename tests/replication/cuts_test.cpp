@@ -96,6 +96,31 @@ TEST_F(CutsTest, ACopyThatErasesAndRestoresRowsLeavesTheCutAsItWas) {
   EXPECT_EQ(rows(), std::nullopt);
 }
 
+TEST_F(CutsTest, ALearnerKeepsARowWhoseOverwriteItHasMissedWhenThatIsRewritten) {
+  commit("block");
+  cuts.take(ask(1), last, now);
+  cuts.check(ask(1));
+  cuts.step_down();
+  Entry rewrite{.effect = Effect::kStore, .key = "block", .value = Value::copy_of("later")};
+  rewrite.id.origin.rank = kRewriter;
+  rewrite.result.version = last + 1;
+  cuts.before_commit(rewrite, table);
+  table.store(rewrite.key, rewrite.result.version, rewrite.value);
+  Rows found;
+  cuts.walk("cut", table, Cursor(), [&](uint64_t, const Row& row) {
+    return found.emplace(row.key(), row.version()).second;
+  });
+  EXPECT_EQ(found, rows);
+}
+
+TEST_F(CutsTest, AnOwnerThatHasSteppedDownNoLongerVouchesForTheRange) {
+  cuts.take(ask(1), last, now);
+  cuts.step_down();
+  EXPECT_EQ(cuts.check(ask(1), last).status, Status::kOk);
+  EXPECT_TRUE(cuts.has("cut"));
+  EXPECT_EQ(cuts.check(ask(1)).status, Status::kConflict);
+}
+
 TEST_F(CutsTest, OneThatIsAwayNeedsEveryOlderStripeUntilMemoryIsShort) {
   EXPECT_TRUE(cuts.await("cut", 5, now));
   EXPECT_TRUE(cuts.needs({}));

@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "sim/cluster.h"
+#include "sim/faults/injector.h"
 #include "sim/load/load.h"
 #include "sim/network/hardware.h"
+#include "wire/codec.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::sim {
 namespace {
@@ -82,6 +85,116 @@ TEST(Cut, HoldsNoWriteFor250MsHoweverManyAttemptsAFailoverSpoils) {
   EXPECT_GT(longest, 100ms) << "no write met the hold";
   EXPECT_LT(longest, 250ms);
 }
+
+// A job in which some node is always frozen. Each is for 50 to 500 ms, about every 10 s.
+class NoisyCut {
+ public:
+  NoisyCut(uint32_t nodes, uint64_t seed)
+      : dice_(seed),
+        cluster_({.sites = uniform_sites(nodes, 1, 8), .model = servers_on({})}, dice_.next()) {
+    cluster_.agenda().run_for(1s);
+    freeze_for_ever();
+    write_for_ever();
+  }
+
+  // With the longest hold, which snapshot/cut comes to after four slow attempts.
+  bool attempt() {
+    ++attempt_;
+    cluster_.agenda().run_for(2s);
+    ask_all(Op::kCheckCut, [](uint32_t) { return Value{}; });
+    writes_.clear();
+    ++attempt_;
+    const std::vector<Outcome> taken =
+        ask_all(Op::kCut, [](uint32_t) { return encode_value(CutTerms{1300ms}); });
+    const std::vector<Outcome> checked =
+        ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(taken[range].version); });
+    for (size_t range = 0; range < taken.size(); ++range) {
+      if (taken[range].status != Status::kOk || checked[range].status != Status::kOk ||
+          taken[range].version != checked[range].version) {
+        return false;
+      }
+    }
+    cluster_.agenda().run_for(2s);
+    expect_one_instant(taken);
+    return true;
+  }
+
+ private:
+  struct Write {
+    RangeId range;
+    Version version;
+    Instant began;
+    Instant ended;
+  };
+
+  // No write that the cut has may have begun after one that it lacks was acknowledged.
+  void expect_one_instant(const std::vector<Outcome>& cuts) const {
+    Instant last_begun{};
+    Instant first_ended = Instant::max();
+    for (const Write& write : writes_) {
+      if (write.version <= cuts[write.range.value].version) {
+        last_begun = std::max(last_begun, write.began);
+      } else {
+        first_ended = std::min(first_ended, write.ended);
+      }
+    }
+    EXPECT_LE(last_begun, first_ended);
+    EXPECT_LT(first_ended, cluster_.now());
+  }
+
+  std::vector<Outcome> ask_all(Op op, const std::function<Value(uint32_t)>& value_for) {
+    std::vector<Outcome> outcomes(cluster_.layout().size());
+    uint32_t answers = 0;
+    for (uint32_t range = 0; range < outcomes.size(); ++range) {
+      Call call{.op = op, .key = "/saved", .value = value_for(range), .argument = attempt_};
+      call.target = range;
+      cluster_.process({0}).call(std::move(call), [&, range](std::optional<Outcome> outcome) {
+        outcomes[range] = outcome.value_or(Outcome{Status::kUnavailable});
+        ++answers;
+      });
+    }
+    EXPECT_TRUE(cluster_.agenda().run_until([&] { return answers == outcomes.size(); }, 5s));
+    return outcomes;
+  }
+
+  void freeze_for_ever() {
+    const Rank victim{dice_.between(1, cluster_.layout().size() - 1)};
+    faults_.apply(FaultKind::kPause, {victim}, 50ms + dice_.up_to(450ms));
+    cluster_.agenda().after(dice_.gap(cluster_.layout().size() / 10.0),
+                            [this] { freeze_for_ever(); });
+  }
+
+  void write_for_ever() {
+    const std::string key = std::to_string(dice_.below(10'000));
+    Process& process = cluster_.process({dice_.below(cluster_.layout().size())});
+    const auto note = [this, key, began = cluster_.now()](const std::optional<Outcome>& outcome) {
+      if (!outcome || outcome->status != Status::kOk) return;
+      writes_.push_back({cluster_.layout().range_of(key), outcome->version, began, cluster_.now()});
+    };
+    if (process.live()) process.call({Op::kPut, key, Value::copy_of("x")}, note);
+    cluster_.agenda().after(dice_.gap(10.0 * cluster_.layout().size()),
+                            [this] { write_for_ever(); });
+  }
+
+  Dice dice_;
+  Cluster cluster_;
+  harness::History history_;
+  Injector faults_{cluster_, history_, dice_.next()};
+  std::vector<Write> writes_;
+  uint64_t attempt_ = 0;
+};
+
+int cuts_taken(uint32_t nodes, int attempts) {
+  NoisyCut job(nodes, 1);
+  int taken = 0;
+  for (int attempt = 0; attempt < attempts; ++attempt) taken += job.attempt() ? 1 : 0;
+  fmt::print("{} nodes: {} of {} attempts succeeded\n", nodes, taken, attempts);
+  return taken;
+}
+
+TEST(Cut, NeedsNoMomentWithoutAFailover) { EXPECT_GE(cuts_taken(160, 6), 3); }
+
+TEST(Cut, DISABLED_NeedsNoMomentWithoutAFailoverOn800Nodes) { EXPECT_GE(cuts_taken(800, 8), 1); }
 
 // It takes minutes and gigabytes. See journal/one-instant.md.
 TEST(Cut, DISABLED_SucceedsAtOnceAt16000Ranks) { EXPECT_LT(cut_a_busy_job(2000, 384), 250ms); }
