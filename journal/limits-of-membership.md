@@ -45,5 +45,6 @@ No write has been acknowledged yet, so only the start is lost.
 | The node dies | What could be done |
 |---|---|
 | Before its ranks register | Nothing tells it from a slow one, and its site is unknown. The job can only wait for those ranks to be started elsewhere, as it does |
-| With rank 0, or inside MPI's all-gather | Nobody else knows who has arrived, or the communicator is broken. The launcher must start again |
+| With rank 0, at a rendezvous or inside MPI's all-gather | The others know only rank 0's address, or the communicator is broken. The launcher must start again |
+| With rank 0, in a shared directory | Its heir launches the job: [an heir for rank 0](heir-of-rank-0.md) |
 | After its ranks have registered | The job launches without them: [bug 425](bugs/425-death-during-open.md) |

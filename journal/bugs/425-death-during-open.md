@@ -1,6 +1,6 @@
 # A node that died during `open` failed the whole start
 
-Rank: 2. Status: open. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`.
+Rank: 2. Status: partly fixed. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`, `cases.startup.lost_node_of_rank_0_fails_start`, `bootstrap.Start.GoesOnWithoutRankZeroOnceItHasAnHeir`, `bootstrap.Start.AnHeirThatHasTooFewRanksGivesWayToARestartedRankZero`.
 
 It was a known limit. No write has been acknowledged yet, so only the start is lost.
 
@@ -24,6 +24,8 @@ Otherwise rank 0 goes on trying, until `HOLDFAST_TIMEOUT`. Starting without it w
 **Under `run` and `launch`** any exit called the start off, as the launcher does not know who has registered. While rank 0 gathers, the launcher now lists the exits in `holdfast.marks`, and rank 0
 fails the start only for a rank that had not arrived. With no rank 0 to ask, the launcher calls it off as before.
 
+**If rank 0 dies,** [its heir](../heir-of-rank-0.md) gathers the ranks again.
+
 **Cost.** A start that fails for its network takes twice as long to say so, and up to 8 s and two polls of the ranks more.
 
-**Left.** A pause of over 20 s of a rank behind a collector ([bug 645](645-broken-link-blames-healthy-rank.md)). The death of rank 0, or of a rank that has not registered. Not tried: it needs another way to launch, with an election and a view that lacks a site. See [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).
+**Left.** A pause of over 20 s of a rank behind a collector ([bug 645](645-broken-link-blames-healthy-rank.md)). The death of a rank that has not registered, whose site nobody knows. The death of rank 0 at a rendezvous, in an all-gather, or together with its heir. See [limits-of-membership.md](../limits-of-membership.md#a-node-that-dies-during-open).

@@ -51,7 +51,7 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
   collector_rank_ = collector_of(registration_.rank, config.size);
   const bool by_files = !start.rendezvous && !config.all_gather;
   if (collector_rank_ == registration_.rank) {
-    own_collector_.emplace(start, secret());
+    own_collector_.emplace(start, meeting_);
     if (by_files) own_collector_->publish(open_for_others());
   } else if (by_files && collector_rank_ != Rank{0} && !is_on_rank_zeros_host()) {
     // The collector may be asleep between two looks at the directory. If it is missing for longer,
@@ -134,6 +134,7 @@ std::optional<Progress> BootstrapMember::await_end() {
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
+      keep_estate(std::move(answer->estate));
       if (answer->question && !registration_.answer) {
         registration_.answer = answer_outset_question(start_, *answer->question);
         continue;
@@ -160,7 +161,7 @@ std::optional<Progress> BootstrapMember::await_end() {
 ChannelPtr BootstrapMember::reach_rank_zero() {
   abandoned_ = true;
   // A rendezvous is also the way back into a running job, whose rank 0 may have been restarted.
-  const Member zero = start_.rendezvous ? kAnyone : Member{};
+  const Member zero = start_.rendezvous ? kAnyone : Member{meeting_.root};
   for (auto address = dial_order_.begin(); address != dial_order_.end(); ++address) {
     ChannelPtr channel = start_.dial(secret(), Purpose::kStart, zero, *address);
     start_.wait([&] { return channel->is_open() || channel->ended() || heard_from_parent(); },
@@ -250,7 +251,15 @@ std::optional<Progress> BootstrapMember::register_on(Channel& channel) {
 }
 
 Progress BootstrapMember::still_waiting() const {
-  return {.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}};
+  return {.reason = start_.obstacle, .trial = tree_ ? tree_->trial() : Trial{}, .estate = estate_};
+}
+
+void BootstrapMember::keep_estate(std::vector<Registration> estate) {
+  estate_ = std::move(estate);
+  for (Registration& each : estate_) {
+    if (!has_ip(each.address) || is_loopback(each.address))
+      each.address.ip = dial_order_.front().ip;
+  }
 }
 
 // Another process has registered as this rank. Returns whether it is dead and can be replaced.

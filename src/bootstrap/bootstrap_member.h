@@ -28,6 +28,8 @@ class BootstrapMember {
   }
   // The job that rank 0 has said runs already, if this process had no part in its launch.
   std::optional<JobRecord> take_running_job() { return std::exchange(running_job_, {}); }
+  // As in Progress, with addresses that this host can dial.
+  [[nodiscard]] const std::vector<Registration>& estate() const { return estate_; }
 
  private:
   [[nodiscard]] std::vector<Attachment> attachments() const;
@@ -39,6 +41,7 @@ class BootstrapMember {
   std::optional<Progress> register_with_collector();
   std::optional<Progress> register_on(Channel& channel);
   [[nodiscard]] Progress still_waiting() const;
+  void keep_estate(std::vector<Registration> estate);
   bool may_replace(const Progress& holder);
   [[nodiscard]] bool heard_from_parent() const;
   std::optional<Progress> await_parent(Duration longest);
@@ -56,6 +59,7 @@ class BootstrapMember {
   bool collector_failed_ = false;
   bool abandoned_ = false;
   std::optional<JobRecord> running_job_;
+  std::vector<Registration> estate_;
   std::optional<LaunchTree> tree_;  // Of the latest trial.
   ChannelPtr parent_;
   Progress prepared_;  // How the tree's preparation went.

@@ -39,7 +39,8 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
     : start_(start),
       meeting_{.secret = start.rendezvous ? start.rendezvous->secret : random_secret(),
                .host = host_name(),
-               .batch_job = config_.batch_job},
+               .batch_job = config_.batch_job,
+               .root = {config_.rank}},
       ranks_(config_.size),
       machines_(config_.size) {
   const Address& source = start.net.identity.source;
@@ -53,20 +54,48 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
   if (meeting_.addresses.empty()) {
     throw StartError(fmt::format("{} has no network interface that is up", meeting_.host));
   }
-  ranks_[0] = {.site = config_.site,
-               .address = {source.ip, port},
-               .fixed = has_ip(source),
-               .process = start.process,
-               .budget = config_.fixed_budget(),
-               .has_series = config_.has_series,
-               .shares_directory = !start.rendezvous && !config_.dir.empty()};
-  machines_[0] = start.machine_facts();
+  ranks_[config_.rank] = {.rank = meeting_.root,
+                          .site = config_.site,
+                          .address = {source.ip, port},
+                          .fixed = has_ip(source),
+                          .process = start.process,
+                          .budget = config_.fixed_budget(),
+                          .has_series = config_.has_series,
+                          .shares_directory = !start.rendezvous && !config_.dir.empty()};
+  machines_[config_.rank] = start.machine_facts();
+}
+
+bool BootstrapRoot::inherit(const std::vector<Registration>& estate) {
+  std::vector<Registration> known(config_.size);
+  std::vector<Rank> suspects;
+  for (const Registration& each : estate) {
+    if (each.rank.value >= config_.size || each.rank == meeting_.root) continue;
+    known[each.rank.value] = each;
+    suspects.push_back(each.rank);
+  }
+  for (const Rank rank : unreachable_among(start_, meeting_.secret, known, suspects)) {
+    inherited_.insert(rank);
+    ranks_[rank.value] = std::move(known[rank.value]);
+    machines_[rank.value] = std::move(ranks_[rank.value].machine);
+    ++arrived_;
+  }
+  return inherited_.contains({0});
 }
 
 ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
+  try {
+    return gather(called_off) ? launch(is_over) : nullptr;
+  } catch (const Displaced&) {
+    start_.net.identity.meeting.reset();
+    return nullptr;
+  }
+}
+
+bool BootstrapRoot::gather(absl::FunctionRef<bool()> called_off) {
   Identity& identity = start_.net.identity;
   identity.meeting = meeting_.secret;
   identity.self = start_.launch_self;
+  has_run_ = true;
   start_.answer_callers = [this] { answer_callers(); };
   LauncherMarks(config_.dir).forget_exits();
   start_.directory.write(meeting_);
@@ -78,13 +107,35 @@ ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over)
     if (called_off()) {
       if (meeting_is_ours()) start_.directory.remove_meeting();
       if (!start_.rendezvous) identity.meeting.reset();
-      return nullptr;
+      return false;
     }
     if (!complete && meeting_.failure.empty()) meeting_.failure = exit_before_arrival();
     if (!complete && start_.expired()) meeting_.failure = start_.timeout_text();
     if (!meeting_.failure.empty()) fail(meeting_.failure);
   }
-  return launch(is_over);
+  return true;
+}
+
+// The heir is the first rank that may be one, from another node if there is any. It finds the
+// others through the directory, so a rendezvous and an all-gather have none.
+std::vector<Registration> BootstrapRoot::estate_for(const Registration& rank) {
+  if (is_heir() || start_.rendezvous || config_.all_gather) return {};
+  Registration& zero = ranks_.front();
+  const auto shares_node = [&](const Registration& each) {
+    return each.process != 0 && each.site.node == zero.site.node;
+  };
+  if (rank.rank != heir_ &&
+      (heir_ != Rank{0} && (shares_node(rank) || !shares_node(ranks_[heir_.value])))) {
+    return {};
+  }
+  if (!zero.extents && config_.look_at_series) zero.extents = config_.look_at_series();
+  if (!may_choose_for(zero, rank)) return {};
+  heir_ = rank.rank;
+  std::vector<Registration> estate;
+  for (const Registration& each : ranks_) {
+    if (shares_node(each)) estate.emplace_back(each).machine = machines_[each.rank.value];
+  }
+  return estate;
 }
 
 void BootstrapRoot::answer_callers() {
@@ -124,6 +175,7 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
   if (held.process == 0) ++arrived_;
   has_newcomer_ = has_newcomer_ || held.process != registration.process;
   unheard_.erase(registration.rank);
+  inherited_.erase(registration.rank);
   held = std::move(registration);
   machines_[held.rank.value] = std::move(held.machine);
   if (agreed_.id == kUnreadSnapshot && held.snapshot_id != kUnreadSnapshot) {
@@ -136,12 +188,15 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
     reached_at_ = local;
   }
   // With a rendezvous, this is how a rank learns where to ask from now on.
-  const Address& collector = ranks_[collector_of(held.rank, config_.size).value].address;
-  const bool collects = has_ip(collector) && !start_.is_on_this_host(collector);
+  const Rank first = collector_of(held.rank, config_.size);
+  const Address& collector = ranks_[first.value].address;
+  const bool collects = first != Rank{0} && !inherited_.contains(first) && has_ip(collector) &&
+                        !start_.is_on_this_host(collector);
   return {.reason = start_.obstacle,
           .address = collects ? collector : Address{},
           .trial = tree_ ? tree_->trial() : Trial{},
-          .question = held.rank == deputy_ ? question_ : std::nullopt};
+          .question = held.rank == deputy_ ? question_ : std::nullopt,
+          .estate = estate_for(held)};
 }
 
 std::string BootstrapRoot::disagreement(const Registration& theirs) const {
@@ -202,9 +257,11 @@ std::string BootstrapRoot::exit_before_arrival() const {
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
 void BootstrapRoot::check_meeting_is_ours() {
   const auto published = start_.directory.read_meeting();
-  if (!published || meeting_.batch_job.supersedes(published->batch_job)) {
+  if (!published || meeting_.batch_job.supersedes(published->batch_job) ||
+      (!is_heir() && published->root != Rank{0})) {
     start_.directory.write(meeting_);
   } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
+    if (is_heir()) throw Displaced();
     start_.reject_duplicate(published->addresses.front());
   } else if (published->addresses.empty() && meeting_.failure.empty()) {
     meeting_.failure = published->failure;  // The launcher has called the start off.
@@ -227,8 +284,10 @@ std::vector<Network> BootstrapRoot::networks() const {
     std::ranges::stable_partition(leaders, &Interface::up);
     Network network{leaders.front()};
     for (const Registration& rank : ranks_) {
-      network.addresses.push_back(
-          {rank.fixed ? rank.address.ip : network.leader.address.ip, rank.address.port});
+      network.addresses.push_back({rank.fixed || inherited_.contains(rank.rank)
+                                       ? rank.address.ip
+                                       : network.leader.address.ip,
+                                   rank.address.port});
     }
     return {network};
   }
@@ -242,9 +301,14 @@ std::vector<Network> BootstrapRoot::networks() const {
 
 // `index` is that of the ranks' attachments.
 Network BootstrapRoot::network_of(const Interface& leader, size_t index) const {
-  Network network{leader, {{leader.address.ip, ranks_[0].address.port}}};
-  for (uint32_t rank = 1; rank < config_.size; ++rank) {
+  Network network{leader};
+  for (uint32_t rank = 0; rank < config_.size; ++rank) {
     const Registration& theirs = ranks_[rank];
+    if (rank == config_.rank || inherited_.contains({rank})) {
+      network.addresses.push_back(
+          {(rank == config_.rank ? leader.address : theirs.address).ip, theirs.address.port});
+      continue;
+    }
     const auto [kind, address] =
         index < theirs.attachments.size() ? theirs.attachments[index] : Attachment{};
     if (kind == Attachment::Kind::kNone) {
@@ -297,11 +361,11 @@ Outset BootstrapRoot::choose_outset() {
   } catch (const StartError& error) {
     fail(error.what());
   }
-  ranks_[0].extents = config_.look_at_series();
+  ranks_[config_.rank].extents = config_.look_at_series();
   question.furthest = furthest_extents(ranks_);
   const OutsetAnswer own = answer_outset_question(start_, question);
   if (own.failure.empty()) return own.outset;
-  for (std::vector asked{Rank{0}};
+  for (std::vector asked{meeting_.root};
        own.could_not_read && asked.size() <= kMostDeputies && !start_.expired();) {
     const std::optional<Rank> deputy = next_deputy(ranks_, asked);
     if (!deputy) break;
@@ -347,7 +411,8 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
   Trial trial{launch_id};
   for (Network* network : order) {
     trial.last = ++trial.number == order.size();
-    Roster roster{{}, network->addresses, budgets, kernels, outset, absent, listeners};
+    Roster roster{{},     network->addresses, budgets,      kernels, outset,
+                  absent, listeners,          meeting_.root};
     roster.outset.plan.memory_shares = shares;
     try {
       roster.sites = name_machines(sites, machines_, network->addresses);
@@ -382,15 +447,31 @@ std::optional<std::string> BootstrapRoot::prepare_on_a_network(const Outset& out
 // roster on does not register, but can be dialed.
 std::vector<Rank> BootstrapRoot::find_absent() {
   for (Rank rank{1}; rank.value < config_.size; rank = rank.next()) unheard_.insert(rank);
+  unheard_.erase(meeting_.root);
   start_.wait([&] { return unheard_.empty(); }, kAnswerTimeout + start_.poll_interval());
   std::vector<Rank> absent = unreachable_among(start_, meeting_.secret, ranks_,
                                                std::vector(unheard_.begin(), unheard_.end()));
   std::erase_if(absent, [&](Rank rank) { return !unheard_.contains(rank); });
+  if (is_heir()) absent.insert(absent.begin(), Rank{0});
   return absent;
 }
 
+// An heir waits, as all is well if rank 0 is started again.
+void BootstrapRoot::refuse_if_too_few(const std::vector<Rank>& absent) {
+  if (absent.empty() || can_start_without(*tree_->view(), absent)) return;
+  start_.obstacle =
+      fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
+                  describe_ranks(tree_->view()->layout(), absent));
+  while (is_heir() && !start_.expired() && meeting_.failure.empty()) {
+    start_.sleep(kReviewInterval);
+    check_meeting_is_ours();
+    if (!LauncherMarks(config_.dir).exits().empty()) break;
+  }
+  fail(meeting_.failure.empty() ? start_.obstacle : meeting_.failure);
+}
+
 void BootstrapRoot::prepare(const Outset& outset) {
-  std::vector<Rank> absent;
+  std::vector<Rank> absent(inherited_.begin(), inherited_.end());
   std::set<std::string> faults;  // Of the tries since the ranks last changed.
   // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
   // must join as a restart.
@@ -401,11 +482,7 @@ void BootstrapRoot::prepare(const Outset& outset) {
     const std::vector<Rank> before = std::exchange(absent, find_absent());
     check_meeting_is_ours();
     if (!meeting_.failure.empty()) fail(meeting_.failure);
-    if (!can_start_without(*tree_->view(), absent)) {
-      fail(
-          fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
-                      describe_ranks(tree_->view()->layout(), absent)));
-    }
+    refuse_if_too_few(absent);
     // Only a fault that repeats is the network's, as a cut may have ended just now. A try says
     // nothing of the network while a rank may be paused. One behind a collector that is ready is
     // silent anyway.
@@ -422,6 +499,7 @@ void BootstrapRoot::prepare(const Outset& outset) {
       fail(*fault);
     }
   }
+  refuse_if_too_few(absent);
   if (absent.empty() || !config_.log) return;
   config_.log(fmt::format("the job starts without {}, which arrived and then died or lost touch",
                           describe_ranks(tree_->view()->layout(), absent)));

@@ -8,23 +8,38 @@
 namespace holdfast::core {
 
 // Rank 0's side of a new job: it takes every rank's registration, and then launches.
+//
+// Rank 0 names an heir, which does the same if rank 0 dies. The job then starts without the dead
+// ranks of that node. An heir gives way to any later meeting, such as that of a restarted rank 0.
 class BootstrapRoot {
  public:
   explicit BootstrapRoot(StartContext& start);
   BootstrapRoot(const BootstrapRoot&) = delete;
   BootstrapRoot& operator=(const BootstrapRoot&) = delete;
-  ~BootstrapRoot() { start_.answer_callers = nullptr; }
+  ~BootstrapRoot() {
+    if (has_run_) start_.answer_callers = nullptr;
+  }
 
   [[nodiscard]] const Meeting& meeting() const { return meeting_; }
+
+  // Makes this rank the heir. Returns false, and is then of no use, if rank 0 may still run.
+  [[nodiscard]] bool inherit(const std::vector<Registration>& estate);
 
   // Whether a record is of a job that has ended, so that the new one may take its place.
   using IsOver = absl::FunctionRef<bool(const JobRecord&)>;
 
-  // Publishes the meeting and returns view 0. Returns null, having withdrawn, once `called_off()`.
+  // Publishes the meeting and returns view 0. Returns null, having withdrawn, once `called_off()`,
+  // or if this is an heir that has given way.
   // Throws StartError, which the other ranks get too.
   ViewPtr run(absl::FunctionRef<bool()> called_off, IsOver is_over);
 
  private:
+  struct Displaced : std::exception {};
+
+  [[nodiscard]] bool is_heir() const { return meeting_.root != Rank{0}; }
+  bool gather(absl::FunctionRef<bool()> called_off);
+  std::vector<Registration> estate_for(const Registration& rank);
+  void refuse_if_too_few(const std::vector<Rank>& absent);
   void answer_callers();
   Progress admit(Registration registration, const Channel& channel);
   [[nodiscard]] std::string disagreement(const Registration& theirs) const;
@@ -57,7 +72,10 @@ class BootstrapRoot {
   std::vector<Registration> ranks_;     // Each has a process once it has arrived.
   std::vector<MachineFacts> machines_;  // Moved out of ranks_.
   uint32_t arrived_ = 1;
-  std::set<Rank> unheard_;     // Since find_absent or ask_deputy began.
+  Rank heir_;                 // Rank 0 if there is none.
+  std::set<Rank> inherited_;  // They have registered only with rank 0, and were found dead.
+  std::set<Rank> unheard_;    // Since find_absent or ask_deputy began.
+  bool has_run_ = false;
   bool has_newcomer_ = false;  // A process has arrived since the last roster was made.
   Address reached_at_;         // Where the first rank from another host found this one.
   std::optional<LaunchTree> tree_;

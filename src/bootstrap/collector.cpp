@@ -15,7 +15,8 @@ uint32_t run_length(uint32_t size) {
 
 Rank collector_of(Rank rank, uint32_t size) { return {rank.value - rank.value % run_length(size)}; }
 
-Collector::Collector(StartContext& start, const Secret& secret) : start_(start), secret_(secret) {
+Collector::Collector(StartContext& start, const Meeting& meeting)
+    : start_(start), secret_(meeting.secret), root_(meeting.root) {
   start_.answer_callers = [this] { advance(); };
 }
 
@@ -52,7 +53,7 @@ void Collector::advance() {
     answer_batch();
   }
   if (upstream_ || waiting_.empty() || !rank_zero_) return;
-  upstream_ = start_.dial(secret_, Purpose::kStart, Member{}, *rank_zero_);
+  upstream_ = start_.dial(secret_, Purpose::kStart, {root_}, *rank_zero_);
   upstream_->send(std::exchange(next_batch_, {}));
   asked_ = std::exchange(waiting_, {});
   asked_at_ = start_.net.reactor.now();

@@ -13,7 +13,7 @@ Rank collector_of(Rank rank, uint32_t size);
 class Collector {
  public:
   // Works throughout every wait of `start`.
-  Collector(StartContext& start, const Secret& secret);
+  Collector(StartContext& start, const Meeting& meeting);
   Collector(const Collector&) = delete;
   Collector& operator=(const Collector&) = delete;
   ~Collector();
@@ -29,6 +29,7 @@ class Collector {
 
   StartContext& start_;
   Secret secret_;
+  Rank root_;
   std::optional<Address> rank_zero_;
   bool published_ = false;
   Registrations next_batch_;

@@ -34,6 +34,7 @@ std::string LaunchTree::build_view() {
     return "the ranks run different versions of Holdfast; use the same one on every node";
   }
   absent_ = std::move(roster->absent);
+  root_ = roster->root;
   Outset& outset = roster->outset;
   outset.plan.lineage.launch = launch_of(secret()).value;
   try {
@@ -52,7 +53,8 @@ void LaunchTree::adopt_children_of(Rank parent) {
   const uint64_t first = parent.value * kFanOut + 1;
   for (uint64_t next = first; next < first + kFanOut && next < start_.config.size; ++next) {
     const Rank rank{static_cast<uint32_t>(next)};
-    is_absent(rank) ? adopt_children_of(rank) : children_.push_back({.member = {rank, {}}});
+    is_absent(rank) || rank == root_ ? adopt_children_of(rank)
+                                     : children_.push_back({.member = {rank, {}}});
   }
 }
 
@@ -61,7 +63,7 @@ Progress LaunchTree::prepare() {
     return {Progress::Stage::kFailed, std::move(failure)};
   }
   const Rank self{start_.config.rank};
-  adopt_children_of(self);
+  adopt_children_of(self == root_ ? Rank{0} : self);
   // Each host also dials other hosts, as in a small job all of the tree's parents are on one host.
   std::optional<ReachCheck> check;
   if (is_first_on_host()) {

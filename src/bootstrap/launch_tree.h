@@ -50,6 +50,7 @@ class LaunchTree {
   Time began_;
   ViewPtr view_;
   std::vector<Rank> absent_;
+  Rank root_;  // It stands in rank 0's place, and its own place is passed over.
   std::vector<Child> children_;
 };
 

@@ -56,14 +56,20 @@ SeriesExtents furthest_extents(const std::vector<Registration>& ranks) {
   return furthest;
 }
 
+bool may_choose_for(const Registration& zero, const Registration& rank) {
+  const auto series_of = [](const Registration& each) {
+    return each.extents ? std::optional(each.extents->series.directory) : std::nullopt;
+  };
+  return rank.has_series == zero.has_series && series_of(rank) == series_of(zero) &&
+         rank.snapshot_id != kUnreadSnapshot;
+}
+
 std::optional<Rank> next_deputy(const std::vector<Registration>& ranks,
                                 const std::vector<Rank>& asked) {
   const Registration& zero = ranks.front();
   std::optional<Rank> on_same_node;
   for (const Registration& each : ranks) {
-    if (!each.extents || !zero.extents || each.has_series != zero.has_series ||
-        each.extents->series.directory != zero.extents->series.directory ||
-        each.snapshot_id == kUnreadSnapshot || std::ranges::count(asked, each.rank) > 0) {
+    if (!zero.extents || !may_choose_for(zero, each) || std::ranges::count(asked, each.rank) > 0) {
       continue;
     }
     const auto shares_node = [&](Rank rank) {

@@ -16,4 +16,7 @@ SeriesExtents furthest_extents(const std::vector<Registration>& ranks);
 std::optional<Rank> next_deputy(const std::vector<Registration>& ranks,
                                 const std::vector<Rank>& asked);
 
+// Whether `rank` would restore and save what rank 0 would.
+bool may_choose_for(const Registration& zero, const Registration& rank);
+
 }  // namespace holdfast::core

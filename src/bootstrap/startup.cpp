@@ -89,6 +89,7 @@ class Startup {
   void record_running_job(const JobRecord& running) const;
   [[nodiscard]] bool expects_gateway() const;
   ViewPtr start_as_member();
+  void take_over_if_heir();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
   [[nodiscard]] bool takes_turns() const;
@@ -246,7 +247,7 @@ void Startup::reject_second_job() const {
 }
 
 ViewPtr Startup::start_as_root() {
-  if (const auto rival = read_meeting(); rival && rival->failure.empty()) {
+  if (const auto rival = read_meeting(); !root_ && rival && rival->failure.empty()) {
     for (const Address& address : rival->addresses) {
       if (start_.probe(rival->secret, Member{}, address) == StartContext::ProbeResult::kAnswers) {
         start_.reject_duplicate(address);
@@ -326,6 +327,10 @@ ViewPtr Startup::start_as_member() {
     if (ViewPtr view = member_->run()) return view;
   }
   if (start_.rendezvous) record_rendezvous(*meeting);
+  if (member_ && !member_->estate().empty()) {
+    take_over_if_heir();
+    if (root_) return start_as_root();
+  }
   if (!member_ || failed) {
     start_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
@@ -334,6 +339,19 @@ ViewPtr Startup::start_as_member() {
         failed ? ". The last start there failed: " + meeting->failure : "");
   }
   return nullptr;
+}
+
+// Rank 0 may have launched the job or given it up since this rank last looked.
+void Startup::take_over_if_heir() {
+  const bool is_dead = root_.emplace(start_).inherit(member_->estate());
+  review_record();
+  const std::optional<Meeting> meeting = read_meeting();
+  if (!is_dead || !directory_is_free() || !meeting || meeting->secret != member_->secret() ||
+      !meeting->failure.empty()) {
+    return root_.reset();
+  }
+  member_.reset();
+  start_.net.listener->set_paused(false);
 }
 
 std::string Startup::describe_silent_job() const {

@@ -21,7 +21,8 @@ struct Meeting {
   std::string failure;                  // Why the start was given up.
   std::vector<std::string> interfaces;  // The interface of each address.
   BatchJob batch_job;
-  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job)
+  Rank root;  // Who waits there. Another rank than 0 has taken over from it.
+  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job, root)
 };
 
 inline constexpr size_t kMaxContacts = 64;  // In the even sample of a JobRecord.

@@ -140,7 +140,9 @@ struct Progress {
   Trial trial;           // For kWaiting: the one under way. With `contacts`: their launch's.
   std::vector<Contact> contacts;           // For kLaunched, from a job that already runs.
   std::optional<OutsetQuestion> question;  // For kWaiting, if this rank is to choose for all.
-  HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts, question)
+  // For kWaiting, if this rank is to take over should rank 0 die: the ranks of rank 0's node.
+  std::vector<Registration> estate;
+  HOLDFAST_FIELDS(stage, reason, address, process, trial, contacts, question, estate)
 };
 
 // From a collector to rank 0, and back: one answer for each registration, in the same order.
@@ -162,7 +164,8 @@ struct Roster {
   Outset outset;
   std::vector<Rank> absent;  // Sorted. They have died since they registered, and get no roster.
   std::vector<ListenerId> listeners;
-  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent, listeners)
+  Rank root;  // Of the tree.
+  HOLDFAST_FIELDS(sites, addresses, budgets, kernels, outset, absent, listeners, root)
 };
 
 // A Roster on its way down the tree, encoded once for all of a rank's children.

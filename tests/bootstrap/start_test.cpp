@@ -137,6 +137,41 @@ TEST(Start, GoesOnWithoutAParentThatHasDiedWhileWaiting) {
   EXPECT_EQ(fetch(*restart, "key"), "value");
 }
 
+// Returns once rank 1 has taken over from it.
+Opened start_one_and_lose_zero(const TestJob& job) {
+  Child doomed(job.config(0));
+  Opened one = job.start(1);
+  std::this_thread::sleep_for(1s);
+  doomed.kill();
+  EXPECT_TRUE(eventually(
+      [&] { return Directory(job.dir()).read_meeting().value_or(Meeting{}).root == Rank{1}; }));
+  return one;
+}
+
+TEST(Start, GoesOnWithoutRankZeroOnceItHasAnHeir) {
+  const TestJob job(70);  // Rank 1 has children in the tree, and rank 64 is a collector.
+  Opened one = start_one_and_lose_zero(job);
+  Ranks ranks = job.open(nullptr, 2);
+  ranks[1] = one.get();
+  ranks.erase(ranks.begin());
+  expect_working(ranks);
+  const auto restart = job.start(0).get();
+  EXPECT_TRUE(restart->rejoined());
+  EXPECT_EQ(fetch(*restart, "key"), "value");
+}
+
+TEST(Start, AnHeirThatHasTooFewRanksGivesWayToARestartedRankZero) {
+  const TestJob job(3);
+  Opened one = start_one_and_lose_zero(job);
+  Opened two = job.start(2);
+  std::this_thread::sleep_for(1s);
+  Ranks ranks;
+  ranks.push_back(job.start(0).get());
+  ranks.push_back(one.get());
+  ranks.push_back(two.get());
+  expect_working(ranks);
+}
+
 TEST(Start, FailsIfTooFewAreLeftToStoreAnything) {
   const TestJob job(3);
   Opened zero = start_zero_and_lose(job, 1);

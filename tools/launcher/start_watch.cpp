@@ -31,8 +31,8 @@ void StartWatch::review(const std::filesystem::path& directory) {
     has_started_ = true;
     return;
   }
-  // Only rank 0 knows who has arrived, and the job may start without those.
-  if (meeting && meeting->failure.empty() && !exited_.contains({0})) {
+  // Only the rank that gathers knows who has arrived, and the job may start without those.
+  if (meeting && meeting->failure.empty() && !exited_.contains(meeting->root)) {
     core::LauncherMarks(directory).note_exits(exits_);
   } else {
     files.write(core::Meeting{.secret = core::random_secret(), .failure = exits_.front().second});

@@ -1,7 +1,5 @@
 """Rank 0 dies while the ranks wait in `open`, and the whole start fails."""
 
-# Expected to fail: bug 425.
-
 import time
 
 from job import run

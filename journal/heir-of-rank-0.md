@@ -1,0 +1,38 @@
+# An heir for rank 0
+
+## The problem
+
+A job could start without any rank that had arrived and died, except rank 0 ([bug 425](bugs/425-death-during-open.md)). Only it knew who had arrived.
+And view 0 needs every rank's site, so the others could not launch without its own, nor those of its node's other ranks.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Wait for the launcher to restart rank 0 | As before. Many jobs have no restarts, or no spare |
+| Put rank 0's site in the meeting's file | It covers a process, but not a node of eight ranks. Rewriting the file as they arrive costs every waiting rank a read |
+| Invent sites for the missing ranks | Placement would trust a chassis that it does not know |
+| Elect a root through the directory | Thousands of ranks would race on one file, and the winner would still lack those sites |
+| Copy all registrations to a second rank | The living register again anyway, as their addresses depend on the root's networks |
+| **Rank 0 names one heir, and gives it the registrations of its own node** | Chosen. They ride on the answers to the heir's polls |
+
+## The rules
+
+- The heir is the first rank to arrive that would restore and save what rank 0 would, from another node if there is one. Any other could start an empty store in place of a resumed one.
+- It takes over when rank 0's port refuses, or its kernel is silent for 2 s. A paused rank 0 is awaited, like any paused rank.
+- It publishes a meeting of its own. To the others that looks like a restart of rank 0, which they already followed.
+- It gives way to any later meeting, and rank 0 never gives way to it. If too few ranks are left, it waits for such a restart until the timeout, unless a launcher has reported an exit.
+
+Safety needs no new rule: only one launch is granted the record, and an absent rank joins as a restart.
+
+## Results
+
+On real processes, rank 0 of six was killed; and the node of ranks 0 and 1, of twelve, lost power, after which both restarted on a spare. The others opened each time.
+
+## What is left
+
+- A rendezvous and an all-gather have no heir, and an heir has none. So the loss of a chassis that has both still fails the start.
+- As after any start without some rank, keys that the absent hold take no writes for 10 s. Their watchers allow them that long to leave the launch, though the roster says that they never will.
+- A rank that has not arrived cannot be told from a slow one.
