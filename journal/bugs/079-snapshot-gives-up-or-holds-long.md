@@ -8,7 +8,7 @@ Rank: 3. Status: partly fixed. Tests: `snapshot.Save.OutlastsAnyNumberOfFailover
 so the hold must last as long as the slowest range takes to answer twice.
 
 **Fixed.** A cut that is lost while any range changes is no longer counted, so the save ends with the first calm spell. It logs every 32nd try.
-Since bug 3881 a cut also outlasts its primary's suspension.
+Since bug 3763 a cut also outlasts its primary's suspension.
 During the last save, leavers stay and repair waits, so that primaries change only by failing.
 
 **Still open.** A job whose passes always take over 200 ms holds writes for up to 1.3 s. With the shorter hold it could never save under load.

@@ -1,15 +1,12 @@
-# Six freezes of half a second keep three nodes out for 20 s each, and the job rewrites all its blocks
+# Six freezes of half a second kept three nodes out for 20 s each, and the job rewrote all its blocks
 
-Rank: 3. Status: open. Tests: `cases.noise.short_freezes_rewrite_all_blocks`.
+Rank: 3. Status: fixed. Tests: `cases.noise.short_freezes_rewrite_all_blocks`, `sim.ShortFreezes`, `sim.KeptOutKeepers`, `sim.ABlockOnFewerKeepers`.
 
 **Found by** a model testing freezes and repair, at 3d83c52e.
 
 **How it showed.** Three of 16 nodes each froze twice, never two at once. The job repaired 1,226 MB in a store of 313, though nothing was lost.
-docs/recovery.md says that a silent node's copies are rebuilt after 30 s, unless it returns.
+On 48 nodes that each froze every 10 s, it sent 10 GB for 1 GB of data.
 
-**Cause**, shown. `Readmission::next_probation` keeps a node that relapses within 20 s out for twice the time since its return, however short both silences were.
-`Rewrites::need_of` then finds that two more crashes could lose a block, and does not await the keepers, though they run and answer.
+**Cause.** A relapse cost a long probation and tests that filled links, however short both silences were. And rewrites did not count keepers that were suspended but ran.
 
-**Tried.** With a probation of 0.5 s the freezes started no repair, and a node was out for 2.4 s. That ignores nodes that truly flap, and was not run against the tests.
-
-The [scoreboard](../scoreboard.md) measures it in `freezes-48`.
+**Fix.** See [short freezes](../short-freezes.md). The [scoreboard](../scoreboard.md) measures it in `freezes-48`.

@@ -4,12 +4,10 @@ recovery.md says that a dead rank can start again on a spare, and that all is ro
 link. This spare reaches six of the seven living ranks. Its `open` waits for the whole timeout, and
 then blames the network. A restart in the job's own subnet joins at once, with such a cut.
 
-Cause (read, and named by the message): RestartChecks::reaches_all demands an answer from every
-rank that is up. The control cuts no link. Needs root.
+The control cuts no link. Needs root.
 """
 
 # Needs: root.
-# Expected to fail: bug 3761.
 
 import time
 

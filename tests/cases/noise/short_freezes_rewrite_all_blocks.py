@@ -5,15 +5,10 @@ freeze, and the blocks are rewritten whole, though recovery.md says that a silen
 rebuilt "after 30 s, unless it returns". A hypervisor that withholds a processor does this to
 healthy nodes. While they are out, barriers and ledgers count their ranks as down.
 
-Cause (shown: with a probation of 0.5 s the fault is gone): Readmission::next_probation keeps a node
-that relapses within 20 s out for twice the time since its return, however short both silences were.
-Rewrites::need_of then finds that two more crashes could lose a block, and does not await the
-keepers, though they run and answer.
 The control freezes each node once. Needs root.
 """
 
 # Needs: root.
-# Expected to fail: bug 3762.
 
 import time
 

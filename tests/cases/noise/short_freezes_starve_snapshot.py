@@ -4,13 +4,10 @@ Each node freezes only once, none dies, and no call fails. But every freeze thro
 all ranks have written, so a save needs one spell with no failover anywhere in the job. The more
 nodes and data a job has, the rarer such a spell is. A flapping node has the same effect.
 
-Cause (read): only a range's primary keeps its cut, and the asker begins again if any range changes
-its primary (snapshot/collector). Bug 79 made it go on trying, but keeps none of the work.
-Freezes of half a second did not do it. The control has no freeze in the second save. Needs root.
+The control has no freeze in the second save. Needs root.
 """
 
 # Needs: root.
-# Expected to fail: bug 3763.
 
 import os
 import subprocess
