@@ -9,7 +9,9 @@
 namespace holdfast::harness {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Key;
 
 class Machines : public testing::Test {
  protected:
@@ -72,6 +74,28 @@ TEST_F(Machines, CostsAreMergedFromEveryMachine) {
     EXPECT_GT(loaded["messages_per_second"], idle["messages_per_second"]);
     EXPECT_GT(loaded["bytes_per_second"], idle["bytes_per_second"]);
   }
+}
+
+TEST_F(Machines, AStagesTailNamesTheMachineThatWasPaused) {
+  ASSERT_EQ(holdfast("chaos --nodes 6 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 3 "
+                     "--first-node $((3 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK "
+                     "--ledger 10 --blocks 2MB --largest-block 64KiB --seconds 6 --burst 1.5 "
+                     "--burst-blocks 1 --fault pause:node=4@1+4",
+                     2),
+            0)
+      << output();
+
+  ASSERT_EQ(holdfast("check . --clock-uncertainty 1 --json"), 0) << output();
+  std::map<std::string, nlohmann::json> stages;
+  const auto report = nlohmann::json::parse(output());
+  for (const auto& stage : report["stages"]) stages[stage["stage"]] = stage;
+  EXPECT_THAT(stages,
+              ElementsAre(Key("audit"), Key("burst 1"), Key("close"), Key("open"), Key("store")));
+  const nlohmann::json& burst = stages["burst 1"];
+  EXPECT_EQ(burst["all"]["bytes"], report["bursts"][0]["bytes"]);
+  EXPECT_EQ(burst["last_node"], 3);
+  EXPECT_EQ(burst["tail"]["struck"], 1);
+  EXPECT_LT(burst["half_ms"], burst["last_ms"]);
 }
 
 TEST_F(Machines, AnInterruptedRunKeepsItsRecords) {
