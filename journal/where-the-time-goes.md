@@ -8,3 +8,88 @@ One machine cannot say what limits the job where packets are dear and machines a
 2. Do uploads and lines, which ended the collapse on one machine, also shorten storing and the bursts there?
 
 The smallest cluster on which the job has failed as it did at full size has 32 machines of 4 cores, with 1,024 ranks.
+
+## The first table: 1,024 ranks
+
+**This is a sixteenth of the job.** The machine time allows one run of 16,000 ranks, and that is kept until this size passes.
+
+32 shared virtual machines of 4 cores ran 32 ranks each, in chassis of 8 nodes, with `HOLDFAST_MEMORY=679MiB` as `plan` says. Their memory was touched beforehand. A chassis was cut off by dropping its packets.
+There was one run of each build, on the same machines: A is f29b9b25, and B adds the first form of [uploads](uploads.md) and [short freezes](short-freezes.md).
+
+```sh
+holdfast chaos --tidewater --nodes 128 --ranks-per-node 8 --nodes-per-domain 8 --blocks 204800MB --sample 256 \
+  --outside-fault partition:domain=2@45+45 --nodes-here 4 --first-node $((4 * M)) --out records/$M
+```
+
+### The limit
+
+`bench_mesh` had every machine send to all others with plain TCP. Packets pass through a tunnel that runs on the same cores.
+
+| For one machine | Weakest | Median | Best |
+|---|---|---|---|
+| Sent in pieces of 256 KiB, while as much arrives | 156 MB/s | 441 MB/s | 564 MB/s |
+| Core-seconds for a GB, both ends | 6.4 | 4.3 | 3.8 |
+| Exchanges of 128 bytes a second; core-µs for one | 11,100; 159 | 25,000; 102 | 27,700; 88 |
+| Round trip of a lone connection | 6.0 ms | 1.6 ms | 1.1 ms |
+
+A put must send its fragments, 1.54 times its bytes, and a get its bytes. Keepers are spread evenly, so the weakest machine carries as much as any other.
+The limit below is those bytes at the median machine's rate, and in brackets at the weakest's. It leaves out parity, checksums and the small calls beside the bursts, so nothing could reach it.
+
+### The stages
+
+Seconds, A / B. Shares are of all cores, until 90% of the machines had finished. No core waited for a disk.
+
+| Stage | GB | Limit | Half | 90% | Last | User | Kernel | Stolen | Idle | Callers' time in failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Open | | 0.1 | 1.5 / 1.2 | 1.6 / 1.2 | 1.8 / 1.5 | 10 / 13% | 13 / 20% | 6 / 5% | 71 / 62% | |
+| Store | 204 | 22 (63) | 93 / 82 | 93 / 83 | 94 / 84 | 18 / 19% | 51 / 53% | 13 / 10% | 18 / 18% | 17 / 22% |
+| First burst | 28 | 3.0 (8.5) | 25 / 18 | 34 / 29 | 85 / 89 | 22 / 22% | 42 / 44% | 15 / 12% | 20 / 22% | 40 / 47% |
+| Burst beside repair | 27 | 2.9 (8.2) | 22 / 22 | 33 / 45 | 43 / 65 | 25 / 23% | 48 / 47% | 11 / 12% | 16 / 19% | 32 / 52% |
+| Audit | 269 | 19 (54) | 83 / 85 | 86 / 87 | 95 / 96 | 20 / 21% | 45 / 47% | 10 / 10% | 25 / 22% | 2 / 3% |
+| Calm load | | | | | | 18 / 19% | 36 / 36% | 10 / 10% | 36 / 36% | |
+
+`open` needs a few dozen round trips. `close` took 1.4 / 1.8 s after the last rank's audit.
+
+| Small calls, 50,600 a second | Limit | Median | Slowest 1% | Longest stall |
+|---|---|---|---|---|
+| Calm | About 10 ms: six packets in a row, at the 3 ms round trip of a lightly loaded mesh | 20 / 17 ms | 203 / 98 ms | 0.53 / 0.34 s |
+| In the first burst | | 78 / 57 ms | 432 / 277 ms | 1.47 / 0.94 s |
+| The chassis is silent | | 32 / 22 ms | 239 / 136 ms | 1.18 / 0.92 s |
+| It returns | | 42 / 30 ms | 298 / 128 ms | 0.98 / 0.53 s |
+| 5% are killed, and restart | | 50 / 52 ms | 220 / 250 ms | 1.35 / 0.94 s |
+
+**Both runs failed promise 4,** with a call of 2.01 and of 2.06 s. Less its wait for a processor, each took 1.80 s. They met every other criterion, and suspended no healthy rank.
+A block waited for up to 25 / 23 s. Learners received 124 / 105 GB for 23 GB that were lost.
+
+### What the cores did
+
+`perf` on one machine in run A, as shares of its four cores:
+
+| | Ranks' own code | Ranks, in the kernel | The tunnel, and the kernel's threads | Idle |
+|---|---|---|---|---|
+| Calm | 22% | 16% | 23% | 41% |
+| Storing | 21% | 32%, of which fresh pages 12% | 30% | 21% |
+| A burst | 31% | 24% | 30% | 18% |
+
+Parity and checksums take about 2% of the cores in a burst. No other function of ours has 1%.
+Storing cost 37 core-seconds a GB, where its fragments on plain TCP cost 6.6. The audit cost 28 against 4.3, with its 5.7 million small gets.
+
+### Why the last were last
+
+| Stage | The last tenth of the machines |
+|---|---|
+| Store, audit | No tail, as ranks draw their shares. The last did 0.56 to 0.76 of the mean work |
+| First burst | A fault: it had not ended when the chassis was cut off, and those ranks waited out the 45 s |
+| Burst beside repair | Slower machines: hosts kept 19 / 34% of their time, and their processors had 0.9 of the mean speed. They had the same work |
+
+### What follows
+
+1. **The machines are busy, so each needs less to do.** Blocks take 4 to 8 times the limit, and the cost is in messages and wake-ups, not in bytes. The mean block has 1.7 MB, so its 20 fragments have about 130 KB each, and each takes several messages.
+   Half of all scatters were by a primary, and nearly all gathers, which sends the bytes once more.
+2. A weak machine's own blocks are the tail. Lines made the median machine quicker, and the weakest slower.
+3. Calls need more slack under their 2 s, as a host can take hundreds of ms at a time.
+
+### Wrong guesses
+
+- I expected uploads to shorten storing by more than a tenth. At this size nothing was collapsing: the processors were the limit before and after.
+- The first try ended `Full` after 170 s, as I had left the budget at its default of a quarter of the machine.
