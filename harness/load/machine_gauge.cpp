@@ -6,6 +6,7 @@
 
 #include "harness/history/history_file.h"
 #include "harness/load/resources.h"
+#include "harness/load/workload.h"
 #include "tools/system/process_tree.h"
 
 namespace holdfast::harness {

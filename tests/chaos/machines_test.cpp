@@ -79,7 +79,7 @@ TEST_F(Machines, CostsAreMergedFromEveryMachine) {
 TEST_F(Machines, AStagesTailNamesTheMachineThatWasPaused) {
   ASSERT_EQ(holdfast("chaos --nodes 6 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 3 "
                      "--first-node $((3 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK "
-                     "--ledger 10 --blocks 2MB --largest-block 64KiB --seconds 6 --burst 1.5 "
+                     "--ledger 10 --blocks 2MB --largest-block 100KiB --seconds 6 --burst 1.5 "
                      "--burst-blocks 1 --fault pause:node=4@1+4",
                      2),
             0)
