@@ -22,12 +22,19 @@ constexpr Duration kWaitForMemoryAfterError = 30s;
 }  // namespace
 
 Loop::Visit::Visit(Loop& loop) : loop_(loop) { loop.enter(); }
-Loop::Visit::~Visit() { loop_.leave(); }
+Loop::Visit::~Visit() {
+  if (is_inside_) loop_.leave();
+}
 
 void Loop::enter() {
   ++callers_;
   mutex_.lock();
+  on_entered();
+}
+
+void Loop::on_entered() {
   burst_.enter(reactor_.tick());
+  clean_up_after_deserters();
 }
 
 void Loop::leave() {
@@ -50,6 +57,10 @@ Loop::Loop(Reactor& reactor, Machine& machine)
 }
 
 void Loop::run(std::span<Call> calls, std::span<Outcome> outcomes) {
+  if (calls.size() == 1 && calls[0].is_alone) {
+    outcomes[0] = run_errand(calls[0]);
+    return;
+  }
   struct Batch {
     std::span<Outcome> outcomes;
     size_t left;
@@ -149,7 +160,7 @@ void Loop::shutdown() {
 
 // Takes at least one turn unless `ready` holds, so that a call which ran out of time during a
 // pause gets the machine's own verdict.
-bool Loop::await(Waiter waiter) {
+bool Loop::await(Waiter& waiter) {
   while (!waiter.ready()) {
     if (stopped_) return false;
     const bool expired = reactor_.now() >= waiter.deadline;
@@ -157,37 +168,46 @@ bool Loop::await(Waiter waiter) {
       stand_aside(!expired);
     } else if (leader_ == nullptr) {
       leader_ = &waiter;
-      turn(!expired);
+      turn(&waiter, !expired);
     } else if (expired) {
       guarded([&] { catch_up(); });
     } else {
-      guarded([&] { follow(waiter); });
+      follow(waiter);
     }
+    if (waiter.is_shut_out) return false;
     if (expired) return waiter.ready();
   }
   return true;
 }
 
 void Loop::follow(Waiter& waiter) {
-  may_lend_ = false;
-  std::condition_variable_any woken;
-  waiter.woken = &woken;
-  followers_.push_back(&waiter);
-  woken.wait_for(mutex_, waiter.deadline - reactor_.now());
+  guarded([&] {
+    may_lend_ = false;
+    followers_.push_back(&waiter);
+  });
+  if (stopped_) return;
+  waiter.is_asleep = true;
+  const uint32_t seen = waiter.woken.count();
+  const Duration left = waiter.deadline - reactor_.now();
+  mutex_.unlock();
+  waiter.woken.sleep(seen, left);
+  if (!relock(waiter)) return;
   std::erase(followers_, &waiter);
   reactor_.tick();
 }
 
 // Makes sure that someone drives after this caller has left.
 void Loop::hand_over() {
+  clean_up_after_deserters();
   const bool last = --callers_ == 0;
   // Read after the count has dropped: if the watchdog went off and found a caller, this sees it.
   const Time now = read_clock();
+  if (last && has_watchdog_gone_off_.exchange(false)) watchdog_at_ = {};
   burst_.leave(now);
   const Duration linger = burst_.linger();
   if (stopped_ || leader_ != nullptr) return;
   if (!followers_.empty()) {
-    followers_.front()->woken->notify_one();
+    followers_.front()->wake();
   } else if (!parked_) {
     if (reactor_.has_work()) reactor_.wake();
     if (!stalled_) reactor_.postpone(due_);  // The alarm may be for this caller's deadline.
@@ -209,13 +229,14 @@ void Loop::serve_in_background() {
   const std::lock_guard lock(mutex_);
   guarded([&] { machine_.on_thread_started(); });
   while (!stopped_) {
+    clean_up_after_deserters();
     if (callers_ > 0) {
       park();
     } else {
-      turn(true);
+      turn(nullptr, true);
     }
   }
-  while (leader_ != nullptr) {
+  for (clean_up_after_deserters(); leader_ != nullptr; clean_up_after_deserters()) {
     reactor_.wake();
     mutex_.unlock();
     std::this_thread::yield();
@@ -235,13 +256,13 @@ void Loop::park() {
   do {
     uint64_t expiries = 0;
     [[maybe_unused]] const ssize_t ignored = read(watchdog_.get(), &expiries, sizeof expiries);
-  } while (callers_ > 0 && !stopped_);
+    has_watchdog_gone_off_ = true;
+  } while (callers_ > 0 && !stopped_ && deserted_ == nullptr);
   mutex_.lock();
   parked_ = false;
 }
 
-void Loop::turn(bool block) {
-  const Waiter* const caller = leader_;
+void Loop::turn(Waiter* caller, bool block) {
   const Time now = reactor_.now();
   const bool is_bulk_turn = reactor_.has_work();
   block = block && !reactor_.has_work();
@@ -257,7 +278,11 @@ void Loop::turn(bool block) {
   if (is_bulk_turn) yield_between_slices();
   if (spin) poller_.spin(reactor_, events);
   if (events.count == 0) reactor_.wait(events, block);
-  mutex_.lock();
+  if (caller == nullptr) {
+    mutex_.lock();
+  } else if (!relock(*caller)) {
+    return;
+  }
   if (caller != nullptr) leader_ = nullptr;
   // The background thread may be in epoll too, and a stop's wake-up reaches only one of the two.
   if (caller != nullptr && stopped_) reactor_.wake();
@@ -332,7 +357,7 @@ void Loop::settle(const Waiter* driver) {
 void Loop::wake_waiters() {
   const bool could_lend = std::exchange(may_lend_, false);
   for (Waiter* follower : followers_) {
-    if (stopped_ || follower->ready()) follower->woken->notify_one();
+    if (stopped_ || follower->ready()) follower->wake();
   }
   if (leader_ != nullptr && (reactor_.has_work() || leader_->ready())) reactor_.wake();
   may_lend_ = could_lend;

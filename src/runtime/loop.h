@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -10,6 +9,8 @@
 #include "runtime/busy_poller.h"
 #include "runtime/call_burst.h"
 #include "runtime/call_source.h"
+#include "runtime/fair_mutex.h"
+#include "runtime/futex_count.h"
 #include "runtime/memory_gauge.h"
 #include "runtime/pending_calls.h"
 #include "runtime/reactor.h"
@@ -49,6 +50,9 @@ class Machine {
 // A step that finds no memory waits for it, for as long as that takes. To the job that is a pause,
 // which loses nothing. Callers must still return, as they may hold the memory. So they stop driving
 // before the reserve is gone, and a step that waits lends them the lock to give their calls up.
+//
+// The lock's holder may wait seconds for a processor. The caller of a single call then leaves at
+// its deadline without the lock, and whoever takes that next cleans up after it.
 class Loop {
  public:
   Loop(Reactor& reactor, Machine& machine);  // Throws StartError.
@@ -69,44 +73,39 @@ class Loop {
   bool abandon_own_wait();
 
  private:
-  // A thread that unlocks and at once locks again goes behind one that was waiting.
-  class FairMutex {
-   public:
-    void lock() {
-      const std::lock_guard turn(turnstile_);
-      inner_.lock();
-    }
-    bool try_lock() {
-      const std::unique_lock turn(turnstile_, std::try_to_lock);
-      return turn && inner_.try_lock();
-    }
-    void unlock() { inner_.unlock(); }
-
-   private:
-    std::mutex turnstile_;
-    std::mutex inner_;
-  };
-
   struct Waiter {
     absl::FunctionRef<bool()> ready;
     Time deadline;
-    std::condition_variable_any* woken = nullptr;  // Only for a follower.
+    bool can_desert = false;   // Nothing that others reach through it is on its thread's stack.
+    bool is_shut_out = false;  // Its deadline came before the lock, which it does not hold.
+    bool is_asleep = false;    // As a follower, and not yet woken.
+    FutexCount woken;
     std::thread::id thread = std::this_thread::get_id();
+
+    void wake() {
+      if (std::exchange(is_asleep, false)) woken.raise();
+    }
   };
+  struct Errand;  // A single call and its waiter.
 
   // A caller's stay inside the loop. It holds the lock, except while it waits.
   class Visit {
    public:
     explicit Visit(Loop& loop);
+    // It does not begin if the lock cannot be had within `patience`.
+    Visit(Loop& loop, Duration patience);
     Visit(const Visit&) = delete;
     Visit& operator=(const Visit&) = delete;
     ~Visit();
 
     // Deadlines count from here, as a starved rank can keep a caller waiting for the lock.
     [[nodiscard]] Time began() const { return began_; }
+    [[nodiscard]] bool is_inside() const { return is_inside_; }
+    void end_without_lock();
 
    private:
     Time began_ = read_clock();
+    bool is_inside_ = true;
     Loop& loop_;
     ReserveAccess reserve_{Need::kVital, &loop_.wait_for_memory_};
   };
@@ -128,21 +127,28 @@ class Loop {
   bool is_repeat(const CallSource& source, size_t index);
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
-  bool await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,
-                 Place& place);
+  bool await_for(std::optional<Visit>& visit, const CallSource& source,
+                 absl::FunctionRef<bool()> ready, Time deadline, Place& place);
   Turn charge_turn(const CallSource& source, PendingCalls::Group& group, size_t first,
                    bool is_last_chance);
 
+  // In loop_errands.cpp.
+  Outcome run_errand(Call& call);
+  bool relock(Waiter& waiter);
+  void clean_up_after_deserters();
+
   void enter();
+  void on_entered();
   void leave();
-  bool await(Waiter waiter);
+  bool await(Waiter&& waiter) { return await(waiter); }
+  bool await(Waiter& waiter);
   void follow(Waiter& waiter);
   void hand_over();
   void cancel_watchdog();
   void serve_in_background();
   void park();
 
-  void turn(bool block);
+  void turn(Waiter* caller, bool block);
   void catch_up();
   bool poll_if_behind();
   void poll();
@@ -177,11 +183,13 @@ class Loop {
   BusyPoller poller_;         // The leader's.
   Waiter* leader_ = nullptr;  // Set while it is in epoll.
   std::vector<Waiter*> followers_;
+  std::atomic<Errand*> deserted_ = nullptr;  // A list. Their waiters still lead or follow.
   std::array<std::vector<Place*>, PendingCalls::kAccounts> lines_;  // For room.
 
   bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.
   Descriptor watchdog_;
   Time watchdog_at_;
+  std::atomic<bool> has_watchdog_gone_off_ = false;  // A deserter sets it off before that time.
   std::once_flag joined_;
   Thread background_;
 };

@@ -186,7 +186,7 @@ bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
     return may_start(source) && !(needs_room && has_enough(source.pace, group));
   };
   Place place;
-  if (!await_for(visit, source, {is_wanted, latest}, place)) return false;
+  if (!await_for(visit, source, is_wanted, latest, place)) return false;
   if (!needs_room) return true;
 
   std::vector<Place*>& line = lines_[PendingCalls::account_of(charge)];
@@ -204,14 +204,14 @@ bool Loop::await_room(std::optional<Visit>& visit, const CallSource& source,
     return first != line.end() && *first == &place && may_start(source) &&
            has_room(source, charge, machine_.room(), reactor_.now() >= latest);
   };
-  return await_for(visit, source, {is_served, latest}, place);
+  return await_for(visit, source, is_served, latest, place);
 }
 
-bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source, const Waiter& waiter,
-                     Place& place) {
-  if (!source.gives_up) return await(waiter);
-  while (!await({waiter.ready, std::min(waiter.deadline, reactor_.now() + kGivingUpInterval)})) {
-    if (stopped_ || reactor_.now() >= waiter.deadline) return false;
+bool Loop::await_for(std::optional<Visit>& visit, const CallSource& source,
+                     absl::FunctionRef<bool()> ready, Time deadline, Place& place) {
+  if (!source.gives_up) return await({ready, deadline});
+  while (!await({ready, std::min(deadline, reactor_.now() + kGivingUpInterval)})) {
+    if (stopped_ || reactor_.now() >= deadline) return false;
     place.is_away = true;
     visit.reset();
     const bool gives_up = source.gives_up();

@@ -40,6 +40,7 @@ class PendingCalls {
     const void* guest = nullptr;  // If they are not this process's own.
     size_t charged_calls = 0;
     uint64_t charged_bytes = 0;
+    CallId last_added = 0;
     bool is_machines = false;  // Its `done` is part of the machine, and no caller's.
     std::function<void()> on_timeout_foreseen;                // As in Host, but called only once.
     std::function<void(const AnswerPart&)> on_part_foreseen;  // As in Host.
@@ -72,6 +73,7 @@ class PendingCalls {
     const Busy busy(*this);
     const void* owner = group->owner;
     const void* guest = group->guest;
+    group->last_added = last_id_ + 1;
     shrink_if_sparse(calls_);
     calls_.emplace(++last_id_, Entry{std::move(group), index, charge, overdue, op});
     if (op == Op::kWait) waits_.emplace(owner, last_id_);
@@ -105,6 +107,16 @@ class PendingCalls {
     const auto found = calls_.find(id);
     if (found == calls_.end() || !found->second.group) return;
     if (const auto& tell = found->second.group->on_part_foreseen) tell(part);
+  }
+
+  // For a caller that leaves without the lock, which this needs none of.
+  [[nodiscard]] Outcome deserted(Op op, CallId id) const {
+    return has_ticket(op) ? Outcome{.status = Status::kUnknown, .ticket = late_.ticket_of(id)}
+                          : given_up(op, Status::kUnavailable);
+  }
+  // The outcome that such a caller has missed.
+  void keep_for_settle(Op op, CallId id, Outcome&& outcome) {
+    if (has_ticket(op)) late_.keep(id, std::move(outcome));
   }
 
   // The answer to a settle of a write that was given up here. Otherwise the machine is to answer,
@@ -168,6 +180,8 @@ class PendingCalls {
     Op op;
   };
 
+  static bool has_ticket(Op op) { return op >= Op::kPut && op <= Op::kAdd; }
+
   void tell(CallId id, const Entry& entry, Outcome&& outcome) {
     if (entry.op == Op::kWait) waits_.erase({entry.group->owner, id});
     if (entry.op != Op::kWait) shares_.remove(entry.group->guest);
@@ -182,9 +196,9 @@ class PendingCalls {
     for (auto next = calls_.begin(); next != calls_.end();) {
       auto& [id, entry] = *next++;
       if (!entry.group || !chooses(entry)) continue;
-      if (entry.op >= Op::kPut && entry.op <= Op::kAdd) {
+      if (has_ticket(entry.op)) {
         const Entry told = std::exchange(entry, {});
-        tell(id, told, {.status = Status::kUnknown, .ticket = late_.ticket_of(id)});
+        tell(id, told, deserted(told.op, id));
       } else {
         complete(id, given_up(entry.op, status));
       }

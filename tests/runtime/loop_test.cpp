@@ -122,6 +122,44 @@ TEST(Loop, AWriteThatItsCallerGaveUpIsSettledByItsLateOutcome) {
   EXPECT_EQ(machine.calls.charged(PendingCalls::kSmall), 0);
 }
 
+// A holder that sleeps stands for one that waits for a processor.
+TEST(Loop, SingleCallsEndInTimeBehindAHolderOfTheLockThatDoesNotRun) {
+  Reactor reactor;
+  SettlingMachine machine;
+  Loop loop(reactor, machine);
+  const auto call = [&](Op op, uint64_t ticket = 0) {
+    Call one{.op = op, .argument = ticket};
+    one.is_alone = true;
+    Outcome outcome;
+    loop.run({&one, 1}, {&outcome, 1});
+    return outcome;
+  };
+  const auto start = [&](Op op) { return std::async(std::launch::async, call, op, 0); };
+  std::vector<std::future<Outcome>> inside;  // A leader, and its followers.
+  for (const Op op : {Op::kPut, Op::kPut, Op::kGet}) {
+    inside.push_back(start(op));
+    for (size_t begun = 0; begun < inside.size();)
+      loop.locked([&] { begun = machine.writes.size(); });
+  }
+  std::future<Outcome> outside;
+  loop.locked([&] {
+    outside = start(Op::kPut);
+    for (const auto& each : inside) ASSERT_EQ(each.wait_for(10s), std::future_status::ready);
+    ASSERT_EQ(outside.wait_for(10s), std::future_status::ready);
+    machine.calls.complete(machine.writes[0], {.version = 7});
+  });
+  EXPECT_EQ(outside.get().status, Status::kUnavailable);
+  EXPECT_EQ(inside[2].get().status, Status::kUnavailable);
+  const Outcome first = inside[0].get();
+  const Outcome second = inside[1].get();
+  EXPECT_EQ(first.status, Status::kUnknown);
+  EXPECT_EQ(call(Op::kSettle, first.ticket).version, Version{7});
+  EXPECT_EQ(call(Op::kSettle, second.ticket).status, Status::kUnknown);
+  loop.locked([&] { machine.calls.complete(machine.writes[1], {Status::kUnavailable}); });
+  EXPECT_EQ(call(Op::kSettle, second.ticket).status, Status::kCancelled);
+  EXPECT_EQ(machine.writes.size(), 3);
+}
+
 TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
   Reactor reactor;
   FaultyMachine machine;
