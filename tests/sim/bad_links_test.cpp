@@ -304,10 +304,8 @@ TEST_P(BadLinks, AMachineWhoseVeryShortQueueOverflowsStays) {
   BusyJob::Shape shape = kMachines;
   shape.link.queue_ms = 10;
   BusyJob job(shape, GetParam());
-  const uint32_t views = views_with_half_speed_machine(job);
+  EXPECT_EQ(views_with_half_speed_machine(job), 0U);
   EXPECT_GT(job.cluster.network().counts().packets_dropped, 100U);
-  ASSERT_GT(views, 0U) << "The machine stayed. If bug 1852 is fixed, expect no views.";
-  GTEST_SKIP() << "Expected to fail: bug 1852.";
 }
 
 TEST_P(BadLinks, AMachineThatKeepsDroppingLeavesAsSlowAndNotAsSilent) {

@@ -29,11 +29,10 @@ TEST(HarshOverload, SuspendsNoHealthyRankBesideTwoWeakMachines) {
        .slow_from = 0,
        .slow_seconds = 8});
   ASSERT_TRUE(report["ok"]) << report;
-  ASSERT_TRUE(report["suspensions_of_healthy_ranks"] > 0 || report["probes"]["longest_s"] > 3)
-      << "No harm was done. If bug 1060 is fixed, expect that.";
-  GTEST_SKIP() << "Expected to fail: bug 1060. Suspended: "
-               << report["suspensions_of_healthy_ranks"]
-               << ". Repeated calls: " << report["probes"];
+  ASSERT_EQ(report["suspensions_of_healthy_ranks"], 0);
+  ASSERT_GT(report["probes"]["longest_s"], 3)
+      << "No call stalled. If bug 1060 is fixed, expect that.";
+  GTEST_SKIP() << "Expected to fail: bug 1060. Repeated calls: " << report["probes"];
 }
 
 TEST(HarshOverload, ServesARepeatedCallWithinTwoSecondsOnBusyProcessors) {

@@ -16,6 +16,15 @@ TEST(Search, OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm) {
   }
 }
 
+// Bursts overflow a queue of 10 ms on links that are mostly idle. In the last seed, a probe's
+// answer waits behind bytes that its reading has counted already.
+TEST(Search, BurstsThatOverflowAShortQueueSuspendNoRank) {
+  for (const uint64_t seed : {7394, 23489, 24471, 20693}) {
+    const std::string violation = run_trial(seed, /*overload_alone=*/true).violation;
+    EXPECT_EQ(violation.find("suspended"), std::string::npos) << seed << ": " << violation;
+  }
+}
+
 TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
   const SearchResult result =
       search({.first = kFirstCodedSeed, .last = kFirstCodedSeed + 99, .jobs = 2});

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "membership/detector/detector_timeouts.h"
+#include "membership/detector/packet_loss.h"
 
 namespace holdfast::core {
 namespace {
@@ -12,7 +13,6 @@ constexpr uint32_t kLeastRoundsInPeriod = 3;
 constexpr Duration kShortestSurveyGap = milliseconds(10);
 constexpr Duration kShortestSparseGap = milliseconds(70);
 constexpr int kRoundTripsPerProbe = 4;
-constexpr Duration kTcpTimeout = milliseconds(200);
 
 Duration lower_median(std::vector<Duration> all) {
   std::ranges::sort(all);
@@ -43,13 +43,14 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   const Duration last_round_trip = subject->round_trip;
   const bool had_timeout = last_round_trip >= kTcpTimeout;
   subject->round_trip = context_.now - std::exchange(subject->asked, kNever);
-  if (had_timeout && subject->round_trip < kMostQueueDelay) ++subject->stalls;
+  if (had_timeout && !is_far_later(subject->round_trip, usual_wait_)) ++subject->stalls;
   const Activity& latest = *answer.activity;
   const std::optional<Activity> previous = std::exchange(subject->reading, latest);
   subject->processors.note(latest, answer.processors);
   // A late probe waited either before its reading or after it, and so made that span the longer.
   if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
     subject->late_waits += last_round_trip;
+    subject->around_late.add(*earlier, latest);
     if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
       subject->while_late.add(*earlier, *previous);
     } else {
@@ -58,7 +59,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   }
   // A fault begins within the first late period, and what the node did before must not acquit it.
   if (subject->late_periods == 1 && !std::exchange(subject->has_dropped_onset, true)) {
-    subject->while_late = {};
+    subject->while_late = subject->around_late = {};
     subject->late_waits = {};
   }
   ++subject->answers;

@@ -46,7 +46,12 @@ class Effort {
   [[nodiscard]] double quieter_way(uint64_t packet_bytes) const {
     return std::min(rate(sum_.in, packet_bytes), rate(sum_.out, packet_bytes));
   }
-  [[nodiscard]] uint32_t mtu() const { return sum_.mtu; }
+  // On Ethernet a small packet costs at most as much as a standard frame. A tunnel with larger
+  // packets may spend as long on each, whatever its size.
+  [[nodiscard]] uint64_t most_cost_of_packet() const {
+    constexpr uint32_t kLargestJumboFrame = 9216;
+    return sum_.mtu > kLargestJumboFrame ? sum_.mtu : kStandardFrame;
+  }
 
   // Whether the rank ran, or waited to, for most of the time.
   [[nodiscard]] bool is_processor_bound() const {

@@ -13,14 +13,17 @@ constexpr Duration kSpanOfProof = milliseconds(50);
 // So that the result also serves for the suspects' next readings.
 constexpr double kSoughtBeyondNeed = 1.5;
 
+// A full port may be so because of its packets, however small they are.
 double rate_to_convict(const PacketLoss::Lossy& lossy) {
-  return kSlowByFactor * lossy.effort.busier_way(kStandardFrame);
+  const Effort& effort = lossy.effort;
+  return kSlowByFactor *
+         effort.busier_way(lossy.is_full ? effort.most_cost_of_packet() : kStandardFrame);
 }
 
 }  // namespace
 
 void LossyNodes::on_answer(Member from, const SpeedProbe& answer) {
-  loss_.on_reading(from, *answer.activity);
+  loss_.on_answer(from, answer);
   if (trial_ && answer.padding.size() > 0) trial_->on_answer(from, answer);
 }
 
@@ -40,9 +43,7 @@ void LossyNodes::begin_trial() {
   // A trial ends early at twice the rate of its cause.
   const auto us = static_cast<uint64_t>(kSpanOfProof.count());
   const auto bytes = static_cast<uint64_t>(rate_sought_ * static_cast<double>(us) / 1e6);
-  const Duration for_cores = std::min(2 * context_.lateness.at(context_.now), kMostQueueDelay);
-  trial_.emplace(context_, HoldUp{*control, 0, 2 * us, bytes},
-                 round_trip_without_queue(context_) + for_cores);
+  trial_.emplace(context_, HoldUp{*control, 0, 2 * us, bytes}, prompt_round_trip(context_));
 }
 
 void LossyNodes::end_trial() {

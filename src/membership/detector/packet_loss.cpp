@@ -1,6 +1,7 @@
 #include "membership/detector/packet_loss.h"
 
 #include "membership/detector/node_check.h"
+#include "membership/detector/rate_trial.h"
 
 namespace holdfast::core {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t kJudgesOnNode = 4;
 constexpr double kLostByChance = 3;
 constexpr double kTimesUsualLoss = 3;
 constexpr uint32_t kPacketsOfControl = 10;
+// A path that loses kLossyShare one way lets so many pass in 1 try of 30.
+constexpr uint32_t kProbesToClear = 32;
 
 double share_lost(SentPackets sent) {
   return static_cast<double>(sent.lost) / std::max(sent.all, kPacketsOfControl);
@@ -59,6 +62,13 @@ size_t PacketLoss::Path::losing_periods() const {
                   std::ranges::count_if(in.periods, is_losing));
 }
 
+// A full port drops on the way in, and can then answer what is left. Only a queue that has got away
+// from flow control overflows both ways.
+bool PacketLoss::Path::is_overflowing() const {
+  return 4 * probes.prompt < probes.all && (in.in_last(kLosingPeriods).lost < kLostByChance ||
+                                            2 * probes.before_hold_up < probes.all);
+}
+
 SentPackets PacketLoss::sent_to(Member peer) const {
   const auto found = totals_.find(peer.rank);
   return found == totals_.end() ? SentPackets{} : found->second;
@@ -75,15 +85,46 @@ PacketLoss::Path* PacketLoss::path_to(Member peer) {
   return &paths_.try_emplace(node, Path{peer}).first->second;
 }
 
-void PacketLoss::on_reading(Member peer, const Activity& reading) {
+void PacketLoss::on_answer(Member peer, const SpeedProbe& answer) {
   Path* path = path_to(peer);
   if (path == nullptr) return;
+  if (peer == path->contact && time_of(answer.stamp) == path->probes.asked)
+    on_probe_answered(*path);
+  const Activity& reading = *answer.activity;
   Told& told = told_.try_emplace(peer, Told{reading}).first->second;
   // An answer on one lane may overtake one on the other.
   if (reading.clock_us < told.reading.clock_us) return;
   path->in.add({reading.sent - told.reading.sent, reading.resent - told.reading.resent});
   if (told.was_losing) path->while_losing.add(told.reading, reading);
   told = {reading, context_.now, path->losing_periods() > 0};
+}
+
+void PacketLoss::probe(Path& path) const {
+  ++path.probes.all;
+  path.probes.asked = context_.now;
+  context_.send(path.contact, SpeedProbe{stamp_of(context_.now)});
+}
+
+// Many ranks ask, and the port may be full. So probes follow each other only while they meet no
+// queue. One that waited for TCP to resend says nothing of that.
+void PacketLoss::on_probe_answered(Path& path) const {
+  Probes& probes = path.probes;
+  const Duration took = context_.now - std::exchange(probes.asked, kNever);
+  if (took < kHoldUp) ++probes.before_hold_up;
+  if (took > prompt_round_trip(context_)) {
+    if (std::exchange(probes.prompt_in_a_row, 0) > 0 ||
+        (took >= kTcpTimeout && (probes.prompt > 0 || probes.all == 1)))
+      probe(path);
+    return;
+  }
+  ++probes.prompt;
+  if (++probes.prompt_in_a_row < kProbesToClear) {
+    probe(path);
+  } else {
+    context_.count("loss_taken_for_overflow");
+    probes.prompt_in_a_row = 0;
+    path.cleared_until = context_.now + kPromisedBound;
+  }
 }
 
 double PacketLoss::share(Member peer) const {
@@ -129,7 +170,11 @@ std::optional<double> PacketLoss::usual_share(const Path* but, Way Path::*way,
 
 std::optional<PacketLoss::Lossy> PacketLoss::judge(const Path& path) const {
   std::optional<Lossy> found;
-  const bool has_lasted = path.losing_periods() >= kLosingPeriods;
+  if (context_.now < path.cleared_until) return found;
+  const Lossy lossy{.who = path.contact,
+                    .effort = path.while_losing,
+                    .has_lasted = path.losing_periods() >= kLosingPeriods,
+                    .is_full = path.is_overflowing()};
   for (const auto way : {&Path::out, &Path::in}) {
     const size_t periods = (path.*way).losing_for();
     // A path that delivers nothing is for the path tests.
@@ -140,8 +185,9 @@ std::optional<PacketLoss::Lossy> PacketLoss::judge(const Path& path) const {
     const auto exceeds = [&](double share) {
       return usual && sent.lost >= kLostByChance + (share + kTimesUsualLoss * *usual) * sent.all;
     };
-    if (exceeds(kHeavyShare)) return Lossy{path.contact, path.while_losing, has_lasted, true};
-    if (exceeds(kLossyShare)) found = {path.contact, path.while_losing, has_lasted};
+    if (!exceeds(kLossyShare)) continue;
+    found = found.value_or(lossy);
+    found->is_heavy = found->is_heavy || exceeds(kHeavyShare);
   }
   return found;
 }
@@ -165,7 +211,9 @@ void PacketLoss::begin_period() {
       std::shift_right(way->periods.begin(), way->periods.end(), 1);
       way->periods.front() = {};
     }
-    if (path.losing_periods() == 0) path.while_losing = {};
+    if (path.losing_periods() > 0) continue;
+    path.while_losing = {};
+    path.probes = {};
   }
 }
 
@@ -182,7 +230,7 @@ std::vector<PacketLoss::Lossy> PacketLoss::tick() {
     if (Path* path = path_to(peer)) path->out.add(fresh);
   }
   std::vector<Lossy> found;
-  for (const auto& [node, path] : paths_) {
+  for (auto& [node, path] : paths_) {
     const auto stands_out = [&, &each = path](Way Path::*way) {
       if (!(each.*way).is_losing_now()) return false;
       const std::optional<double> usual = usual_share(&each, way, 2);
@@ -190,12 +238,11 @@ std::vector<PacketLoss::Lossy> PacketLoss::tick() {
     };
     if (!stands_out(&Path::out) && !stands_out(&Path::in)) continue;
     if (!is_judge()) break;
-    // The answers show its effort. They are few, as many ranks ask and its port may be full.
+    // The answers show its effort.
     const uint32_t lost = path.out.in_last(kPeriodsKept).lost + path.in.in_last(kPeriodsKept).lost;
     // But a rank that waits for a core sends little else that could be counted.
     const bool is_crowded = context_.lateness.at(context_.now) > 4 * kLeastQueueDelay;
-    if (lost >= kLostByChance || is_crowded)
-      context_.send(path.contact, SpeedProbe{stamp_of(context_.now)});
+    if (lost >= kLostByChance || is_crowded) probe(path);
     if (Duration(path.while_losing.time_us()) < kLossPeriod / 2) continue;
     if (const std::optional<Lossy> lossy = judge(path)) found.push_back(*lossy);
   }

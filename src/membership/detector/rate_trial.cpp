@@ -33,6 +33,11 @@ Duration round_trip_without_queue(const Context& context) {
   return 4 * context.least_round_trip + kLeastQueueDelay;
 }
 
+Duration prompt_round_trip(const Context& context) {
+  return round_trip_without_queue(context) +
+         std::min(2 * context.lateness.at(context.now), kMostQueueDelay);
+}
+
 RateTrial::RateTrial(const Context& context, const HoldUp& cause, Duration round_trip)
     : context_(context),
       cause_(cause),

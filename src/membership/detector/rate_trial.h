@@ -12,6 +12,8 @@ Value probe_padding(size_t bytes);
 
 // The most that a small probe takes where it meets no queue.
 Duration round_trip_without_queue(const Context& context);
+// The same where both ends may wait for a core, as this rank does.
+Duration prompt_round_trip(const Context& context);
 
 // Finds out how much a node can carry, by having it echo a stream of probes for a moment. The
 // probes grow until they meet a short queue, so the trial suits a link of any speed. The result is

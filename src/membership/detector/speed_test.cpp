@@ -17,15 +17,16 @@ constexpr uint32_t kMostSurveyPeriods = 3 * DelaySurvey::kPeriodsJudged;
 constexpr Duration kLongestGapToSuspend = seconds(1);
 constexpr Duration kLongestGapToReturn = milliseconds(150);
 
-// On Ethernet a small packet costs at most as much as a standard frame. A tunnel with larger
-// packets may spend as long on each, whatever its size. But that excuses no queue which is longer
-// than flow control ever keeps, and no stalls on a link without a queue.
-uint64_t packet_cost(const SpeedTest::Suspect& suspect) {
-  constexpr uint32_t kLargestJumboFrame = 9216;
-  const uint32_t mtu = suspect.effort.mtu();
-  return mtu > kLargestJumboFrame && suspect.wait < kHoldUp && !suspect.keeps_stalling
-             ? mtu
-             : kStandardFrame;
+// A link that is limited by its bytes may pass many small packets too. So those excuse no stalls on
+// a link without a queue. They excuse a queue that is longer than flow control ever keeps only if
+// the peer met its own limit at about as many packets.
+uint64_t packet_cost(const SpeedTest::Suspect& suspect, const Effort& peer) {
+  constexpr double kErrorOfTrial = 1.5;
+  const uint64_t most = suspect.effort.most_cost_of_packet();
+  const bool has_peers_limit =
+      suspect.effort.busier_way(most) < kErrorOfTrial * peer.quieter_way(most);
+  return !suspect.keeps_stalling && (suspect.wait < kHoldUp || has_peers_limit) ? most
+                                                                                : kStandardFrame;
 }
 
 bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer,
@@ -35,7 +36,7 @@ bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer,
       kSlowByFactor * own.processor_used() >= peer.processor_offered()) {
     return false;
   }
-  const uint64_t packet = packet_cost(suspect);
+  const uint64_t packet = packet_cost(suspect, peer);
   return factor * own.busier_way(packet) < peer.quieter_way(packet);
 }
 
@@ -141,8 +142,11 @@ void SpeedTest::end_survey() {
         suspect.effort.forget_link();
       } else if (each.late_waits > Duration{} && each.late_answers + 1 < each.answers &&
                  !suspect.keeps_stalling) {
+        const double while_waiting =
+            each.around_late.busier_way(kStandardFrame) *
+            (Duration(each.around_late.time_us()) / std::chrono::duration<double>(each.late_waits));
         suspect.most_understated =
-            Duration(each.while_late.time_us()) / std::chrono::duration<double>(each.late_waits);
+            while_waiting / std::max(each.while_late.busier_way(kStandardFrame), 1.0);
       }
     }
     wants_trial = wants_trial || is_tried;
