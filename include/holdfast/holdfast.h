@@ -112,7 +112,7 @@ typedef struct holdfast_options {
    * only then ends UNAVAILABLE or UNKNOWN. A write still happens at most once. An interruption ends
    * it sooner, as INTERRUPTED or UNKNOWN. Else 0, which keeps every call within 2 s.
    * CONFLICT, FULL, LOST and CLOSED still come at once. A wait may take this much longer than its
-   * timeout, and a guest's call 0.3 s more. */
+   * timeout, and a guest's call 0.2 s more. */
   double retry_for;
 } holdfast_options;
 
@@ -262,10 +262,10 @@ HOLDFAST_API holdfast_result holdfast_add(holdfast_store* store, const char* key
                                           int64_t amount);
 /* Like holdfast_get, once the key exists with a version above `newer_than`. It does not poll, and
  * survives failovers. TIMEOUT means that at some moment during the call the key was not newer.
- * A timeout of up to 2 s ends by 1.92 s, so that the call keeps within 2 s.
+ * A timeout of up to 2 s ends by 1.8 s, so that the call keeps within 2 s.
  *
  * A rank has at most 131,072 waits, with those of its guests, and a guest 16,384. More end
- * UNAVAILABLE. A guest that was paused may take 1.9 s after waking to read a wait's answer. */
+ * UNAVAILABLE. A guest that was paused may take 1.8 s after waking to read a wait's answer. */
 HOLDFAST_API holdfast_result holdfast_wait(holdfast_store* store, const char* key, size_t key_size,
                                            uint64_t newer_than, double timeout);
 /* Like holdfast_wait, but the value does not travel: OK with `version`, and its size as `number`.

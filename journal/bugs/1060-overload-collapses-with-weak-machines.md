@@ -10,4 +10,17 @@ Rank: 2. Status: partly fixed. Tests: `sim.HarshOverload.SuspendsNoHealthyRankBe
 
 **What is left.** After a step to several times its capacity, that job serves about a sixth of it for 5 s. [flat-overload.md](../flat-overload.md) has each rule and its figures.
 
-The first test shows what is left, and is expected to fail. Simulated, on machines of 1,000 and 500 packets a second, it has 28 suspensions of healthy ranks, and a repeated call takes 9.5 s. With twice the packets it has none, and 1.7 s.
+The first test shows what is left, and is expected to fail. Simulated, on machines of 1,000 and 500 packets a second, a repeated call takes 10 s. With twice the packets it took 1.7 s.
+Its 28 suspensions of healthy ranks are [gone](../overflow-or-loss.md), which the test now demands. They had also ended the overload, so the job now serves about 20 calls a second for as long as that lasts.
+
+**Measured cause of the rest.** The two weak machines can pass 2,000 packets a second. In the overload's sixth second they are sent or send about 950 messages of inquiries and surveys, 220 heartbeats, and 620 of calls and rounds.
+Parts of the detector were switched off, in one seed each:
+
+| Off | Served a second, after 7 s | The longest repeated call, s |
+|---|---|---|
+| Nothing | 14 | 9.9 |
+| Surveys of speed, and probes of loss | 75 | 8.9 |
+| Those, and path tests | 108 | 8.7 |
+| Those, and all suspicions | 159 | 8.2 |
+
+So one budget for all probes would serve up to ten times as much, but would not end the stall. The 64 repeated puts a second have five copies each, and with the heartbeats they take most of those links.

@@ -1,6 +1,6 @@
 # On a crowded core, a call can take over 2 s behind another thread's flood
 
-Rank: 3. Status: open. Tests: `cases.overload.crowded_core`, `cases.promises.crowded_queues`, `cases.promises.starved_queues`, `cases.promises.starved_halves`.
+Rank: 3. Status: partly fixed. Tests: `runtime.Loop.SingleCallsEndInTimeBehindAHolderOfTheLockThatDoesNotRun`, `cases.overload.crowded_core`, `cases.promises.crowded_queues`, `cases.promises.starved_queues`, `cases.promises.starved_halves`.
 
 The promises' checks found it (F22 and F28 in [promises.md](../promises.md)). Six ranks share a core with 90 busy processes, and three of them also flood a queue from another Python thread.
 
@@ -36,6 +36,8 @@ A caller whose time was up left that on a lock-free list for the next holder to 
 
 So it does bound the library's share, and confirms the cause. But the case failed in all six runs with it, as the caller's own wait for a processor is up to 0.4 s.
 
-**Why it was not kept.** It would put two allocations and timed locks on every plain call, and a second way to hand over the driving of the rank. It had not been joined with the two other ways in which a caller leaves,
+**Why it was not kept then.** It would put two allocations and timed locks on every plain call, and a second way to hand over the driving of the rank. It had not been joined with the two other ways in which a caller leaves,
 for want of memory and from a signal handler. Large values, batches, queues and `retry_for` would still need the queue's lock, whose holder can be starved in the same way.
 Lending the holder the caller's priority was not tried: these threads have the same priority, and the holder waits for other processes.
+
+**Fix for single small calls.** They now [leave without the lock](../slack-under-the-bound.md#leaving-without-the-lock). Batches, queues, waits and large values do not.

@@ -1,6 +1,6 @@
 # Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
 
-Rank: 3. Status: partly fixed. Tests: `cases.overload.overload_alone_does_harm`, `cases.overload.briefly_full_link_is_called_slow`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
+Rank: 3. Status: partly fixed. Tests: `sim.Search.BurstsThatOverflowAShortQueueSuspendNoRank`, `cases.overload.overload_alone_does_harm`, `cases.overload.briefly_full_link_is_called_slow`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 
 The seed search found it. All figures are simulated, for `holdfast sim --overload-alone --seeds 500001..503000`.
 
@@ -70,3 +70,8 @@ Whether the races caused its suspension or only moved its schedule was not trace
 | 4016207 | 29 of 2,003 writes end `Unknown`, in a flood of puts of 1 KB with one link at half its speed |
 | 4014857 | The job is not calm 2 s after three bursts |
 | 4023307, 10^15 + 4000357 | 22 of 390 and 3 of 55 writes end `Unknown`. Their traces were not read |
+
+**Verdicts of loss are fixed,** and so is one of delay: see [overflow-or-loss.md](../overflow-or-loss.md).
+
+**`Unknown` writes are as before.** Six more seeds were traced. In three of them a value of 100 KB spent 0.3 to 1.5 s on its way, with less than that left. A request carries only its time left, so nobody who could cancel it knows that it is late.
+No cure was tried.

@@ -9,3 +9,7 @@ Rank: 3. Status: partly fixed. Tests: `sim.HarshOverload.ServesARepeatedCallWith
 **What is left.** The longest such call takes 3.4 to 4.3 s (simulated). [flat-overload.md](../flat-overload.md#repeated-calls-where-processors-are-the-limit) has each rule's gain.
 
 The first test shows that, and is expected to fail: 16 of its 2,015 repeated calls take over 2 s (simulated).
+
+**Traced again.** Of 21 late calls in one seed, 13 began at the rank of the hottest keys or were first sent to it. That rank has no processor time left, and each message to it waits 0.3 s.
+Its own puts stayed unsent for 2.3 to 2.6 s, as their first try is one of the flood. Others' puts crossed its queue three times, and took 1.6 s once sent.
+Each alone nearly fills the 2 s, so admission cannot cure it. The rank would have to read repeats and rounds ahead of the flood's requests, which was not tried.

@@ -14,13 +14,13 @@ inline constexpr Duration kCallDeadline = kPromisedBound * 80 / 100;
 // A write that has been sent by then is awaited for so much longer, unless the rank is short of
 // processor time. So one that starts late need not end unknown.
 inline constexpr Duration kWriteGrace = kPromisedBound * 10 / 100;
-// A guest gives up later than its gateway, whose answer is more exact. One that is short of
-// processor time does so sooner, by up to kWriteGrace.
-inline constexpr Duration kGuestDeadline = kPromisedBound * 95 / 100;
+// No call ends later, on a rank or a guest. One that has lately been kept from running ends its
+// calls sooner: see Lateness::margin.
+inline constexpr Duration kGuestDeadline = kCallDeadline + kWriteGrace;
 // Only a wait that asks for more than the bound may be kept past it.
-inline constexpr Duration kLongestShortWait = kPromisedBound * 96 / 100;
+inline constexpr Duration kLongestShortWait = kGuestDeadline;
 // A caller leaves even if its rank or guest has not ended the call.
-inline constexpr Duration kLongestCall = kPromisedBound * 975 / 1000;
+inline constexpr Duration kLongestCall = kGuestDeadline + kPromisedBound / 40;
 
 // Whether a call's retry_for gives it longer than any call has.
 constexpr bool is_patient(Duration retry_for) { return retry_for > kCallDeadline; }

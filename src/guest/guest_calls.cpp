@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxWaits = 16384;
 // A short wait's "not yet" has to be back before the guest gives up.
 constexpr Duration kLongestGuestWait = kGuestDeadline - kPromisedBound / 20;
+constexpr Duration kWaitForGateway = 50ms;
 // What a call and its answer take on the link, beside key and value.
 constexpr uint64_t kHeaderBytes = 64;
 constexpr uint64_t kBytesPerEcho = kLargeValueBytes / 4;
@@ -93,7 +94,9 @@ void Guest::give_up_overdue() {
 
 // Leaves a busy machine time to hand the outcomes over. Returns when to do so next.
 Time Guest::give_up_early() {
-  const Duration margin = std::min(lateness_.to_reach_caller(reactor_.now()), kWriteGrace);
+  // A gateway on this machine has the same margin, and its answer is more exact.
+  const Duration margin =
+      std::max(lateness_.margin(reactor_.now()) + kWriteGrace - kWaitForGateway, Duration::zero());
   while (!short_deadlines_.empty()) {
     const auto [deadline, id] = *short_deadlines_.begin();
     if (deadline - margin > reactor_.now()) return deadline - margin;

@@ -4,8 +4,6 @@
 namespace holdfast::core {
 namespace {
 
-// The machine has ended the call by then, if it has run. The rest of the promised bound is slack.
-constexpr Duration kErrandDeadline = kGuestDeadline;
 // After a pause all threads wake beyond their deadlines, and each should get the machine's verdict.
 constexpr Duration kLeastWaitForLock = 15ms;
 
@@ -55,10 +53,10 @@ void Loop::Visit::end_without_lock() {
 }
 
 Outcome Loop::run_errand(Call& call) {
-  std::optional<Visit> visit(std::in_place, *this, kErrandDeadline);
+  std::optional<Visit> visit(std::in_place, *this, kLongestCall);
   if (!visit->is_inside()) return {Status::kUnavailable};
   const auto errand =
-      std::make_shared<Errand>(machine_.calls, call.op, visit->began() + kErrandDeadline);
+      std::make_shared<Errand>(machine_.calls, call.op, visit->began() + kLongestCall);
   with_source_of({&call, 1}, [&](const CallSource& source) {
     submit(visit, source, {errand, &errand->group});
   });

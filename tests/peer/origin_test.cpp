@@ -536,6 +536,28 @@ TEST_F(Unanswered, ARankWhoseTimersRunLateGivesUpSoonerOnCallsUnderWay) {
   EXPECT_EQ(ended(Status::kUnavailable), 1);
 }
 
+// As on a virtual machine whose host takes its processors for moments.
+TEST_F(Unanswered, ARankThatKeepsLosingTimeLeavesRoomForThatAfterQuietSeconds) {
+  for (int gaps = 0; gaps < 4; ++gaps) {
+    run_late(300ms);
+    pass(3s);
+  }
+  pass(7s);
+  start(Op::kPut, 1);
+  start(Op::kGet, 1);
+  pass(kPromisedBound - 2 * 300ms);
+  EXPECT_EQ(ended(Status::kUnknown), 1);
+  EXPECT_EQ(ended(Status::kUnavailable), 1);
+}
+
+TEST_F(Unanswered, OnePauseShortensNoLaterCall) {
+  run_late(800ms);
+  pass(10s);
+  start(Op::kPut, 1);
+  pass(kCallDeadline + kWriteGrace - 1ms);
+  EXPECT_EQ(ended(Status::kUnknown), 0);
+}
+
 TEST_F(Unanswered, CallsWithRetryForGetAllTheirTimeOnALateAndOverloadedRank) {
   submit({.op = Op::kGet, .key = remote_key(), .retry_for = 4s});
   start(Op::kPut, 1);
