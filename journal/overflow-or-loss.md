@@ -27,7 +27,6 @@ What differs is *which* packets are lost.
 | On a tunnel, a lossy node's packets count in full if under a quarter of its probes were prompt, and it loses only on the way in, or most probes take over 0.4 s | A full port drops what comes in, and can answer the rest | 1852: from 30 of 30 seeds to 0 of 16 |
 | On a tunnel, packets also excuse a queue of over 0.4 s, if the peer met its own limit at about as many | A link that is narrow in bytes may pass far more small packets than a peer passes large ones, and must still go | With the rule above, 1060: from 28 suspensions to 0, in three seeds |
 | A stall is a timeout before a *prompt* answer | It was one before any answer under 50 ms, which a short queue gives too | Not measured alone. It gave 1852's last complaints |
-| A late node gets its own trial if the bytes on either side of its late answers could clear it | What an answer waits behind was counted before it | Seed 20693 |
 
 ## Telling the full port from the lossy one
 
@@ -43,6 +42,11 @@ Both lose 16% of what is sent to them, and carry 2,800 to 3,000 packets a second
 | **Few are prompt, and it loses under three packets on the way out** | **16** | **16** |
 
 Three tries went into round trips before we drew their distributions, which overlap almost wholly. The way out loses 2% in the first test, and 13% in the second.
+
+## Tried, and not kept
+
+A late node got its own trial if the bytes just before its late answers could clear it. Seed 20693 then passed. But a short trial clears a node that stops for 100 ms in each 200:
+it stayed in for over 5 s in 2 of 24 seeds, and in none without that rule.
 
 ## Costs, and what is left
 

@@ -71,7 +71,7 @@ Whether the races caused its suspension or only moved its schedule was not trace
 | 4014857 | The job is not calm 2 s after three bursts |
 | 4023307, 10^15 + 4000357 | 22 of 390 and 3 of 55 writes end `Unknown`. Their traces were not read |
 
-**Verdicts of loss are fixed,** and so is one of delay: see [overflow-or-loss.md](../overflow-or-loss.md).
+**Verdicts of loss are fixed:** see [overflow-or-loss.md](../overflow-or-loss.md).
 
 **`Unknown` writes are as before.** Six more seeds were traced. In three of them a value of 100 KB spent 0.3 to 1.5 s on its way, with less than that left. A request carries only its time left, so nobody who could cancel it knows that it is late.
 No cure was tried.

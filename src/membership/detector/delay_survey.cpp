@@ -50,7 +50,6 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   // A late probe waited either before its reading or after it, and so made that span the longer.
   if (const auto earlier = std::exchange(subject->before_late_answer, std::nullopt)) {
     subject->late_waits += last_round_trip;
-    subject->around_late.add(*earlier, latest);
     if (previous->clock_us - earlier->clock_us > latest.clock_us - previous->clock_us) {
       subject->while_late.add(*earlier, *previous);
     } else {
@@ -59,7 +58,7 @@ void DelaySurvey::on_answer(Member from, const SpeedProbe& answer) {
   }
   // A fault begins within the first late period, and what the node did before must not acquit it.
   if (subject->late_periods == 1 && !std::exchange(subject->has_dropped_onset, true)) {
-    subject->while_late = subject->around_late = {};
+    subject->while_late = {};
     subject->late_waits = {};
   }
   ++subject->answers;

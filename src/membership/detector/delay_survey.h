@@ -28,7 +28,6 @@ class DelaySurvey {
     uint32_t stalls = 0;   // Answers that took one of TCP's timeouts, before one that met no queue.
     Duration mean_wait{};  // In the last period.
     Effort while_late;     // What it did while probes waited for it.
-    Effort around_late;  // And in the spans beside those: what a probe waits behind came before it.
     Duration late_waits{};  // How long those probes waited.
     ProcessorShare processors;
     // One bit for each period in which it mostly wanted a processor, and got far less than peers.

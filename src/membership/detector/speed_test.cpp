@@ -142,11 +142,8 @@ void SpeedTest::end_survey() {
         suspect.effort.forget_link();
       } else if (each.late_waits > Duration{} && each.late_answers + 1 < each.answers &&
                  !suspect.keeps_stalling) {
-        const double while_waiting =
-            each.around_late.busier_way(kStandardFrame) *
-            (Duration(each.around_late.time_us()) / std::chrono::duration<double>(each.late_waits));
         suspect.most_understated =
-            while_waiting / std::max(each.while_late.busier_way(kStandardFrame), 1.0);
+            Duration(each.while_late.time_us()) / std::chrono::duration<double>(each.late_waits);
       }
     }
     wants_trial = wants_trial || is_tried;
