@@ -15,7 +15,9 @@ constexpr const char* kCutName = "/saved";
 
 class Emergency : Observer {
  public:
-  explicit Emergency(uint64_t seed) : dice_(seed), cluster_(draw_job(), dice_.next()) {
+  // If `freezes_owners`, some ranges fail over just after their cut, whose owner saves it later.
+  explicit Emergency(uint64_t seed, bool freezes_owners = false)
+      : freezes_owners_(freezes_owners), dice_(seed), cluster_(draw_job(), dice_.next()) {
     cluster_.watch(*this);
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no test changes the environment.
     if (std::getenv("HOLDFAST_TRACE") != nullptr)
@@ -48,6 +50,7 @@ class Emergency : Observer {
   }
 
   [[nodiscard]] size_t acknowledged() const { return acknowledged_.size(); }
+  [[nodiscard]] uint64_t count(const std::string& event) { return cluster_.count(event); }
 
  private:
   Job draw_job() {
@@ -157,14 +160,26 @@ class Emergency : Observer {
     Call call{.op = Op::kCut, .key = kCutName, .argument = ++cuts_, .target = id.value};
     const Outcome cut = ask(process, call);
     if (cut.status != Status::kOk || generation_of(cut.version) < sealed) return false;
+    Process* reader = &process;
+    if (freezes_owners_) {
+      reader = cluster_.find(decode_value<Member>(cut.value).value());
+      if (reader == nullptr) return false;
+      if (dice_.chance(0.2)) {
+        faults_.apply(FaultKind::kPause, {reader->rank()}, 600ms);
+        pass(500ms);
+        limit_ += 2s;
+      }
+      call.value = encode_value(cut.version);
+    }
     call.op = Op::kCheckCut;
     if (ask(process, call).status != Status::kOk) return false;
     std::map<std::string, Version> rows;
     for (Page page; !page.last;) {
       call = {Op::kExport, kCutName, Value::copy_of(page.next_key), page.next};
       call.target = id.value;
-      std::optional<Page> next = decode_value<Page>(ask(process, call).value);
-      if (!next) return false;
+      const Outcome read = ask(*reader, call);
+      std::optional<Page> next = decode_value<Page>(read.value);
+      if (!next || (freezes_owners_ && read.version != cut.version)) return false;
       page = *std::move(next);
       for (const Item& item : page.items) rows[item.key] = item.version;
     }
@@ -209,6 +224,7 @@ class Emergency : Observer {
     }
   }
 
+  bool freezes_owners_;
   Dice dice_;
   Cluster cluster_;
   Invariants invariants_{cluster_};
@@ -261,6 +277,18 @@ TEST_P(EmergencySave, HasEveryAcknowledgedWrite) {
     EXPECT_NO_THROW(job.run());
     EXPECT_GT(job.acknowledged(), 20);
   }
+}
+
+TEST_P(EmergencySave, HasThemThoughItsCutsOutliveTheirPrimaries) {
+  constexpr uint32_t kJobs = 10;
+  uint64_t read_by_former = 0;
+  for (uint32_t seed = GetParam() * kJobs; seed < (GetParam() + 1) * kJobs; ++seed) {
+    SCOPED_TRACE(seed);
+    Emergency job(seed, /*freezes_owners=*/true);
+    EXPECT_NO_THROW(job.run());
+    read_by_former += job.count("cut_read_by_former_primary");
+  }
+  EXPECT_GT(read_by_former, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EmergencySave, first_seeds(4));
