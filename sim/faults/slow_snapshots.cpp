@@ -17,7 +17,7 @@ SlowSnapshots::SlowSnapshots(Cluster& cluster, Span time_per_page, Duration pati
 
 // The cut's owner reads it, as a real writer does, and the primary makes the other calls. Any
 // failure ends the cut.
-void SlowSnapshots::ask(Save save, Call call, std::function<void(const Outcome&)> then) {
+void SlowSnapshots::ask(const Save& save, Call call, std::function<void(const Outcome&)> then) {
   const std::optional<Member> asker =
       call.op == Op::kExport ? save.owner : cluster_.view().primary(save.range);
   Process* process = asker ? cluster_.find(*asker) : nullptr;
@@ -30,7 +30,7 @@ void SlowSnapshots::ask(Save save, Call call, std::function<void(const Outcome&)
                 });
 }
 
-void SlowSnapshots::begin(Save save) {
+void SlowSnapshots::begin(const Save& save) {
   const Call cut{.op = Op::kCut,
                  .value = encode_value(CutTerms{kCutHold, patience_}),
                  .argument = save.attempt};
@@ -69,7 +69,7 @@ void SlowSnapshots::check(const Save& save, const Page& page) {
   fail("lacks", save.unread->begin()->first, save.unread->begin()->second);
 }
 
-void SlowSnapshots::read(Save save, uint64_t position, const std::string& key) {
+void SlowSnapshots::read(const Save& save, uint64_t position, const std::string& key) {
   const Call next{.op = Op::kExport, .value = Value::copy_of(key), .argument = position};
   cluster_.agenda().after(time_per_page_, [this, save, next] {
     ask(save, next, [this, save](const Outcome& outcome) {
@@ -84,7 +84,7 @@ void SlowSnapshots::read(Save save, uint64_t position, const std::string& key) {
 }
 
 // Checking an attempt that was never made drops the earlier ones.
-void SlowSnapshots::release(Save save) {
+void SlowSnapshots::release(const Save& save) {
   const std::optional<Member> primary = cluster_.view().primary(save.range);
   if (Process* process = primary ? cluster_.find(*primary) : nullptr) {
     process->call({.op = Op::kCheckCut,

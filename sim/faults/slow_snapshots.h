@@ -26,10 +26,10 @@ class SlowSnapshots {
     std::shared_ptr<std::map<std::string, Version>> unread;
   };
 
-  void ask(Save save, Call call, std::function<void(const Outcome&)> then);
-  void begin(Save save);
-  void read(Save save, uint64_t position, const std::string& key);
-  void release(Save save);
+  void ask(const Save& save, Call call, std::function<void(const Outcome&)> then);
+  void begin(const Save& save);
+  void read(const Save& save, uint64_t position, const std::string& key);
+  void release(const Save& save);
   void note_rows(Save& save) const;
   static void check(const Save& save, const Page& page);
 

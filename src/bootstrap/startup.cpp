@@ -89,7 +89,7 @@ class Startup {
   void record_running_job(const JobRecord& running) const;
   [[nodiscard]] bool expects_gateway() const;
   ViewPtr start_as_member();
-  void take_over_if_heir();
+  bool take_over_if_heir();
   [[nodiscard]] std::string describe_silent_job() const;
   void back_off();
   [[nodiscard]] bool takes_turns() const;
@@ -147,7 +147,8 @@ ViewPtr Startup::take_step() {
     case State::kLaunching:
       return start_as_root();
     case State::kRegistering:
-      return start_as_member();
+      if (ViewPtr view = start_as_member()) return view;
+      return take_over_if_heir() ? start_as_root() : nullptr;
     case State::kAwaitingOldJob:
       break;
   }
@@ -327,10 +328,6 @@ ViewPtr Startup::start_as_member() {
     if (ViewPtr view = member_->run()) return view;
   }
   if (start_.rendezvous) record_rendezvous(*meeting);
-  if (member_ && !member_->estate().empty()) {
-    take_over_if_heir();
-    if (root_) return start_as_root();
-  }
   if (!member_ || failed) {
     start_.obstacle = fmt::format(
         "rank 0 never arrived in {:?}; check that it was started, and that all nodes share that "
@@ -342,16 +339,19 @@ ViewPtr Startup::start_as_member() {
 }
 
 // Rank 0 may have launched the job or given it up since this rank last looked.
-void Startup::take_over_if_heir() {
+bool Startup::take_over_if_heir() {
+  if (!member_ || member_->estate().empty()) return false;
   const bool is_dead = root_.emplace(start_).inherit(member_->estate());
   review_record();
   const std::optional<Meeting> meeting = read_meeting();
   if (!is_dead || !directory_is_free() || !meeting || meeting->secret != member_->secret() ||
       !meeting->failure.empty()) {
-    return root_.reset();
+    root_.reset();
+    return false;
   }
   member_.reset();
   start_.net.listener->set_paused(false);
+  return true;
 }
 
 std::string Startup::describe_silent_job() const {

@@ -148,10 +148,11 @@ class NoisyCut {
     for (uint32_t range = 0; range < outcomes.size(); ++range) {
       Call call{.op = op, .key = "/saved", .value = value_for(range), .argument = attempt_};
       call.target = range;
-      cluster_.process({0}).call(std::move(call), [&, range](std::optional<Outcome> outcome) {
-        outcomes[range] = outcome.value_or(Outcome{Status::kUnavailable});
-        ++answers;
-      });
+      cluster_.process({0}).call(
+          std::move(call), [&, range](const std::optional<Outcome>& outcome) {
+            outcomes[range] = outcome.value_or(Outcome{Status::kUnavailable});
+            ++answers;
+          });
     }
     EXPECT_TRUE(cluster_.agenda().run_until([&] { return answers == outcomes.size(); }, 5s));
     return outcomes;
