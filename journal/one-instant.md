@@ -2,7 +2,7 @@
 
 This supersedes "Saving" in [snapshots.md](snapshots.md), which held that a snapshot need not be one instant.
 
-[short-freezes.md](short-freezes.md) has since let a cut outlast a change of primary.
+[short-freezes.md](short-freezes.md) has since let a cut outlast a change of primary, and [cut-through-failovers.md](cut-through-failovers.md) lets one be taken during it.
 
 ## The problem
 
