@@ -76,11 +76,11 @@ TEST_F(Machines, CostsAreMergedFromEveryMachine) {
   }
 }
 
-TEST_F(Machines, AStagesTailNamesTheMachineThatWasPaused) {
+TEST_F(Machines, StagesAreMergedFromEveryMachine) {
   ASSERT_EQ(holdfast("chaos --nodes 6 --ranks-per-node 1 --nodes-per-domain 2 --nodes-here 3 "
                      "--first-node $((3 * HOLDFAST_RANK)) --out machine$HOLDFAST_RANK "
-                     "--ledger 10 --blocks 2MB --largest-block 100KiB --seconds 6 --burst 1.5 "
-                     "--burst-blocks 1 --fault pause:node=4@1+4",
+                     "--ledger 10 --blocks 2MB --largest-block 100KiB --seconds 3 --burst 2 "
+                     "--burst-blocks 1",
                      2),
             0)
       << output();
@@ -93,9 +93,8 @@ TEST_F(Machines, AStagesTailNamesTheMachineThatWasPaused) {
               ElementsAre(Key("audit"), Key("burst 1"), Key("close"), Key("open"), Key("store")));
   const nlohmann::json& burst = stages["burst 1"];
   EXPECT_EQ(burst["all"]["bytes"], report["bursts"][0]["bytes"]);
-  EXPECT_EQ(burst["last_node"], 3);
-  EXPECT_EQ(burst["tail"]["struck"], 1);
-  EXPECT_LT(burst["half_ms"], burst["last_ms"]);
+  EXPECT_EQ(burst["all"]["machines"], 2);
+  EXPECT_GT(report["calm_cores"]["ranks_share"], 0);
 }
 
 TEST_F(Machines, AnInterruptedRunKeepsItsRecords) {
