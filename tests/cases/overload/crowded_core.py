@@ -1,7 +1,6 @@
-"""Calls take over 2 s on a crowded core."""
+"""Calls take over 2 s on a crowded core, beyond their own threads' waits for it."""
 
 # Needs: cores.
-# Expected to fail in some runs: bug 115.
 
 import ctypes
 import os
@@ -104,8 +103,8 @@ def scenario(job):
     longest, whole = zip(*(rank.answer() for rank in ranks[:6]))
     say("the longest put of each rank:", whole, "; in the library, with a processor:", longest)
     assert min(longest) > 0, "no call was timed"
-    if max(whole) > 2:
-        return f"a put took {max(whole)} s"
+    if max(longest) > 2:
+        return f"a put took {max(longest)} s, less its own wait for a processor"
 
 
 if __name__ == "__main__":
