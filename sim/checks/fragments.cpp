@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coding/keeper.h"
+#include "kademlia/odds.h"
 #include "replication/replica.h"
 #include "sim/describe.h"
 
@@ -131,13 +132,16 @@ bool has_lost_committed_block(Cluster& cluster, RangeId range,
   });
 }
 
-size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows) {
-  size_t most = 0;
+double worst_chance_of_loss(Cluster& cluster, RangeId range) {
+  double worst = 0;
   for (const auto& [key, head] : latest_heads(cluster, range)) {
-    const size_t kept = rows_kept(cluster, head).size();
-    if (kept >= head.data_rows) most = std::max(most, std::max(rows, head.rows.size()) - kept);
+    const RowSet kept = rows_kept(cluster, head);
+    if (kept.size() < head.data_rows) continue;
+    if (!outlives_any_fault(cluster.view().layout(), head, kept)) return 1;
+    worst = std::max(worst, chance_of_hits(cluster.layout().node_count(), kept.size(),
+                                           kept.size() - head.data_rows + 1));
   }
-  return most;
+  return worst;
 }
 
 std::string find_unsafe_block(Cluster& cluster) {

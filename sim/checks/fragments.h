@@ -25,8 +25,9 @@ std::set<std::string> lost_blocks(Cluster& cluster, RangeId range);
 // Whether the primary's committed value of some key is lost. A write in its tail may replace that.
 bool has_lost_committed_block(Cluster& cluster, RangeId range,
                               const std::set<StripeName>& ignored = {});
-// The most fragments that a readable block of the range lacks, if it should have at least `rows`.
-size_t most_missing_fragments(Cluster& cluster, RangeId range, size_t rows);
+// The greatest chance that a random 5% of nodes take some one readable block of the range. It is 1
+// if a promised fault could.
+double worst_chance_of_loss(Cluster& cluster, RangeId range);
 // Whether it keeps a block of the range that is not safe on the keepers that stay.
 bool needs_leaver(Cluster& cluster, RangeId range, Member leaver);
 

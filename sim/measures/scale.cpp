@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coding/policy.h"
+#include "kademlia/odds.h"
 #include "sim/checks/aftermath.h"
 #include "sim/checks/fragments.h"
 #include "sim/checks/invariants.h"
@@ -147,11 +148,13 @@ class ScaleRun {
     if (repairing_) watch_repair();
   }
 
-  // The odds of loss allow for one missing fragment.
+  // Until the job would keep the manual's odds even if each crew were as poor as its poorest block.
   void await_rebuilt_blocks() {
+    const double of_copies = odds_of(cluster_.layout()).loss;
+    const auto crews = static_cast<double>(cluster_.layout().distinct_crews().size());
+    const double most = std::max(kMostChanceOfLoss - of_copies, kMostChanceOfBlockLoss) / crews;
     const auto is_rebuilt = [&](RangeId range) {
-      const std::optional<CodeChoice> choice = code_in(cluster_.view(), range);
-      return !choice || most_missing_fragments(cluster_, range, choice->keepers.size()) <= 1;
+      return !code_in(cluster_.view(), range) || worst_chance_of_loss(cluster_, range) <= most;
     };
     for (RangeId range; range.value < size_; range = range.next()) {
       for (; !is_rebuilt(range); step()) {
@@ -160,6 +163,15 @@ class ScaleRun {
         }
       }
     }
+    double chance = of_copies;
+    for (const RangeId crew : cluster_.layout().distinct_crews()) {
+      double worst = 0;
+      for (const Rank rank : cluster_.layout().crew_of(crew)) {
+        worst = std::max(worst, worst_chance_of_loss(cluster_, {rank.value}));
+      }
+      chance += worst;
+    }
+    report_["faults"].back()["chance_of_loss_afterwards"] = chance;
     report_["faults"].back()["blocks_rebuilt_by_s"] = seconds_of(cluster_.now() - struck_at_);
   }
 

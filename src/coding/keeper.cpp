@@ -28,6 +28,14 @@ const Value* Keeper::find(FragmentName name) const {
                                                                     : nullptr;
 }
 
+// The two stripes then share the bytes, and each is dropped by its own name.
+const Value* Keeper::find_same(const Keep& keep) const {
+  const Value* old = keep.terms.mends ? find({*keep.terms.mends, keep.name.row}) : nullptr;
+  const bool is_same =
+      old != nullptr && old->size() == keep.size && old->checksum() == keep.checksum;
+  return is_same && !is_damaged(*old) ? old : nullptr;
+}
+
 bool Keeper::has_any_of(RangeId range) const {
   const auto shelf = shelves_.find(range);
   return shelf != shelves_.end() &&
@@ -60,6 +68,10 @@ void Keeper::on(Member from, Keep&& keep) {
   if (is_new) {
     arrival.keep = std::move(keep);
     arrival.came = context.now;
+    if (const Value* same = find_same(arrival.keep)) {
+      context.count("fragment_kept_in_place");
+      arrival.keep.bytes = *same;
+    }
   } else if (keep.bytes.size() > 0) {
     arrival.keep.bytes = std::move(keep.bytes);
   }
@@ -197,10 +209,7 @@ Time Keeper::tick() {
       const Shelf& shelf = each.second;
       return shelf.stored.empty() && shelf.doubtful.empty() && shelf.replaced_bytes == 0;
     });
-    for (auto& [range, shelf] : shelves_) {
-      if (now >= std::min(shelf.list_at, shelf.list_all_at)) list(range, shelf);
-      list_at_ = std::min({list_at_, shelf.list_at, shelf.list_all_at});
-    }
+    for (auto& [range, shelf] : shelves_) list_at_ = std::min(list_at_, list_in_turn(range, shelf));
   }
   const Time ask_at = review_held();
   return std::min({review_at_, list_at_, ask_at});

@@ -59,6 +59,9 @@ class Keeper {
     uint64_t answered = 0;     // The highest number so far.
     Time list_at = kNever;
     Time list_all_at = kNever;
+    Time waits_since = kNever;        // For a turn of the background budget.
+    bool has_warned = false;          // The primary, that the next listing may be late.
+    bool is_awaited = false;          // A call waits for the next listing, so it needs no turn.
     Time unsure_until = Time::min();  // Or until the primary has judged all of them anew.
     bool must_list_all = false;       // That listing has yet to begin.
   };
@@ -73,7 +76,15 @@ class Keeper {
   };
   using Arrivals = std::map<StripeName, Arrival>;
 
+  // A model's fragments have no bytes to check.
+  [[nodiscard]] static bool is_damaged(const Value& fragment) {
+    return fragment.bytes().size() == fragment.size() && !fragment.intact();
+  }
+  [[nodiscard]] const Value* find_same(const Keep& keep) const;
   [[nodiscard]] uint64_t bytes_put_by_other(const Arrival& arrival) const;
+  [[nodiscard]] bool is_full() const {
+    return parts_.room(/*with_repair_room=*/false) < 2 * kMostLoggedBytes;
+  }
   [[nodiscard]] bool fits(const Keep& keep) const;
   [[nodiscard]] bool must_wait(const Arrival& arrival) const;
   void take(Arrivals::iterator arrival);
@@ -93,6 +104,7 @@ class Keeper {
   void list_or_renounce(RangeId range, StripeName name);
   void scrub();
   void list_all_soon(Shelf& shelf);
+  [[nodiscard]] Time list_in_turn(RangeId range, Shelf& shelf);
   void list(RangeId range, Shelf& shelf);
   void send(RangeId range, Inventory&& inventory);
 

@@ -83,6 +83,7 @@ void Keeper::list_or_renounce(RangeId range, StripeName name) {
   Shelf& shelf = shelf_of(entry->second.range);
   shelf.stored.erase(name);
   shelf.doubtful.insert(name);
+  shelf.is_awaited = true;
   list_at_ = shelf.list_at = context.now;
 }
 
@@ -95,8 +96,7 @@ void Keeper::scrub() {
     scrub_from_ = next->first;
     const Value& fragment = next->second.bytes;
     bytes += std::max(fragment.size(), kLargeValueBytes);
-    const bool is_hollow = fragment.bytes().size() != fragment.size();
-    if (!is_hollow && !fragment.intact()) list_or_renounce(next->second.range, scrub_from_);
+    if (is_damaged(fragment)) list_or_renounce(next->second.range, scrub_from_);
   }
   scrub_from_ = next == fragments_.end() ? StripeName{} : next->first;
   scrub_at_ = parts_.context.now +
@@ -147,9 +147,7 @@ void Keeper::on_page_answered(Shelf& shelf, const Drop& drop) {
 
 void Keeper::list_all_soon(Shelf& shelf) {
   const Context& context = parts_.context;
-  const Duration spread(context.random() % kInventoryDelay.count());
-  const bool is_full = parts_.room(/*with_repair_room=*/false) < 2 * kMostLoggedBytes;
-  const Duration delay = is_full ? kRoomRequestGap : kInventoryDelay + spread;
+  const Duration delay = is_full() ? kRoomRequestGap : kInventoryDelay;
   shelf.list_all_at = std::min(shelf.list_all_at, context.now + delay);
   if (!shelf.stored.empty() || !shelf.doubtful.empty()) {
     shelf.must_list_all = true;
@@ -167,6 +165,7 @@ void Keeper::on_view() {
     const Generation generation = view.range(range).generation;
     if (std::exchange(shelf.generation, generation) != generation || was_away) list_all_soon(shelf);
     if (was_away && !view.is_up(parts_.context.self)) list_at_ = shelf.list_at = parts_.context.now;
+    shelf.has_warned = shelf.has_warned && !was_away;
   }
 }
 
@@ -174,6 +173,29 @@ void Keeper::on_link_lost(Member peer) {
   for (auto& [range, shelf] : shelves_) {
     if (parts_.context.view->primary(range) == peer) list_all_soon(shelf);
   }
+}
+
+// A listing that finds no turn is not made up for, so one that gets no answer backs off too.
+// Returns when to look again.
+Time Keeper::list_in_turn(RangeId range, Shelf& shelf) {
+  const Context& context = parts_.context;
+  const auto due = [&] { return std::min(shelf.list_at, shelf.list_all_at); };
+  if (context.now < due()) return due();
+  // Rewrites wait for a suspended keeper only while they hear of it, which costs less than they do.
+  const std::optional<Member> primary = context.view->primary(range);
+  const bool shows_presence = !shelf.has_warned && !context.view->is_up(context.self) && primary &&
+                              context.is_linked(primary->rank);
+  if (!shelf.is_awaited && !is_full() && !shows_presence) {
+    shelf.waits_since = std::min(shelf.waits_since, context.now);
+    const Time turn = context.background_turn_at(shelf.waits_since);
+    if (turn > context.now) return turn;
+  }
+  list(range, shelf);
+  if (!shelf.next_page) {
+    shelf.waits_since = kNever;
+    shelf.is_awaited = false;
+  }
+  return due();
 }
 
 void Keeper::list(RangeId range, Shelf& shelf) {
@@ -186,10 +208,12 @@ void Keeper::list(RangeId range, Shelf& shelf) {
   }
   expect_less_freed(shelf, shelf.replaced_bytes);
   // Repair waits for a suspended keeper that goes on listing, even if it has nothing new to say.
-  const bool is_awaited =
-      !context.view->is_up(context.self) && !context.view->is_dead(context.self);
-  shelf.list_at = shelf.doubtful.empty() && !is_awaited ? kNever : context.now + kInventoryDelay;
-  if (shelf.list_at == kNever) return;
+  const bool is_out = !context.view->is_up(context.self) && !context.view->is_dead(context.self);
+  shelf.list_at = shelf.doubtful.empty() && !is_out ? kNever : context.now + kInventoryDelay;
+  if (shelf.doubtful.empty()) {
+    shelf.next_page.reset();
+    return is_out ? send(range, {}) : void();
+  }
 
   Inventory page{.number = shelf.page_number = ++last_inventory_,
                  .lacks_room = parts_.room(/*with_repair_room=*/false) == 0};
@@ -208,6 +232,8 @@ void Keeper::send(RangeId range, Inventory&& inventory) {
   const std::optional<Member> primary = view.primary(range);
   if (!primary || !view.serves(range)) return;
   inventory.term = {range, view.range(range).generation};
+  inventory.is_out_of_turn = parts_.context.background_turn_at() > parts_.context.now;
+  shelves_.at(range).has_warned = inventory.is_out_of_turn;
   parts_.send(*primary, std::move(inventory));
 }
 
@@ -219,6 +245,7 @@ void Keeper::ask_for_room() {
   const bool still_does = std::exchange(held_too_much_, holds_too_much) && holds_too_much;
   for (auto& [range, shelf] : shelves_) {
     if (shelf.must_list_all) list_at_ = shelf.list_all_at = parts_.context.now;
+    shelf.is_awaited = shelf.is_awaited || shelf.must_list_all;
     send(range, {.number = number, .lacks_room = true, .holds_too_much = still_does});
   }
   for (auto& [name, arrival] : arrivals_) {

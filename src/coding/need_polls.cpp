@@ -76,6 +76,7 @@ void NeedPolls::on(const NeedAnswer& answer) {
   auto& polls = answer.query.is_for_dispute ? dispute_polls_ : polls_;
   const auto poll = polls.find(answer.query.keeper);
   if (poll == polls.end() || poll->second.since != answer.query.since) return;
+  poll->second.rounds = 0;
   const auto known = poll->second.answers.find(answer.query.term.range);
   if (known != poll->second.answers.end() && known->second != KeeperNeed::kNone) {
     known->second = answer.need;
@@ -93,7 +94,11 @@ Time NeedPolls::ask(std::map<Member, Poll>& polls, bool is_for_dispute) {
   Time next = kNever;
   for (auto& [keeper, poll] : polls) {
     if (context.now >= poll.ask_at) {
-      poll.ask_at = context.now + kNeedPollPeriod;
+      // Any late probe begins a dispute's poll, and in a queue all probes are late.
+      poll.ask_at = is_for_dispute ? context.background_turn_at() : context.now;
+    }
+    if (context.now >= poll.ask_at) {
+      poll.ask_at = context.now + doubled(kNeedPollPeriod, poll.rounds++, kResendBackstop);
       for (const auto& [range, need] : poll.answers) {
         const std::optional<Member> primary = view.primary(range);
         const bool is_open =

@@ -28,6 +28,7 @@ class NeedPolls {
     std::map<RangeId, KeeperNeed> answers;
     Time ask_at;
     Time wanted_until;
+    uint32_t rounds = 0;  // Of questions, since the last answer.
   };
 
   [[nodiscard]] bool is_valid(Member keeper, Epoch since) const;

@@ -27,13 +27,32 @@ bool is_too_risky(const Layout& layout, uint32_t rows, uint32_t parity) {
          kMostChanceOfBlockLoss;
 }
 
+bool has_domains(const Layout& layout) {
+  return layout.domain_count() > 1 && layout.at_launch().domain_count() > 1;
+}
+
 }  // namespace
+
+bool is_one_fault(const Layout& layout, std::span<const Rank> ranks) {
+  return std::ranges::all_of(ranks, [&](Rank rank) {
+    return has_domains(layout) ? layout.domain_of(rank) == layout.domain_of(ranks.front())
+                               : layout.node_of(rank) == layout.node_of(ranks.front());
+  });
+}
+
+// Where whole copies use up most of the chance, blocks keep the part that codes are chosen for.
+bool keeps_the_odds(const Layout& layout, uint32_t rows, uint32_t spare) {
+  const uint32_t nodes = layout.node_count();
+  const uint32_t copies = layout.copies();
+  const double of_copies = chance_of_hits(nodes, copies, copies) * layout.crew_seats() / copies;
+  const double of_blocks =
+      chance_of_hits(nodes, rows, spare + 1) * static_cast<double>(layout.distinct_crews().size());
+  return of_blocks <= std::max(kMostChanceOfLoss - of_copies, kMostChanceOfBlockLoss);
+}
 
 uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers) {
   const auto nodes = two_largest_shares(keepers, [&](Rank rank) { return layout.node_of(rank); });
-  if (layout.domain_count() == 1 || layout.at_launch().domain_count() == 1) {
-    return nodes[0] + nodes[1];
-  }
+  if (!has_domains(layout)) return nodes[0] + nodes[1];
   const auto domain_of = [&](Rank rank) { return layout.domain_of(rank); };
   return std::max(nodes[0] + nodes[1], two_largest_shares(keepers, domain_of)[0]);
 }

@@ -38,6 +38,13 @@ bool codes_blocks(const Layout& layout, uint32_t asked_copies);
 // The most of `keepers` that any two nodes have, or any one domain if the job has several.
 uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers);
 
+// Whether those are all on one node, or in one domain if the job has several.
+bool is_one_fault(const Layout& layout, std::span<const Rank> ranks);
+
+// Whether the chance that a random 5% of nodes take any key would stay below kMostChanceOfLoss, if
+// every block had only `rows`, of which it can do without `spare`.
+bool keeps_the_odds(const Layout& layout, uint32_t rows, uint32_t spare);
+
 // Whether `data_rows` of `keepers` are left after the loss of any two nodes or any one domain.
 inline bool survives_faults(const Layout& layout, uint32_t data_rows,
                             std::span<const Rank> keepers) {

@@ -2,6 +2,16 @@
 
 namespace holdfast::core {
 
+// One block can fill a shared link, so such work gives way to half the queue that messages do.
+Time Context::background_turn_at(Time since, BackgroundBudget::Work work) const {
+  constexpr int kLegsOfCall = 4;  // Each may cross the network, and wait for a processor.
+  const Duration queue = congestion.peak(now) - kLegsOfCall * least_round_trip;
+  const Duration most =
+      work == BackgroundBudget::Work::kBlocks ? kMostQueueDelay : 2 * kMostQueueDelay;
+  const bool sees_queue = queue > most || kLegsOfCall * lateness.usual() > kMostQueueDelay;
+  return background.turn_at({self.rank, layout().size(), sees_queue}, work, since, now);
+}
+
 void Context::send_past_bad_links(Member to, Message&& message) const {
   const std::optional<Member> hop = detours.hop_for(to, message, now);
   if (!hop) return send_directly(to, std::move(message));

@@ -5,7 +5,7 @@
 #include <random>
 #include <string_view>
 
-#include "flow/bulk_rest.h"
+#include "flow/background_budget.h"
 #include "flow/call_meter.h"
 #include "flow/congestion.h"
 #include "flow/detours.h"
@@ -36,7 +36,7 @@ struct Context {
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
   Lateness lateness;
-  mutable SmallCallDelay small_call_delay;
+  mutable BackgroundBudget background;
   Duration least_round_trip{};  // As the host last gave it.
   mutable Precedence precedence;
   mutable MemoryAccount memory;
@@ -72,6 +72,10 @@ struct Context {
   [[nodiscard]] Duration backstop() const {
     return kResendBackstop + std::min(slack(), kResendBackstop);
   }
+  // As BackgroundBudget::turn_at. Work that no view makes due at all ranks needs no `since`.
+  [[nodiscard]] Time background_turn_at(
+      Time since = Time::min(),
+      BackgroundBudget::Work work = BackgroundBudget::Work::kMessages) const;
   [[nodiscard]] uint32_t ranks_per_node() const { return layout().size() / layout().node_count(); }
 
   [[nodiscard]] bool can_link_all_ranks() const {

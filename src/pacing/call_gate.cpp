@@ -18,7 +18,6 @@ constexpr uint32_t kPacketsPerNegligibleCall = 100;  // A second.
 constexpr uint32_t kMostNegligibleCalls = 64;
 // An answer up to this many times the usual size is welcome, which spares most a second request.
 constexpr uint64_t kAnswerTolerance = 4;
-constexpr int kRoundTripsOfCall = 4;  // With a hop, and a round that it must wait out.
 
 const CallGate::Demand* older_of(const CallGate::Demand& one, const CallGate::Demand* other) {
   if (other == nullptr) return &one;
@@ -223,7 +222,6 @@ std::optional<CallGate::Permit> CallGate::permit(const Demand& demand) {
   // A way through a hop is longer than a direct one to the same domain.
   const BaseDelays::Path path = 2 * context_.path_to(primary) + (is_direct ? 0 : 1);
   permit.ticket = window_.take(cost, destination_of(demand), context_.now, path);
-  if (cost.track() == Track::kSmall) permit.small_call_sent = context_.now;
   if (is_direct) permit.share = node_windows_.take(demand.range, cost, primary);
   context_.precedence.on_call(traffic_of(demand), context_.now);
   return permit;
@@ -252,10 +250,6 @@ void CallGate::on_heard(Permit& permit) {
   heard_at_ = context_.now;
   if (const auto queueing = window_.on_answer(permit.ticket, context_.now)) {
     slow_start_.on_answer(*queueing, deadlines_.size() - held_calls_, context_.now);
-  }
-  if (const Time sent = std::exchange(permit.small_call_sent, kNever); sent != kNever) {
-    const Duration distance = kRoundTripsOfCall * context_.least_round_trip;
-    context_.small_call_delay.note(context_.now - sent - distance, context_.now);
   }
   permit.share.on_answer(context_.now);
   if (std::exchange(permit.is_scout, false) && !window_.is_silent()) node_windows_.start_afresh();

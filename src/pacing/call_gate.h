@@ -44,7 +44,6 @@ class CallGate {
     Window::Ticket ticket = Window::kNoTicket;
     uint32_t credit = 0;  // As in ReturnPath.
     bool is_scout = false;
-    Time small_call_sent = kNever;
     NodeWindows::Share share;  // Unless a hop does that for it.
   };
 

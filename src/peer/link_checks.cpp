@@ -129,13 +129,20 @@ void LinkChecks::probe(Member peer, Member hop, size_t bytes) const {
   if (!probe.padding.is_refused()) context_.send_by(hop, peer, std::move(probe));
 }
 
+// A queue loses many links at once, and would fail their checks too. So does the cut of a whole
+// domain, whose ranks must not all send their large probes in the moment that it heals.
+bool LinkChecks::may_begin() const {
+  const size_t most = context_.congestion.is_heavy(context_.now) ? 1 : kMostLinkChecks;
+  return checks_.size() < most && context_.background_turn_at(cut_off_at_) <= context_.now;
+}
+
 void LinkChecks::begin(Member peer) {
   const auto found = detours_.links.find(peer);
   if (found == detours_.links.end()) return;
   Detours::Link& link = found->second;
   link.is_wanted = false;
   link.check_at = context_.now + kSetbackPause;
-  if (checks_.size() == kMostLinkChecks || checks_.contains(peer)) return;
+  if (checks_.contains(peer) || !may_begin()) return;
   context_.count("link_checked");
   Check& check = checks_[peer] = {.began = context_.now};
   if (link.hop) {
@@ -311,6 +318,10 @@ bool LinkChecks::advance(Member peer, Check& check) {
   if (check.step != Step::kHopPassed) {
     link.check_at = context_.now + doubled(kSetbackPause, link.failed_checks++, kLongestCheckPause);
     link.had_no_way = true;
+    const auto has_no_way = [](const auto& each) { return each.second.failed_checks > 0; };
+    if (std::cmp_greater(std::ranges::count_if(detours_.links, has_no_way), kMostLinkChecks)) {
+      cut_off_at_ = context_.now;
+    }
     if (link.hop == check.hop) {
       detours_.doubt(peer, context_.now);
       set_hop(peer, std::nullopt);
@@ -343,6 +354,8 @@ void LinkChecks::on_link_lost(Member peer) {
 void LinkChecks::on_view(const ViewNews& news) {
   const View& view = *context_.view;
   const auto is_back = [&](Member who) { return std::ranges::count(news.up, who.rank) > 0; };
+  const bool was_cut_off = std::ranges::count(news.down, context_.self.rank) > 0 &&
+                           cut_off_at_ > context_.now - kLongestCheckPause;
   absl::erase_if(detours_.links, [&](const auto& each) { return view.is_gone(each.first); });
   std::erase_if(checks_, [&](const auto& each) { return view.is_gone(each.first); });
   for (auto& [peer, link] : detours_.links) {
@@ -351,7 +364,7 @@ void LinkChecks::on_view(const ViewNews& news) {
       set_hop(peer, std::nullopt);
       checks_.erase(peer);
       link.check_at = Time::min();
-    } else if (is_back(peer) || is_back(context_.self)) {
+    } else if (is_back(peer) || is_back(context_.self) || was_cut_off) {
       // The absence of that end explains the losses.
       link.losses = link.failed_checks = 0;
       link.check_at = link.try_direct_at = Time::min();

@@ -58,6 +58,7 @@ class LinkChecks {
   [[nodiscard]] Members fellow_holders(Member peer) const;
   [[nodiscard]] Members hops_to(Member peer) const;
   void route(Forwarded&& forwarded) const;
+  [[nodiscard]] bool may_begin() const;
   void begin(Member peer);
   void probe(Member peer, Member hop, size_t bytes) const;
   void try_link(Member peer, Check& check, Duration round_trip);
@@ -81,6 +82,7 @@ class LinkChecks {
   std::vector<Member> rerouted_;
   std::optional<WayRace> race_;
   Time race_at_ = Time::min();
+  Time cut_off_at_ = Time::min();  // When a check last failed among many.
   Time forget_at_;
 };
 

@@ -28,6 +28,15 @@ Members keepers_of(const Head& head, RowSet rows) {
   return keepers;
 }
 
+// A row's bytes depend only on the block and the number of data rows. So a keeper that is given the
+// row that it had needs none sent.
+void keep_rows_in_place(const Head& old, Head& head) {
+  for (size_t row = 0; row < std::min(old.rows.size(), head.rows.size()); ++row) {
+    const auto same = std::ranges::find(head.rows, old.rows[row].keeper, &Head::Fragment::keeper);
+    if (same != head.rows.end()) std::swap(*same, head.rows[row]);
+  }
+}
+
 }  // namespace
 
 const CodeChoice* CodedWrites::code() {
@@ -142,18 +151,27 @@ CodedWrites::Stripe CodedWrites::take_failed_try(const std::string& key, const H
 }
 
 // Calm reads use only the data rows, so each stripe begins at another keeper.
-CodedWrites::Stripe CodedWrites::new_stripe(Head block, const Keepers& keepers,
-                                            uint32_t data_rows) {
+CodedWrites::Stripe CodedWrites::new_stripe(const Pending& pending, const CodeChoice& choice) {
   const Context& context = services_.context;
+  Head block = head_for(pending);
   block.name = {context.self, services_.coding.draw_serial()};
-  block.data_rows = data_rows;
+  block.data_rows = std::min<uint32_t>(choice.code.data, pending.most_data_rows);
   const size_t first = context.random();
-  for (size_t row = 0; row < keepers.size(); ++row) {
-    const Rank keeper = keepers[(first + row) % keepers.size()];
+  for (size_t row = 0; row < choice.keepers.size(); ++row) {
+    const Rank keeper = choice.keepers[(first + row) % choice.keepers.size()];
     block.rows.push_back({context.view->member(keeper)});
   }
+  std::optional<StripeName> mends;
+  if (is_rewrite(pending.request.write_id())) {
+    const std::optional<Row> row = replica_.table.find(pending.request.key);
+    const std::optional<Head> old = row ? row->head() : std::nullopt;
+    if (old && old->data_rows == block.data_rows) {
+      keep_rows_in_place(*old, block);
+      mends = old->name;
+    }
+  }
   Stripes::Hold hold = stripes_.hold(block);
-  return {std::move(block), context.view->epoch(), std::move(hold)};
+  return {std::move(block), context.view->epoch(), std::move(hold), mends};
 }
 
 KeepTerms CodedWrites::terms_for(const Pending& pending) const {
@@ -161,7 +179,8 @@ KeepTerms CodedWrites::terms_for(const Pending& pending) const {
   KeepTerms terms{.range = term_.range,
                   .made_in = pending.stripe.made_in,
                   .is_rewrite = is_rewrite(pending.request.write_id()),
-                  .may_leave_out_full = pending.request.op == Op::kRestore};
+                  .may_leave_out_full = pending.request.op == Op::kRestore,
+                  .mends = pending.stripe.mends};
   const std::optional<Row> row = replica_.table.find(pending.request.key);
   if (!row) return terms;
   const std::optional<Head> old = row->head();
@@ -205,8 +224,7 @@ void CodedWrites::begin(WriteId id, Pending& pending) {
       pending.result = ScatterResult::kFailed;
       return;
     }
-    stripe = new_stripe(head_for(pending), choice->keepers,
-                        std::min<uint32_t>(choice->code.data, pending.most_data_rows));
+    stripe = new_stripe(pending, *choice);
   }
   if (pending.offer) {
     context.count("scatter_by_origin");

@@ -37,8 +37,6 @@ class CodedWrites {
 
   // How blocks are coded now. Null if they are stored whole.
   [[nodiscard]] const CodeChoice* code();
-  // The data rows of that code, if memory were not short.
-  [[nodiscard]] uint32_t usual_data_rows() const { return choice_ ? choice_->code.data : 1; }
   [[nodiscard]] bool has(WriteId id) const { return pending_.contains(id); }
   // Whether a try to scatter this block has lately been given up for whole copies.
   [[nodiscard]] bool was_too_slow(std::string_view key, uint32_t checksum) const;
@@ -59,6 +57,7 @@ class CodedWrites {
     Head head;
     Epoch made_in;
     Stripes::Hold hold;
+    std::optional<StripeName> mends;  // As in KeepTerms.
   };
   struct Pending : Write {
     Stripe stripe;                           // Without a hold until the write has its room.
@@ -82,7 +81,7 @@ class CodedWrites {
   };
 
   [[nodiscard]] Stripe take_failed_try(const std::string& key, const Head& block);
-  [[nodiscard]] Stripe new_stripe(Head block, const Keepers& keepers, uint32_t data_rows);
+  [[nodiscard]] Stripe new_stripe(const Pending& pending, const CodeChoice& choice);
   [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;
   [[nodiscard]] bool may_code_wider(const Pending& pending) const;
   [[nodiscard]] bool ends_full(const Pending& pending) const;

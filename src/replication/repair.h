@@ -74,6 +74,7 @@ class Repair {
   void start_copies();
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
+  [[nodiscard]] Time turn_at() const;
   [[nodiscard]] bool put_on_record();
   bool leaver_awaits_slow_ranks();
   void avoid_if_on_detour(Member learner);

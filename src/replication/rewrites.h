@@ -32,13 +32,14 @@ class Rewrites {
   }
 
  private:
-  // The first two keep to no rate.
+  // By the margin that a block has left. The first two need no turn of the background budget, and
+  // keep to no rate. A block with a wider margin than these is left as it is.
   enum class Urgency : uint8_t {
     kAwaited,
-    kCritical,    // It has no fragment to spare, or is unsafe without a keeper that is leaving.
-    kUnsafe,      // Even if its silent keepers return.
-    kImprovable,  // It is safe, but lacks two keepers, or is whole and could be coded.
-    kNarrow,      // It lacks no keeper, but more could share it, or it could take less of each.
+    kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
+    kUnsafe,      // Even if the keepers that it waits for return.
+    kImprovable,  // It is safe, but thin. Or it is whole and could be coded.
+    kNarrow,      // More keepers could share it, or it could take less of each.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.
   };
   struct Need {
@@ -50,7 +51,6 @@ class Rewrites {
   };
   struct Job {
     Need need;
-    Time began;
     Version version = 0;
     std::optional<StripeName> stripe;  // None for a whole block.
     std::shared_ptr<const Gather> gather;
@@ -61,17 +61,18 @@ class Rewrites {
 
   [[nodiscard]] bool lasts_until(Time end);
   [[nodiscard]] bool is_present(Member keeper);
-  [[nodiscard]] RowSet hopeful_rows(const Head& head);
+  [[nodiscard]] bool fail_in_turn(const Head& head, RowSet present) const;
+  [[nodiscard]] RowSet hopeful_rows(const Head& head, RowSet present);
+  [[nodiscard]] bool is_thin(const Head& head, RowSet rows);
   [[nodiscard]] std::optional<Need> need_of(const Row& row);
   [[nodiscard]] std::optional<Urgency> gain_from(const CodeChoice& choice, const Head& head,
-                                                 uint32_t keepers);
+                                                 RowSet rows);
   void consider(StripeName name);
   Time rescue_last_copies();
   void on_view();
   void scan_heads();
   void scan_whole_blocks();
   [[nodiscard]] Time ready_at(Urgency urgency) const;
-  [[nodiscard]] Time own_start() const;
   Time begin_next();
   void write(Job& job, const Value& block);
   void keep_and_write(Job& job, Head head, const Value& block);
@@ -103,11 +104,8 @@ class Rewrites {
   std::optional<Job> job_;
   uint64_t last_number_ = 0;
   uint32_t failures_ = 0;  // In a row.
-  uint32_t start_lot_ = 0;
   Time paused_until_ = Time::min();
-  Time paced_from_ = Time::min();
-  Time yields_until_ = Time::min();  // It rests for as long as it may.
-  BulkRest rest_{2 * kExpectedBack};
+  Time due_since_;  // The line has not been empty since.
 };
 
 }  // namespace holdfast::core

@@ -8,10 +8,12 @@ namespace {
 
 constexpr int kHeadsScannedAtOnce = 256;
 constexpr int kRowsWalkedAtOnce = 4096;
-// By then a keeper that runs has listed its fragments, even if it had to try a few times.
-constexpr Duration kAwaitInventories = seconds(10);
+// By then a keeper that runs has listed its fragments, even if it had to wait for its turn.
+constexpr Duration kAwaitInventories = BackgroundBudget::kRound + 2 * kPromisedBound;
 // One missing keeper is within the odds that codes are chosen for, and is not worth the traffic.
 constexpr uint32_t kMissingKeepersWorthARewrite = 2;
+// Keepers that fall silent within this time have one cause.
+constexpr Duration kOneFault = seconds(1);
 // A keeper that runs but stays out for so many repair delays is replaced all the same.
 constexpr int kDelaysForPresentKeeper = 4;
 
@@ -51,22 +53,39 @@ bool Rewrites::is_present(Member keeper) {
   }
   const Absence& absence = services_.absence_of(keeper.rank);
   return lasts_until(
-      std::min(absence.listed_at + 2 * kPromisedBound,
+      std::min(absence.present_until,
                absence.noticed + kDelaysForPresentKeeper * context.settings.repair_delay));
 }
 
+// Whether a keeper has fallen silent while another had been so for a while. Waiting pays if one cut
+// or pause is the cause. Here the next loss is likelier than a return.
+bool Rewrites::fail_in_turn(const Head& head, RowSet present) const {
+  const View& view = *services_.context.view;
+  Time first = kNever;
+  Time last = Time::min();
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    const Member keeper = head.rows[row].keeper;
+    if (present.has(row) || !view.is_current(keeper) || view.is_dead(keeper)) continue;
+    const Time noticed = services_.absence_of(keeper.rank).noticed;
+    first = std::min(first, noticed);
+    last = std::max(last, noticed);
+  }
+  return first != kNever && last - first > kOneFault;
+}
+
 // The rows that count, or may soon.
-RowSet Rewrites::hopeful_rows(const Head& head) {
+RowSet Rewrites::hopeful_rows(const Head& head, RowSet present) {
   const Context& context = services_.context;
   const View& view = *context.view;
   const RowSet confirmed = stripes_.confirmed(head);
+  const bool awaits_silent = !fail_in_turn(head, present);
   return head.rows_where([&](uint32_t row) {
     const Member keeper = head.rows[row].keeper;
     if (!view.is_current(keeper) || view.is_leaving(keeper.rank)) return false;
     if (!confirmed.has(row) && !fresh_.contains(head.name) && !lasts_until(listed_by_))
       return false;
-    if (is_present(keeper)) return true;
-    return view.state(keeper.rank).keeps_its_places() &&
+    if (present.has(row)) return true;
+    return awaits_silent && view.state(keeper.rank).keeps_its_places() &&
            lasts_until(services_.absence_of(keeper.rank).noticed + context.settings.repair_delay);
   });
 }
@@ -89,7 +108,6 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   }
   if (hurried_.contains(head->name)) return need(Urgency::kAwaited, 0);
 
-  const RowSet hopeful = hopeful_rows(*head);
   const RowSet up =
       head->rows_where([&](uint32_t each) { return view.is_up(head->rows[each].keeper); });
   const RowSet present =
@@ -97,25 +115,37 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   const uint32_t sure = RowSet{present.bits & stripes_.confirmed(*head).bits}.size();
   const uint32_t spare_rows = sure - std::min(sure, head->data_rows);
   if (up.size() < head->data_rows) return need(Urgency::kOutOfReach, 0);
-  if (spare_rows == 0 || (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
-    return need(Urgency::kCritical, spare_rows);
-  }
   // As with whole copies, silent ranks are not awaited if two more crashes could lose the block.
   const bool is_below_floor = present.size() + 1 < head->data_rows + kHoldersToServe;
-  if (is_below_floor || !survives_faults(view.layout(), *head, hopeful))
-    return need(Urgency::kUnsafe, spare_rows);
+  if (spare_rows == 0 || is_below_floor ||
+      (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
+    return need(Urgency::kCritical, spare_rows);
+  }
+  const RowSet hopeful = hopeful_rows(*head, present);
+  if (!survives_faults(view.layout(), *head, hopeful)) return need(Urgency::kUnsafe, spare_rows);
   const std::optional<Urgency> gain =
-      choice != nullptr ? gain_from(*choice, *head, hopeful.size()) : std::nullopt;
+      choice != nullptr ? gain_from(*choice, *head, hopeful) : std::nullopt;
   return gain ? std::optional(need(*gain, spare_rows)) : std::nullopt;
 }
 
-// For a block that is safe on its `keepers`.
+// Whether a block that is safe on `rows` has too little margin all the same: for the manual's odds,
+// or for a third fault after two. Its code was chosen so that one fault leaves enough.
+bool Rewrites::is_thin(const Head& head, RowSet rows) {
+  const Layout& layout = services_.context.layout();
+  if (!keeps_the_odds(layout, rows.size(), rows.size() - head.data_rows)) return true;
+  Keepers kept;
+  Keepers missing;
+  for (uint32_t row = 0; row < head.rows.size(); ++row) {
+    (rows.has(row) ? kept : missing).push_back(head.rows[row].keeper.rank);
+  }
+  return !is_one_fault(layout, missing) && !survives_faults(layout, head.data_rows + 1, kept);
+}
+
+// For a block that is safe on `rows`.
 std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, const Head& head,
-                                                     uint32_t keepers) {
-  // A lean block has lacked one keeper from the start.
-  if (head.rows.size() >= keepers + kMissingKeepersWorthARewrite ||
-      (keepers <= choice.keepers.size() &&
-       head.data_rows >= writes_.usual_data_rows() + kMissingKeepersWorthARewrite)) {
+                                                     RowSet rows) {
+  const uint32_t keepers = rows.size();
+  if (head.data_rows + choice.code.parity > keepers && is_thin(head, rows)) {
     return Urgency::kImprovable;
   }
   if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite &&
@@ -179,7 +209,6 @@ void Rewrites::on_view() {
   }
   failures_ = 0;
   paused_until_ = Time::min();
-  if (line_.empty()) start_lot_ = context.random();
 }
 
 void Rewrites::scan_heads() {

@@ -55,7 +55,7 @@ class Learner;
 struct Absence {
   Epoch since;
   Time noticed;
-  Time listed_at = Time::min();  // When it last sent an Inventory.
+  Time present_until = Time::min();  // By its last Inventory. The next is due before that.
 };
 
 // What a rank's copies, of all its ranges, take turns at.

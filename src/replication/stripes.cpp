@@ -162,8 +162,11 @@ void Stripes::note_listed(Member from, FragmentName name) {
 
 void Stripes::on(Member from, const Inventory& inventory) {
   if (const View& view = *services_.context.view; view.is_current(from) && !view.is_up(from)) {
-    services_.absence_of(from.rank).listed_at = services_.context.now;
+    services_.absence_of(from.rank).present_until =
+        services_.context.now + 2 * kPromisedBound +
+        (inventory.is_out_of_turn ? BackgroundBudget::kRound : Duration::zero());
   }
+  if (inventory.number == 0 && inventory.names.empty()) return;
   if (inventory.lacks_room) drop_unneeded(/*lacks_room=*/true);
   // To a filler, an unknown name may be that of a head which it has yet to get.
   const bool knows_all = has_only_tail() && services_.own_first(term_.range) == kWholeLog;

@@ -35,8 +35,11 @@ struct KeepTerms {
   bool may_use_repair_room = false;  // Beyond the part of the budget that is for user data.
   bool is_rewrite = false;
   bool may_leave_out_full = false;  // Keepers, so long as the stripe is safe without them.
+  // An earlier stripe of the same block and data rows. A keeper that has its row there needs no
+  // bytes.
+  std::optional<StripeName> mends;
   HOLDFAST_FIELDS(range, made_in, replaced_bytes, replacing, may_use_repair_room, is_rewrite,
-                  may_leave_out_full)
+                  may_leave_out_full, mends)
 };
 
 // Coder to keeper. The coder is the rank that has the whole block: the primary or the origin.
@@ -90,11 +93,12 @@ inline constexpr uint8_t kRenouncedRow = UINT8_MAX;
 // Keeper to primary: some of its fragments of the range, none from a later generation.
 struct Inventory {
   Term term;
-  uint64_t number = 0;
+  uint64_t number = 0;  // With neither this nor names, it only shows that the keeper runs.
   std::vector<FragmentName> names;
   bool lacks_room = false;      // So stripes that are kept only in case they are of use should go.
   bool holds_too_much = false;  // Even without those, so cuts should give way.
-  HOLDFAST_FIELDS(term, number, names, lacks_room, holds_too_much)
+  bool is_out_of_turn = false;  // So the next may wait for a round of the background budget.
+  HOLDFAST_FIELDS(term, number, names, lacks_room, holds_too_much, is_out_of_turn)
 };
 
 // Primary to keeper: these stripes will never be needed again. Nothing else frees a fragment.

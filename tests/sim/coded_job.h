@@ -60,6 +60,14 @@ class CodedScript : public Script {
     }
     return found;
   }
+  // Two of those in different domains. Their loss leaves the block safe, with no fragment over.
+  Ranks keepers_of_two_domains() {
+    const Ranks keepers = plain_keepers(kMostRows);
+    const Ranks near = domain_of(keepers.front());
+    return {keepers.front(), *std::ranges::find_if(keepers, [&](Rank rank) {
+              return std::ranges::count(near, rank) == 0;
+            })};
+  }
   [[nodiscard]] Ranks domain_of(Rank member) const {
     Ranks ranks = first_ranks(cluster.layout().size());
     std::erase_if(ranks, [&](Rank rank) {

@@ -45,7 +45,7 @@ TEST_F(Rebuilding, TwoDomainsCanDieInTurnAndTheKeyKeepsItsVersion) {
 }
 
 TEST_F(Rebuilding, OneDeadKeeperMovesNothingAndASecondDoes) {
-  const Ranks keepers = job.plain_keepers(2);
+  const Ranks keepers = job.keepers_of_two_domains();
   job.faults.apply(FaultKind::kKill, {keepers[0]}, kForGood);
   job.pass(40s);
   EXPECT_EQ(job.count("block_rewritten"), 0);
@@ -69,7 +69,8 @@ TEST_F(Rebuilding, KeepersThatReturnFromAPauseCountAgainWithNoCopy) {
 TEST_F(Rebuilding, ABlockWithNoSpareFragmentWaitsForNoSilentKeeper) {
   job.faults.apply(FaultKind::kPause, job.plain_keepers(6), 5s);
   job.pass(2s);
-  EXPECT_EQ(job.head().rows.size(), 10);
+  EXPECT_EQ(job.head().sure.size(), 10);
+  EXPECT_TRUE(is_safe(job.view(), job.head(), job.head().sure));
   job.pass(10s);
   EXPECT_TRUE(job.keeps_only_the_key());
 }
@@ -81,7 +82,7 @@ TEST_F(Rebuilding, ABlockThatTwoMoreCrashesCouldLoseWaitsForNoSilentKeeper) {
 }
 
 TEST_F(Rebuilding, ARewriteNeverUndoesALaterWrite) {
-  job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
+  job.faults.apply(FaultKind::kKill, job.keepers_of_two_domains(), kForGood);
   job.until_sent(job.primary(), "Keep");
   EXPECT_EQ(job.finish(job.start(job.primary(), Op::kPut, "later")).status, Status::kOk);
   job.pass(1s);
@@ -167,7 +168,7 @@ TEST_F(LastCopyInRewrite, IsLostOnceThatPrimaryIsGone) {
 TEST_F(Rebuilding, AHolderThatMissedARewriteIsSentTheNewHead) {
   job.pass(1s);
   const Rank sleeper = job.holder(1);
-  const Ranks keepers = job.plain_keepers(2);
+  const Ranks keepers = job.keepers_of_two_domains();
   job.faults.apply(FaultKind::kPause, {sleeper}, 5s);
   job.until([&] { return !job.is_listed(sleeper); });
   job.faults.apply(FaultKind::kKill, keepers, kForGood);
@@ -179,7 +180,7 @@ TEST_F(Rebuilding, AHolderThatMissedARewriteIsSentTheNewHead) {
 
 TEST_F(Rebuilding, ACutHasARewrittenKeyOnce) {
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
-  job.faults.apply(FaultKind::kKill, job.plain_keepers(2), kForGood);
+  job.faults.apply(FaultKind::kKill, job.keepers_of_two_domains(), kForGood);
   until_rewritten();
   const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
   ASSERT_EQ(page.items.size(), 1);

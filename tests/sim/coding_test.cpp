@@ -79,6 +79,8 @@ TEST_P(CodedCalls, APutIsNotAcknowledgedOnTooFewKeepers) {
   ASSERT_EQ(job.put(first).status, Status::kOk);
   job.faults.apply(FaultKind::kPause, job.plain_keepers(3), kForGood);
   ASSERT_EQ(job.put(second).status, Status::kOk);
+  // If the view is late to show all three, the put stores whole copies, and those are coded later.
+  if (job.count("block_stored_whole") > 0) job.until([&] { return !job.head().rows.empty(); });
   EXPECT_EQ(job.head().rows.size(), 13);
   EXPECT_TRUE(is_safe(job.view(), job.head(), job.head().sure));
 }

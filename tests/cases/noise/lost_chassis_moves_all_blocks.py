@@ -1,16 +1,12 @@
 """A chassis that dies and restarts makes the job send 26 times the bytes that it held.
 
-A block that lacks two keepers is gathered, coded afresh and scattered whole, and again when the
-keepers are back. Repair should be no storm, and whole copies send about the lost bytes.
-Rebuilding only the missing rows would send about 7 times the lost bytes, and moving those rows back
-once more (calculated).
+The fault was that a block which lacked two keepers was gathered, coded afresh and scattered whole,
+and again when the keepers were back. Whole copies send about the lost bytes.
 
-Cause: journal/coding.md, "What a repair moves", which counts only the first step, and no fragments.
 The job makes no calls, so all bytes are repair's. The control keeps four whole copies. Needs root.
 """
 
 # Needs: root.
-# Expected to fail: bug 3764.
 
 import time
 

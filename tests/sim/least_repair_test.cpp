@@ -1,0 +1,96 @@
+// When blocks are repaired, and how few bytes that takes.
+#include "sim/checks/fragments.h"
+#include "tests/sim/coded_job.h"
+
+namespace holdfast::sim {
+namespace {
+
+// The code is 12+4, and a domain has two keepers.
+class LeastRepair : public testing::Test {
+ protected:
+  static Job in_eight_domains() {
+    Job job = CodedScript::job();
+    job.sites = uniform_sites(16, 1, 2);
+    job.settings.repair_delay = 30s;
+    return job;
+  }
+  void SetUp() override {
+    ASSERT_EQ(job.put(block).status, Status::kOk);
+    ASSERT_EQ(job.head().code(), (Code{12, 4}));
+    job.pass(3s);
+  }
+  Ranks plain_domain() {
+    const Ranks plain = job.plain_keepers(kMostRows);
+    const auto is_plain = [&](Rank rank) { return std::ranges::count(plain, rank) > 0; };
+    return job.domain_of(*std::ranges::find_if(
+        plain, [&](Rank rank) { return std::ranges::all_of(job.domain_of(rank), is_plain); }));
+  }
+  void restart(const Ranks& ranks) {
+    for (const Rank rank : ranks) job.cluster.restart(rank);
+    job.pass(5s);
+  }
+
+  CodedScript job{in_eight_domains()};
+  const std::string block = CodedScript::block(1);
+};
+
+TEST_F(LeastRepair, OneLostDomainMovesNoBlockAndAnotherNodeDoes) {
+  job.faults.apply(FaultKind::kKill, plain_domain(), kForGood);
+  job.pass(60s);
+  EXPECT_EQ(job.count("block_rewritten"), 0);
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+  job.faults.apply(FaultKind::kPowerLoss, job.keepers_of_two_domains(), kForGood);
+  job.pass(2s);
+  EXPECT_EQ(job.head().rows.size(), job.cluster.layout().size() - job.view().suspended().size());
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+}
+
+TEST_F(LeastRepair, RestartedKeepersAreSentOnlyTheirOwnRows) {
+  const Ranks lost = plain_domain();
+  job.faults.apply(FaultKind::kKill, lost, kForGood);
+  job.pass(5s);
+  restart(lost);
+  EXPECT_EQ(job.count("block_rewritten"), 1);
+  EXPECT_EQ(job.count("fragment_kept_in_place"), 14);
+  EXPECT_TRUE(job.keeps_only_the_key());
+  // The block can then be read only with the new rows.
+  Ranks others = job.plain_keepers(kMostRows);
+  std::erase_if(others, [&](Rank rank) { return std::ranges::count(lost, rank) > 0; });
+  others.resize(4);
+  job.faults.apply(FaultKind::kPowerLoss, others, kForGood);
+  job.pass(2s);
+  EXPECT_TRUE(job.reads(job.client(), block));
+}
+
+TEST_F(LeastRepair, ADamagedRowIsNotKeptInPlace) {
+  const Ranks lost = plain_domain();
+  job.faults.apply(FaultKind::kKill, lost, kForGood);
+  job.pass(5s);
+  for (const Rank rank : lost) job.cluster.restart(rank);
+  job.until_sent(job.primary(), "Keep");
+  const Keeper& keeper = job.cluster.process(job.client()).peer().keeper();
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): as a flipped bit would.
+  const_cast<char&>(keeper.fragments().begin()->second.bytes.bytes().front()) ^= 1;
+  job.pass(5s);
+  EXPECT_EQ(job.count("fragment_kept_in_place"), 13);
+  EXPECT_TRUE(job.keeps_only_the_key());
+  EXPECT_TRUE(keeper.fragments().begin()->second.bytes.intact());
+}
+
+TEST_F(LeastRepair, KeepersThatFallSilentTogetherAreAwaited) {
+  job.faults.apply(FaultKind::kPause, job.keepers_of_two_domains(), 20s);
+  job.pass(60s);
+  EXPECT_EQ(job.count("block_rewritten"), 0);
+}
+
+TEST_F(LeastRepair, KeepersThatFallSilentInTurnAreNot) {
+  for (const Rank keeper : job.keepers_of_two_domains()) {
+    EXPECT_EQ(job.count("block_rewritten"), 0);
+    job.faults.apply(FaultKind::kPowerLoss, {keeper}, kForGood);
+    job.pass(3s);
+  }
+  EXPECT_EQ(job.head().code(), (Code{10, 4}));
+}
+
+}  // namespace
+}  // namespace holdfast::sim
