@@ -128,9 +128,8 @@ Time WholeBlocks::tick() {
       continue;
     }
     tell_list(block.range);
-    if (!block.rewrite.expired()) continue;
     bytes += block.head.size;
-    ask_if_replaced(block);
+    if (block.rewrite.expired()) ask_if_replaced(block);
   }
   charge_.set(bytes);
   return review_at_;

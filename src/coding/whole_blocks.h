@@ -58,7 +58,7 @@ class WholeBlocks {
   std::map<StripeName, Wanted> wanted_;
   std::map<RangeId, std::map<Member, std::vector<StripeName>>> elsewhere_;
   Time review_at_;
-  // For those that have outlasted their rewrites. As live data they would take the next one's room.
+  // As live data they would take the next one's room.
   MemoryAccount::Charge charge_{parts_.context.memory, MemoryAccount::Use::kUnderWay};
 };
 
