@@ -88,12 +88,17 @@ Time Repair::review_pause() {
 }
 
 // For a copy that is not urgent. One that a leaver waits for is no background work. Those that
-// replace one node are few enough to begin together.
+// replace a node or two are too few for a storm, and a slow node may be the very cause of the
+// queue.
 Time Repair::turn_at() const {
   const Context& context = services_.context;
-  const auto is_leaving = [&](Member who) { return context.view->is_leaving(who.rank); };
-  if (std::ranges::any_of(state().list(), is_leaving)) return context.now;
-  const bool are_many = context.view->suspended().size() > context.ranks_per_node();
+  const View& view = *context.view;
+  const Members list = state().list();
+  const bool are_many = view.suspended().size() > size_t{2} * context.ranks_per_node();
+  if ((!are_many && list.size() < view.layout().copies()) ||
+      std::ranges::any_of(list, [&](Member who) { return view.is_leaving(who.rank); })) {
+    return context.now;
+  }
   return context.background_turn_at(are_many ? begin_at_ : Time::min(),
                                     BackgroundBudget::Work::kBlocks);
 }
