@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "cli/command.h"
@@ -8,9 +9,9 @@
 #include "runtime/presence.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/job.h"
-#include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/nesting.h"
+#include "tools/launcher/own_stores.h"
 #include "tools/launcher/respawn.h"
 #include "tools/launcher/stand_ins.h"
 #include "tools/launcher/start_watch.h"
@@ -31,17 +32,17 @@ int shell_code(const tools::Exit& exit) {
 }
 
 // For a run that has left no record: whether a store's may have been removed.
-bool may_have_had_store(const std::filesystem::path& directory, uint32_t size) {
-  return !is_directory(directory) ||
-         !core::LauncherMarks(directory).directories_elsewhere(size).empty() ||
+bool may_have_had_store(const tools::OwnStores& own, uint32_t size) {
+  const std::filesystem::path& directory = own.directory();
+  return !is_directory(directory) || own.has_any(size) ||
          (core::has_any_notes(directory) && !core::Directory(directory).read_job());
 }
 
 // Whether the store has closed with this rank in it. A large job's record has only a sample of
 // them.
-bool has_closed_with(core::Rank rank, const std::vector<core::JobRecord>& records) {
-  if (records.empty() || !records.front().finished) return false;
-  const std::vector<core::Contact>& contacts = records.front().contacts;
+bool has_closed_with(core::Rank rank, const std::optional<core::JobRecord>& record) {
+  if (!record || !record->finished) return false;
+  const std::vector<core::Contact>& contacts = record->contacts;
   const auto is_own = [&](const core::Contact& each) { return each.up && each.rank == rank; };
   return std::ranges::any_of(contacts, is_own) ||
          std::cmp_greater_equal(std::ranges::count(contacts, true, &core::Contact::up),
@@ -61,18 +62,15 @@ class ExitCode {
     if (first == 0) first = code;
   }
 
-  [[nodiscard]] int get(const std::filesystem::path& directory, uint64_t earlier_launch,
-                        const std::string& turn, uint32_t size) const {
+  [[nodiscard]] int get(const tools::OwnStores& own, uint32_t size) const {
     if (first_failure_ != 0) return first_failure_;
     if (!any_finished_) return first_kill_;
-    const std::vector<core::JobRecord> records =
-        tools::records_of_job(directory, earlier_launch, size);
-    if (first_kill_ != 0 &&
-        (records.empty() ? may_have_had_store(directory, size) : !records.front().finished)) {
+    const std::optional<core::JobRecord> record = own.last_record(size);
+    if (first_kill_ != 0 && (record ? !record->finished : may_have_had_store(own, size))) {
       tools::say("holdfast: ranks were killed, and the job's record does not say that it closed\n");
       return first_kill_;
     }
-    const std::string unsaved = tools::why_any_unsaved(directory, earlier_launch, turn, size);
+    const std::string unsaved = own.why_any_unsaved(size);
     if (!unsaved.empty()) throw std::runtime_error(unsaved);
     return 0;
   }
@@ -86,8 +84,7 @@ class ExitCode {
 // Restarts ranks that fail while the job runs.
 class Respawner {
  public:
-  Respawner(tools::Job& job, uint64_t earlier_launch, const std::string& turn)
-      : job_(job), notes_(job.directory(), earlier_launch, turn) {}
+  Respawner(tools::Job& job, const tools::OwnStores& own) : job_(job), notes_(own) {}
 
   void tend() { stand_ins_.tend(); }
 
@@ -125,7 +122,7 @@ class Respawner {
   }
 
   void end_stranded(uint32_t size) {
-    if (budgets_.empty() || notes_.is_taken_over()) return;
+    if (budgets_.empty() || notes_.launch() == 0) return;
     tools::DeadStoreWatch::Ranks ranks{size};
     for (const auto& [rank, exit] : ended_) ranks.ended[rank.value] = shell_code(exit);
     if (!dead_store_.review(job_.directory(), ranks)) return;
@@ -173,20 +170,19 @@ class Respawner {
 // Deals with each rank's exit.
 class RankWatch {
  public:
-  RankWatch(tools::Job& job, tools::StartWatch& start, std::string turn, uint32_t size,
+  RankWatch(tools::Job& job, tools::StartWatch& start, const tools::OwnStores& own, uint32_t size,
             bool respawns)
-      : job_(job), start_(start), turn_(std::move(turn)), size_(size) {
-    if (respawns) respawner_.emplace(job, start.earlier_launch(), turn_);
+      : job_(job), start_(start), own_(own), size_(size) {
+    if (respawns) respawner_.emplace(job, own);
   }
 
   [[nodiscard]] bool is_any_left() const { return job_.running() > 0 || !exits_.empty(); }
-  [[nodiscard]] int exit_code() const {
-    return code_.get(job_.directory(), start_.earlier_launch(), turn_, size_);
-  }
+  [[nodiscard]] int exit_code() const { return code_.get(own_, size_); }
 
   // The directory may fail for a while, and the end of `run` would be that of the healthy ranks.
   void take_turn() {
     std::ranges::copy(job_.reap(50ms), std::back_inserter(exits_));
+    own_.inbox().take_mail();
     try {
       review();
       has_failed_ = false;
@@ -213,12 +209,9 @@ class RankWatch {
 
   [[nodiscard]] bool has_died_after_close(core::Rank rank) const {
     if (respawner_ && respawner_->is_latecomer(rank)) return false;
-    const auto records = std::make_shared<std::vector<core::JobRecord>>();
-    const auto read = [records, directory = job_.directory(), earlier = start_.earlier_launch(),
-                       size = size_] {
-      *records = tools::records_of_job(directory, earlier, size);
-    };
-    return core::look_unless_it_hangs(read) && has_closed_with(rank, *records);
+    const auto record = std::make_shared<std::optional<core::JobRecord>>();
+    const auto read = [record, own = own_, size = size_] { *record = own.last_record(size); };
+    return core::look_unless_it_hangs(read) && has_closed_with(rank, *record);
   }
 
   // Returns false if it has to wait.
@@ -239,7 +232,7 @@ class RankWatch {
 
   tools::Job& job_;
   tools::StartWatch& start_;
-  std::string turn_;
+  const tools::OwnStores& own_;
   const uint32_t size_;
   std::optional<Respawner> respawner_;
   ExitCode code_;
@@ -270,21 +263,26 @@ int run(const Arguments& arguments) {
   tools::JobOptions told = options;
   told.environment = tools::changes_for_new_job(options.directory);
   tools::become_owner(options.directory, told.environment);
-  told.environment.try_emplace(core::kLaunchTurnVariable,
-                               core::process_environment(core::kLaunchTurnVariable));
-  const std::string turn = told.environment.at(core::kLaunchTurnVariable);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());
   if (const std::string series = core::process_environment("HOLDFAST_SNAPSHOT_DIR");
       !series.empty() && !told.environment.contains("HOLDFAST_SNAPSHOT_DIR")) {
     told.environment[core::kLaunchSeriesVariable] = std::filesystem::absolute(series);
   }
-  core::LauncherMarks(options.directory).forget_earlier_stores();
+  options.shape.validate();
+  std::optional<tools::ScratchDirectory> scratch;
+  told.directory =
+      absolute(options.directory.empty() ? scratch.emplace().path() : options.directory);
+  const std::string name = std::to_string(core::random_number());
+  const tools::OwnStores own(told.directory, start.earlier_launch(), name);
+  told.environment[core::kLaunchInboxVariable] = own.inbox().listen();
+  own.folder().create();
+  const absl::Cleanup tidy = [&] { own.folder().remove(); };
   tools::Job job(std::move(told));
   if (!quiet) {
     tools::say("holdfast: {} ranks on {} nodes; HOLDFAST_DIR={}\n", options.shape.ranks(),
                options.shape.nodes, job.directory().string());
   }
-  RankWatch ranks(job, start, turn, options.shape.ranks(), respawns);
+  RankWatch ranks(job, start, own, options.shape.ranks(), respawns);
   while (ranks.is_any_left()) {
     if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
     ranks.take_turn();

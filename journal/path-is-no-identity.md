@@ -48,4 +48,4 @@ A launcher judged its job by whatever record it found ([bug 3942](bugs/3942-laun
 | **Disown a store only if the launcher's mark is gone, and the store's names another turn or none** | Chosen. Nothing changes in a directory that has kept its record, and no record changes its format |
 
 It costs a small file for each launcher, which stays, and one write at each store's start. A launcher whose directory was taken fails even if its store was saved, or owed no snapshot.
-A record without a mark still passes ([bug 3943](bugs/3943-unmarked-record-passes-for-launchers-own.md)).
+A record without a mark still passed ([bug 3943](bugs/3943-unmarked-record-passes-for-launchers-own.md)), so the marks have gone: [ranks tell their launcher](ranks-tell-their-launcher.md).

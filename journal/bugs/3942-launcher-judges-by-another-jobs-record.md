@@ -9,6 +9,6 @@ Rank: 1. Status: fixed. Tests: `cases.startup.run_takes_another_jobs_record_for_
 
 **Cause.** A launcher took any record but the one that it found at its start for its own. `launch` ends by the same function, and its case showed the fault too.
 
-**Fix.** Rank 0 marks each new store with its launch and its launcher's turn, and each launcher leaves a mark that goes when the record is lost (`directory/takeover.h`).
+**Fix.** Rank 0 marks each new store with its launch and its launcher's turn, and each launcher leaves a mark that goes when the record is lost.
 A launcher whose mark is gone disowns a store of another turn, or of none. It then fails, restarts no rank, and neither watches nor recovers that store. The cases check only the exit code.
-[The journal](../path-is-no-identity.md#launchers) has the options. A record that has no such mark is [bug 3943](3943-unmarked-record-passes-for-launchers-own.md).
+[The journal](../path-is-no-identity.md#launchers) has the options. The fix of [bug 3943](3943-unmarked-record-passes-for-launchers-own.md) has replaced these marks.

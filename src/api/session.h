@@ -86,6 +86,8 @@ class Session {
   void log_to(Autosaver::Log log) { client_.log_to(std::move(log)); }  // Likewise.
   // Likewise. `note` runs when a leave has stopped the rank.
   void on_leaving(std::function<void()> note) { note_left_ = std::move(note); }
+  // Called once, if this rank sees the end of a job that saves itself.
+  void on_last_save(std::function<void(const SaveState&)> note) { note_end_ = std::move(note); }
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
   [[nodiscard]] ViewPtr fetch_view();
@@ -151,6 +153,7 @@ class Session {
   CallOptions call_options_;
   OpenStore place_;
   std::function<void()> note_left_;
+  std::function<void(const SaveState&)> note_end_;
   SessionClient client_{*this};
   SessionClient read_only_client_{*this, SessionClient::Caller::kReadOnlyUser};
 

@@ -191,6 +191,7 @@ std::string Session::last_save_failure(bool repeats) {
   if (last_save_failure_) return repeats ? *last_save_failure_ : "";
   SaveState state;
   local_->inspect([&](const Peer& peer) { state = save_state_of(peer.view()); });
+  if (note_end_) note_end_(state);
   return last_save_failure_.emplace(why_unsaved(state, /*has_closed=*/true));
 }
 

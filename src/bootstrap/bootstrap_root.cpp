@@ -530,6 +530,7 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
   prepare(outset);
+  if (config_.on_proposed) config_.on_proposed(*tree_->view());
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
   JobRecord record = record_of(tree_->secret(), *tree_->view());

@@ -63,6 +63,8 @@ struct RankConfig {
   std::function<bool(const RestoreSource&)> has_snapshot;
   bool is_stand_in = false;  // For a process that had left; see tools/launcher/stand_ins.h.
   Duration open_timeout = std::chrono::seconds(120);
+  // On the rank that is about to put a new store on record. A StartError fails the start.
+  std::function<void(const View&)> on_proposed;
   std::function<bool()> interrupted;  // Polled on the opening thread; true ends the wait.
 
   // Runs on whichever thread drives the rank, and must neither block nor call the rank.

@@ -38,6 +38,8 @@ inline constexpr const char* kLaunchLifeVariable = "HOLDFAST_LAUNCH_LIFE";
 inline constexpr const char* kEarlierLaunchVariable = "HOLDFAST_LAUNCH_EARLIER";
 inline constexpr const char* kLaunchDirVariable = "HOLDFAST_LAUNCH_DIR";
 inline constexpr const char* kLaunchJobVariable = "HOLDFAST_LAUNCH_JOB";
+// The socket at which the launcher hears of the ranks' stores; see directory/store_reports.h.
+inline constexpr const char* kLaunchInboxVariable = "HOLDFAST_LAUNCH_INBOX";
 // For a `holdfast serve` that stands in for a process which has left: the name of that life.
 inline constexpr const char* kStandInVariable = "HOLDFAST_LAUNCH_STAND_IN";
 

@@ -15,12 +15,10 @@ namespace {
 constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
 constexpr const char* kUnusedMark = "unused";
-constexpr const char* kElsewhereMark = "elsewhere";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr const char* kPeriodicSuffix = ".periodic";
 constexpr const char* kPassedOverSuffix = ".passed-over";
-constexpr const char* kUnsavedMark = "unsaved";
 constexpr std::string_view kLeftMark = "left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
@@ -72,36 +70,6 @@ void LauncherMarks::forget(const std::string& name) const {
 void LauncherMarks::mark_unused() const { mark(kUnusedMark); }
 void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
 bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
-
-void LauncherMarks::mark_elsewhere(uint32_t size, const std::string& directory) const {
-  std::error_code ignored;
-  create_directory(directory_ / kMarksFolder, ignored);
-  note_series(directory_ / kMarksFolder / kElsewhereMark, size, directory);
-}
-
-void LauncherMarks::mark_unsaved(uint64_t launch) const {
-  // Of two launches at least one is this job's, so any number is as good as two.
-  const std::string name = std::to_string(launch);
-  mark(kUnsavedMark, has_unsaved_since(launch) ? "several" : name);
-}
-
-bool LauncherMarks::has_unsaved_since(uint64_t earlier_launch) const {
-  const std::string launch = text_of(kUnsavedMark);
-  return !launch.empty() && launch != std::to_string(earlier_launch);
-}
-
-void LauncherMarks::forget_earlier_stores() const {
-  forget(kElsewhereMark);
-  forget(kUnsavedMark);
-}
-
-std::vector<std::string> LauncherMarks::directories_elsewhere(uint32_t size) const {
-  std::vector<std::string> directories;
-  for (auto& [ranks, directory] : noted_series(directory_ / kMarksFolder / kElsewhereMark)) {
-    if (ranks == size) directories.push_back(std::move(directory));
-  }
-  return directories;
-}
 
 void LauncherMarks::mark_running(const RunningLaunch& launch) const {
   mark(kRunningMark,

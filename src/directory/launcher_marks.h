@@ -34,14 +34,6 @@ class LauncherMarks {
   void forget_unused() const;
   [[nodiscard]] bool is_unused() const;
 
-  // The program has opened stores of `size` ranks in other directories. Newest first.
-  void mark_elsewhere(uint32_t size, const std::string& directory) const;
-  [[nodiscard]] std::vector<std::string> directories_elsewhere(uint32_t size) const;
-  // A new store is about to replace the record of one that lacks its last snapshot.
-  void mark_unsaved(uint64_t launch) const;
-  [[nodiscard]] bool has_unsaved_since(uint64_t earlier_launch) const;
-  void forget_earlier_stores() const;  // Both of those marks.
-
   // For ranks from which a wrapper hides `launch`'s variables.
   void mark_running(const RunningLaunch& launch) const;
   void forget_running() const;

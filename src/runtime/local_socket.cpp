@@ -64,8 +64,7 @@ ExposedSocket listen_locally(const std::string& name, const std::string& suffix)
 
 ExposedSocket connect_locally(const std::string& name) {
   ExposedSocket link = socket_at(padded_path(name), connect);
-  const std::optional<ucred> other = credentials_at(link);
-  if (!other || other->uid != geteuid()) link.close();
+  if (!is_own_user_at(link)) link.close();
   return link;
 }
 
@@ -93,6 +92,11 @@ bool tells_users_apart() {
   uint64_t mapped = 0;
   proc_file("/proc/self/uid_map") >> inside >> outside >> mapped;
   return mapped == std::numeric_limits<uid_t>::max();
+}
+
+bool is_own_user_at(const Descriptor& socket) {
+  const std::optional<ucred> other = credentials_at(socket);
+  return other && other->uid == geteuid();
 }
 
 pid_t process_at(const Descriptor& socket) { return credentials_at(socket).value_or(ucred{}).pid; }

@@ -18,6 +18,7 @@ ExposedSocket listen_locally(const std::string& name, const std::string& suffix 
 ExposedSocket connect_locally(const std::string& name);
 std::vector<uid_t> users_with_name(const std::string& name);  // One for each socket.
 bool tells_users_apart();                                     // Whether only this user has its ID.
+bool is_own_user_at(const Descriptor& socket);
 pid_t process_at(const Descriptor& socket);  // The other end's, or 0 if this one cannot see it.
 
 // A name that is only held. Nothing can be sent to it, and nobody can hide it.

@@ -86,11 +86,12 @@ struct SavePlan {
   std::optional<StoreOwner> owner;
   // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
   std::vector<MemoryShare> memory_shares;
+  uint64_t replaces = 0;  // The launch whose ranks had all died, if their restarts began this one.
 
   [[nodiscard]] bool is_of_turn(const std::string& turn) const {
     return owner && owner->turn == turn;
   }
-  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares)
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, replaces)
 };
 
 // How far a job that saves itself has come with its last snapshot.

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/checksum.h"
 #include "directory/event_log.h"
 #include "runtime/address.h"
 #include "runtime/handshake.h"
@@ -82,29 +83,53 @@ void Noticeboard::post(Ending ending, uint32_t exit_code) const {
   write_file(exit_path(ending, exit_code), "");
 }
 
+// Most ranks have heard the same. The name ends in a hash of that, so few files need be read.
+void Noticeboard::post_success(Ending ending, const std::vector<core::StoreReport>& stores) const {
+  if (stores.empty()) return post(ending, 0);
+  const std::string bytes = core::encode(stores);
+  replace(
+      fmt::format("exits/{}.{:x}", exit_path(ending, 0).filename().native(), core::hash_of(bytes)),
+      bytes);
+}
+
+std::vector<core::StoreReport> Noticeboard::stores_of_ended_ranks() const {
+  const std::vector<PostedExit> all = exits();
+  if (all.empty()) throw std::runtime_error("the ranks' exit codes have been removed");
+  std::set<fs::path> hashes;
+  std::vector<core::StoreReport> stores;
+  for (const auto& [ending, code, path] : all) {
+    if (path == exit_path(ending, code) || !hashes.insert(path.extension()).second) continue;
+    const auto heard = core::decode<std::vector<core::StoreReport>>(read_file(path));
+    if (!heard) throw std::runtime_error(fmt::format("{:?} is damaged", path.native()));
+    stores.insert(stores.end(), heard->begin(), heard->end());
+  }
+  return stores;
+}
+
 void Noticeboard::withdraw(const std::set<Ending>& endings) const {
-  for (const auto& [ending, code] : exits()) {
-    if (endings.contains(ending)) fs::remove(exit_path(ending, code));
+  for (const PostedExit& exit : exits()) {
+    if (endings.contains(exit.ending)) fs::remove(exit.path);
   }
 }
 
 std::map<Ending, uint32_t> Noticeboard::exit_codes() const {
   std::map<Ending, uint32_t> codes;
-  for (const auto& [ending, code] : exits()) {
+  for (const auto& [ending, code, path] : exits()) {
     codes[ending] = std::min(codes.try_emplace(ending, code).first->second, code);
   }
   return codes;
 }
 
-std::vector<std::pair<Ending, uint32_t>> Noticeboard::exits() const {
-  std::vector<std::pair<Ending, uint32_t>> codes;
+std::vector<Noticeboard::PostedExit> Noticeboard::exits() const {
+  std::vector<PostedExit> codes;
   for (const fs::directory_entry& entry : fs::directory_iterator(path_ / "exits")) {
     const std::vector<std::string> words = absl::StrSplit(entry.path().filename().string(), '.');
     Ending ending{words[0] == "member"};
     uint32_t code = 0;
-    if (words.size() == 4 && absl::SimpleAtoi(words[1], &ending.number) &&
+    // A draft has one more.
+    if ((words.size() == 4 || words.size() == 5) && absl::SimpleAtoi(words[1], &ending.number) &&
         absl::SimpleAtoi(words[2], &ending.run) && absl::SimpleAtoi(words[3], &code)) {
-      codes.emplace_back(ending, code);
+      codes.push_back({ending, code, entry.path()});
     }
   }
   return codes;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "directory/store_reports.h"
 #include "tools/batch/roster.h"
 #include "wire/codec.h"
 
@@ -41,7 +42,10 @@ class Noticeboard {
     replace("nodes/" + node, core::encode(report));
   }
   void post(Ending ending, uint32_t exit_code) const;
-  void withdraw(const std::set<Ending>& endings) const;  // All their codes.
+  // The code 0, in one file with what the rank's task has heard of stores. Neither can go alone.
+  void post_success(Ending ending, const std::vector<core::StoreReport>& stores) const;
+  [[nodiscard]] std::vector<core::StoreReport> stores_of_ended_ranks() const;  // Throws if unsure.
+  void withdraw(const std::set<Ending>& endings) const;                        // All their codes.
 
   // True for one caller. The supervisor of an earlier term stands down when it sees that.
   [[nodiscard]] bool claim_term(uint32_t term) const { return raise(flag_of(term)); }
@@ -61,9 +65,15 @@ class Noticeboard {
   void announce(std::string_view text) const;
 
  private:
+  struct PostedExit {
+    Ending ending;
+    uint32_t code = 0;
+    std::filesystem::path path;
+  };
+
   [[nodiscard]] std::filesystem::path exit_path(Ending ending, uint32_t exit_code) const;
   // A rank has two codes if it ended by itself before its task was killed.
-  [[nodiscard]] std::vector<std::pair<Ending, uint32_t>> exits() const;
+  [[nodiscard]] std::vector<PostedExit> exits() const;
   static std::string flag_of(uint32_t term) { return "term." + std::to_string(term); }
   template <class Item>
   [[nodiscard]] std::optional<Item> read(const std::string& name) const {

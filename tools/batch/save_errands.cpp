@@ -36,9 +36,10 @@ Launch save_command(const Noticeboard& board, const std::string& series) {
 // A sealed store needs only one holder of each range, but the seal needs the council. If most of
 // its seats have died, no view says so. `recover` refuses ranks that answer, and copies that may be
 // old.
-void replace_lost_council(const Noticeboard& board, const Orders& orders, const Roster& roster) {
+void replace_lost_council(const Noticeboard& board, const Orders& orders, const Roster& roster,
+                          const OwnStores& own) {
   const core::ViewPtr view = view_of_job(board.job_directory());
-  if (!view) return;
+  if (!view || own.whose(view->plan().lineage.launch) != OwnStores::Whose::kOwn) return;
   std::set<uint32_t> dead;
   for (const core::Rank rank : view->suspended()) dead.insert(rank.value);
   for (const Slot& slot : roster.slots) {
@@ -71,6 +72,7 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
 }
 
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
+                      const OwnStores& own,
                       std::optional<std::chrono::steady_clock::time_point> handlers_began,
                       std::string_view why) {
   Errand errand(requeue_command(orders.job));
@@ -81,7 +83,7 @@ void requeue_and_save(const Noticeboard& board, const Orders& orders, const Rost
   announce_requeue(board, why);  // Only now, as it may wait for the file system.
   // If the save never ends, Slurm's kill does.
   do {
-    replace_lost_council(board, orders, roster);
+    replace_lost_council(board, orders, roster, own);
   } while (!save.await(kLookAtLastSave) && !save.exit_code());
   const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
   board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));

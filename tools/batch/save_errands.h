@@ -4,6 +4,7 @@
 
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/slurm.h"
+#include "tools/launcher/own_stores.h"
 
 namespace holdfast::tools {
 
@@ -58,6 +59,7 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
 // time if told when they began, seals the store and saves it without the batch node. Waits for
 // both.
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
+                      const OwnStores& own,
                       std::optional<std::chrono::steady_clock::time_point> handlers_began,
                       std::string_view why);
 

@@ -333,7 +333,9 @@ class Script {
     StartWatch start(directory_);
     for (const std::string& line : news_) board_->announce(line);
     board_->post(roster);
-    std::optional<Supervisor> supervisor(std::in_place, *board_, orders_, std::move(roster));
+    std::optional<Supervisor> supervisor(
+        std::in_place, *board_, orders_, std::move(roster),
+        OwnStores(directory_, orders_.earlier_launch, orders_.turn));
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
       const int signal = interrupts.take();
       if (signal == SIGINT) interrupt();

@@ -82,7 +82,9 @@ class SlurmTask {
   SignalRelay& signals_;
   const Noticeboard board_;
   const Orders orders_;
-  const JobNotes notes_{board_.job_directory(), orders_.earlier_launch, orders_.turn};
+  const OwnStores own_{board_.job_directory(), orders_.earlier_launch, orders_.turn};
+  const std::string inbox_ = own_.inbox().listen();
+  const JobNotes notes_{own_};
   StandIns stand_ins_{notes_, [this](std::string_view line) { board_.announce(line); }};
   const std::string node_ = own_slurm_node();
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");

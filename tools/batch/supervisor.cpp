@@ -4,10 +4,8 @@
 #include <fmt/format.h>
 
 #include "directory/directory.h"
-#include "directory/takeover.h"
 #include "guest/attach.h"
 #include "tools/batch/evictions.h"
-#include "tools/launcher/job_end.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
 
@@ -80,11 +78,13 @@ std::vector<core::Member> moved_since(const std::vector<Slot>& before, const Ros
 }
 
 // Ranks on lost nodes do not count, so their exit codes alone do not prove that the job is saved.
-void demand_last_snapshot(const std::string& directory, const Orders& orders, Roster& roster,
+void demand_last_snapshot(const Noticeboard& board, const OwnStores& own, Roster& roster,
                           std::vector<std::string>& lines) {
   if (roster.exit_code != 0U) return;
-  std::string unsaved =
-      why_any_unsaved(directory, orders.earlier_launch, orders.turn, roster.size());
+  roster.exit_code.reset();  // In case this throws.
+  for (const core::StoreReport& report : board.stores_of_ended_ranks()) own.inbox().add(report);
+  std::string unsaved = own.why_any_unsaved(roster.size());
+  roster.exit_code = 0;
   if (unsaved.empty()) return;
   lines.push_back(std::move(unsaved));
   roster.exit_code = 1;
@@ -92,8 +92,11 @@ void demand_last_snapshot(const std::string& directory, const Orders& orders, Ro
 
 }  // namespace
 
-Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster)
-    : board_(std::move(board)), orders_(std::move(orders)), roster_(std::move(roster)) {
+Supervisor::Supervisor(Noticeboard board, Orders orders, Roster roster, OwnStores own)
+    : board_(std::move(board)),
+      orders_(std::move(orders)),
+      roster_(std::move(roster)),
+      own_(std::move(own)) {
   // Slurm may yet end a job that has lost its batch node.
   if (roster_.term > 0) saves_.ask({"as the job has lost its supervisor"});
 }
@@ -167,9 +170,8 @@ void Supervisor::add_safety(StoreNews& news, const core::ViewImage& image) {
 
 StoreNews Supervisor::ask_store() {
   const std::string directory = board_.job_directory();
-  const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
-  if (!job || job->launch().value == orders_.earlier_launch) return {};
-  if (core::TakeoverMarks(directory).is_anothers(job->launch().value, orders_.turn)) return {};
+  const std::optional<core::JobRecord> job = own_.record_at_home();
+  if (!job) return {};
   // Else only another Slurm job's ID rules it out. A wrapper may hide the ranks' own, or rename it.
   const std::string owner = job->identity ? job->identity->batch_job.id : "";
   if (!owner.empty() && owner != orders_.store_job &&
@@ -389,11 +391,11 @@ bool Supervisor::run_round() {
   const bool needed_nodes = roster_.needs_nodes && saves_.is_to_requeue();
   const std::vector<Slot> before = roster_.slots;
   std::vector<std::string> lines = dispatch(roster_, evidence);
-  demand_last_snapshot(board_.job_directory(), orders_, roster_, lines);
+  demand_last_snapshot(board_, own_, roster_, lines);
   check_reach_at_end();
   // Gathering may have taken long.
   if (board_.is_claimed(roster_.term + 1)) return false;
-  const JobNotes notes(board_.job_directory(), 0, orders_.turn);
+  const JobNotes notes(own_);
   const std::vector<core::Member> moved = moved_since(before, roster_, evidence.store);
   for (const core::Member who : moved) notes.note_restarting(who.rank.value);
   list_old_ranks(roster_, before, evidence.store, core::LauncherMarks(board_.job_directory()));

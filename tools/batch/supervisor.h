@@ -9,6 +9,7 @@
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/save_errands.h"
 #include "tools/launcher/dead_store.h"
+#include "tools/launcher/own_stores.h"
 
 namespace holdfast::tools {
 
@@ -16,7 +17,7 @@ namespace holdfast::tools {
 // batch script, and on another node if that is lost.
 class Supervisor {
  public:
-  Supervisor(Noticeboard board, Orders orders, Roster roster);
+  Supervisor(Noticeboard board, Orders orders, Roster roster, OwnStores own);
 
   // Call it every Orders::period. False once another has taken over, or should.
   bool run_round();
@@ -50,6 +51,7 @@ class Supervisor {
   Noticeboard board_;
   Orders orders_;
   Roster roster_;
+  OwnStores own_;
   DeadStoreWatch dead_store_;
   std::map<std::string, Pulse> pulses_;
   std::map<std::string, uint32_t> silent_rounds_;   // By node, once its ranks have been up.

@@ -47,6 +47,7 @@ SlurmTask::SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders)
 int SlurmTask::run() {
   for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
     try {
+      own_.inbox().take_mail();
       take_sigterm();
       look_for_end();
       succeed_lead();
@@ -197,7 +198,7 @@ void SlurmTask::run_round() {
     board_.announce("the supervisor is silent, so this node takes over");
     Roster own = *roster_;
     own.term = term;
-    supervisor_.emplace(board_, orders_, own);
+    supervisor_.emplace(board_, orders_, own, own_);
     board_.post(own);
   }
 }

@@ -88,6 +88,7 @@ Launch SlurmTask::launch_of(const Child& child) const {
                           {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                           {core::kLaunchTaskVariable, std::to_string(getpid())},
                           {core::kLaunchHoldVariable, signals_.hold_key()},
+                          {core::kLaunchInboxVariable, inbox_},
                           {"SLURM_PROCID", number},
                           {"SLURM_LOCALID", std::to_string(place)},
                           {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},
@@ -145,7 +146,11 @@ void SlurmTask::reap() {
           fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
       restart(*child++, *code);
     } else {
-      if (!is_terminated_ || !child->ending.is_member) board_.post(child->ending, *code);
+      if (*code == 0 && !is_terminated_ && !child->ending.is_member) {
+        board_.post_success(child->ending, own_.inbox().stores());
+      } else if (!is_terminated_ || !child->ending.is_member) {
+        board_.post(child->ending, *code);
+      }
       if (!child->ending.is_member) {
         highest_code_ = std::max<uint32_t>(highest_code_, *code);
         ended_.push_back(std::move(*child));

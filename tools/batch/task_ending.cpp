@@ -50,7 +50,7 @@ void SlurmTask::take_sigterm() {
   if (saves) {
     signals_.prolong_hold();
     // If handlers could end their ranks, to give them time would risk the whole store.
-    requeue_and_save(board_, orders_, *roster_,
+    requeue_and_save(board_, orders_, *roster_, own_,
                      signals_.guards_ranks() ? signalled_at_ : std::nullopt,
                      "Slurm has ended the job with its batch script");
     signals_.end_hold();

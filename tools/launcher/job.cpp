@@ -9,7 +9,6 @@
 #include "config/launch_variables.h"
 #include "directory/directory.h"
 #include "directory/launcher_marks.h"
-#include "directory/takeover.h"
 
 namespace holdfast::tools {
 namespace {
@@ -68,15 +67,7 @@ Job::Job(JobOptions options) : options_(std::move(options)) {
   if (directory().empty()) options_.directory = scratch_.emplace().path();
   options_.directory = std::filesystem::absolute(directory());
   std::filesystem::create_directories(directory());
-  const core::TakeoverMarks takeover(directory());
-  if (!core::Directory(directory()).read_job()) {
-    const core::LauncherMarks marks(directory());
-    // The launcher of another share of this job may have come just now.
-    if (options_.local_nodes == 0 && !marks.is_unused()) takeover.forget_all();
-    marks.mark_unused();
-  }
-  if (options_.environment.contains(core::kLaunchTurnVariable))
-    takeover.mark_launcher(options_.environment.at(core::kLaunchTurnVariable));
+  if (!core::Directory(directory()).read_job()) core::LauncherMarks(directory()).mark_unused();
   for (uint32_t local = 0; local < nodes * shape().ranks_per_node; ++local) {
     start({options_.first_node * shape().ranks_per_node + local});
   }

@@ -5,10 +5,8 @@
 #include <cerrno>
 #include <thread>
 
-#include "directory/launcher_marks.h"
 #include "runtime/socket.h"
 #include "snapshot/series.h"
-#include "tools/launcher/job_notes.h"
 
 namespace holdfast::tools {
 namespace {
@@ -36,16 +34,6 @@ std::optional<RecordedEnd> await_end_on_record(const std::filesystem::path& dire
   return std::nullopt;
 }
 
-std::vector<core::JobRecord> records_elsewhere(const std::filesystem::path& directory,
-                                               uint32_t size) {
-  std::vector<core::JobRecord> records;
-  for (const std::string& other : core::LauncherMarks(directory).directories_elsewhere(size)) {
-    if (!std::filesystem::is_directory(other)) continue;  // The program has tidied up.
-    if (auto record = core::Directory(other).read_job()) records.push_back(std::move(*record));
-  }
-  return records;
-}
-
 }  // namespace
 
 std::string why_unsaved(const core::JobRecord& record, const core::Secret& job) {
@@ -54,32 +42,6 @@ std::string why_unsaved(const core::JobRecord& record, const core::Secret& job) 
   }
   if (record.has_saved(job)) return {};
   return "the job has ended, and its last snapshot is not on record; see `holdfast events`";
-}
-
-std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directory,
-                                            uint64_t earlier_launch, uint32_t size) {
-  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
-  if (own && own->launch().value != earlier_launch) return {*own};
-  return records_elsewhere(directory, size);
-}
-
-std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
-                            const std::string& turn, uint32_t size) {
-  if (JobNotes(directory, earlier_launch, turn).is_taken_over()) {
-    return "another job has taken this job's directory, so nothing shows that its store was saved; "
-           "give each job its own HOLDFAST_DIR";
-  }
-  std::vector<core::JobRecord> records = records_elsewhere(directory, size);
-  const std::optional<core::JobRecord> own = core::Directory(directory).read_job();
-  if (own && own->launch().value != earlier_launch) records.insert(records.begin(), *own);
-  // A failed restore counts only if no other try has opened a store.
-  const auto has_failed = std::mem_fn(&core::JobRecord::has_failed_to_restore);
-  if (!std::ranges::all_of(records, has_failed)) std::erase_if(records, has_failed);
-  for (const core::JobRecord& record : records) {
-    if (std::string why = why_unsaved(record, record.secret); !why.empty()) return why;
-  }
-  if (!core::LauncherMarks(directory).has_unsaved_since(earlier_launch)) return {};
-  return "an earlier store of this job ended without its last snapshot; close each store";
 }
 
 bool is_end_recorded(const std::filesystem::path& directory, const core::View& view) {

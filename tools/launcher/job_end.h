@@ -12,13 +12,6 @@ namespace holdfast::tools {
 // that of a later job in the same directory.
 std::string why_unsaved(const core::JobRecord& record, const core::Secret& job);
 
-// That of the store in `directory`, or else those of all ranks' stores elsewhere, newest first.
-std::vector<core::JobRecord> records_of_job(const std::filesystem::path& directory,
-                                            uint64_t earlier_launch, uint32_t size);
-// For a launcher whose ranks have ended. It also judges the stores that they had before those.
-std::string why_any_unsaved(const std::filesystem::path& directory, uint64_t earlier_launch,
-                            const std::string& turn, uint32_t size);
-
 // Whether the record says, within a moment, that the job of this view has finished.
 bool is_end_recorded(const std::filesystem::path& directory, const core::View& view);
 

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "directory/takeover.h"
 #include "tools/launcher/job_view.h"
 #include "tools/system/files.h"
 
@@ -47,22 +46,13 @@ std::vector<DrainNote> notes_in(const fs::path& folder) {
 
 }  // namespace
 
-std::optional<core::JobRecord> JobNotes::own_job() const {
-  std::optional<core::JobRecord> job = core::Directory(directory_).read_job();
-  if (job && job->launch().value == earlier_launch_) job.reset();
-  if (job && core::TakeoverMarks(directory_).is_anothers(job->launch().value, turn_)) job.reset();
-  return job;
-}
-
-bool JobNotes::is_taken_over() const {
-  const std::optional<core::JobRecord> job = core::Directory(directory_).read_job();
-  return job && job->launch().value != earlier_launch_ &&
-         core::TakeoverMarks(directory_).is_anothers(job->launch().value, turn_);
+std::optional<core::JobRecord> JobNotes::record() const {
+  return own_ ? own_->record_at_home() : core::Directory(directory_).read_job();
 }
 
 // Empty if no job has started, or if another user has taken the name.
 fs::path JobNotes::note(std::string_view kind) const {
-  const auto job = own_job();
+  const auto job = record();
   return job ? note(kind, job->launch().value) : fs::path();
 }
 
@@ -139,9 +129,14 @@ bool JobNotes::is_undecided(uint32_t rank) const { return ranks_at(kUndecided).c
 std::set<uint32_t> JobNotes::drained_ranks() const { return ranks_at(kDrained); }
 
 bool JobNotes::may_restart(uint32_t rank) const {
-  const auto job = own_job();
-  if (job && (job->finished || marks_.is_lost(job->launch().value))) return false;
-  if (is_taken_over() || is_draining(rank)) return false;
+  if (const auto job = core::Directory(directory_).read_job()) {
+    using enum OwnStores::Whose;
+    const uint64_t launch = job->launch().value;
+    const OwnStores::Whose whose = own_ ? own_->whose(launch) : kOwn;
+    if (whose == kAnothers || (whose == kOwn && (job->finished || marks_.is_lost(launch))))
+      return false;
+  }
+  if (is_draining(rank)) return false;
   if (!is_undecided(rank)) return true;
   const core::ViewPtr view = view_of_job(directory_);
   return !view || rank >= view->layout().size() || !view->state({rank}).drained;
@@ -219,7 +214,7 @@ bool JobNotes::is_held_up(uint32_t rank) const {
 }
 
 uint64_t JobNotes::launch() const {
-  const auto job = own_job();
+  const auto job = record();
   return job ? job->launch().value : 0;
 }
 
@@ -241,7 +236,7 @@ std::set<uint32_t> JobNotes::ranks_that_left() const {
 
 bool JobNotes::came_too_late(uint32_t rank) const {
   if (has_opened(rank)) return false;
-  const auto job = own_job();
+  const auto job = record();
   return job && job->finished && !has_opened(rank);
 }
 

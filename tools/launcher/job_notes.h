@@ -8,6 +8,7 @@
 
 #include "directory/directory.h"
 #include "directory/launcher_marks.h"
+#include "tools/launcher/own_stores.h"
 
 namespace holdfast::tools {
 
@@ -15,13 +16,9 @@ namespace holdfast::tools {
 // `holdfast serve`. A note names the launch on record, so it means nothing to another.
 class JobNotes {
  public:
-  // The record of `earlier_launch` is left from before the caller's job, and counts as none.
-  // So does that of a job which has taken the directory from the launcher with this `turn`.
-  explicit JobNotes(std::filesystem::path directory, uint64_t earlier_launch = 0,
-                    std::string turn = {})
-      : directory_(std::move(directory)), earlier_launch_(earlier_launch), turn_(std::move(turn)) {}
-
-  [[nodiscard]] bool is_taken_over() const;  // Whether the record is such a job's.
+  explicit JobNotes(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // For a launcher, to which a record that is not of its own store counts as none.
+  explicit JobNotes(const OwnStores& own) : directory_(own.directory()), own_(own) {}
 
   // A rank that is being drained is not restarted where it was. Once it is drained, it may move.
   void note_draining(core::Member who) const;
@@ -68,7 +65,7 @@ class JobNotes {
   [[nodiscard]] std::filesystem::path stop_note() const;  // Empty if no job has started.
 
  private:
-  [[nodiscard]] std::optional<core::JobRecord> own_job() const;
+  [[nodiscard]] std::optional<core::JobRecord> record() const;
   [[nodiscard]] std::filesystem::path note(std::string_view kind) const;
   [[nodiscard]] std::filesystem::path note(std::string_view kind, uint64_t launch) const;
   [[nodiscard]] std::filesystem::path drain_note(core::Member who, std::string_view stage) const;
@@ -78,8 +75,7 @@ class JobNotes {
   [[nodiscard]] std::set<uint32_t> ranks_at(std::string_view stage) const;
 
   std::filesystem::path directory_;
-  uint64_t earlier_launch_;
-  std::string turn_;
+  std::optional<OwnStores> own_;
   core::LauncherMarks marks_{directory_};
 };
 

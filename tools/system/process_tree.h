@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/kin.h"
+
 namespace holdfast::tools {
 
 inline constexpr const char* kFamilyVariable = "HOLDFAST_LAUNCH_FAMILY";
@@ -18,14 +20,10 @@ inline constexpr const char* kFamilyVariable = "HOLDFAST_LAUNCH_FAMILY";
 // kFamilyVariable.
 void kill_tree(pid_t child, const std::string& family);
 
-struct Kin {
-  pid_t id = 0;
-  pid_t parent = 0;
-  pid_t group = 0;
-};
+using core::all_processes;
+using core::ancestors;
+using core::Kin;
 
-std::vector<Kin> all_processes();  // None if /proc cannot tell.
-std::vector<pid_t> ancestors();    // Of this process, nearest first. Likewise.
 // As the process was started with it. Empty if it had none, or /proc does not tell.
 std::string variable_of(pid_t id, std::string_view name);
 bool has_handler(pid_t id, int signal);

@@ -4,7 +4,6 @@ In the control the directory stays.
 """
 
 # Needs: root.
-# Expected to fail: bug 3943.
 
 import os
 import shutil

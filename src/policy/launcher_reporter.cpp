@@ -1,0 +1,77 @@
+#include "policy/launcher_reporter.h"
+
+#include <unistd.h>
+
+#include "config/launch_variables.h"
+#include "directory/directory.h"
+#include "runtime/kin.h"
+#include "runtime/local_socket.h"
+
+namespace holdfast::core {
+
+LauncherReporter::LauncherReporter(const RankOptions& options)
+    : is_first_rank_(options.config.rank == 0),
+      size_of_job_(process_environment("HOLDFAST_SIZE") == std::to_string(options.config.size)
+                       ? options.config.size
+                       : 0),
+      directory_(options.itself.dir),
+      inbox_(of_own_job(process_environment)(kLaunchInboxVariable)),
+      launchers_directory_(of_own_job(process_environment)(kLaunchDirVariable)),
+      turn_of_launch_(options.owner && !options.owner->stage.empty() ? options.owner->turn : "") {}
+
+StoreReport LauncherReporter::report_on(const View& view, StoreReport::Stage stage) const {
+  return {.launch = view.plan().lineage.launch,
+          .stage = stage,
+          .directory = directory_,
+          .saving = save_state_of(view),
+          .replaces = view.plan().replaces,
+          .size_of_job = size_of_job_};
+}
+
+// A wrapper may hide either the variable or the ancestors. Launchers further up get it too, as a
+// job that they have started may be the store in their directory.
+bool LauncherReporter::send(StoreReport report) const {
+  report.is_direct = true;
+  bool has_reached = !inbox_.empty() && send_report(inbox_, report);
+  for (const pid_t id : ancestors()) {
+    if (has_reached) report.size_of_job = 0;
+    has_reached |= send_report(inbox_name_of(id), report, id);
+  }
+  return has_reached;
+}
+
+// Nothing shows whose rank this is, so it is for every launcher that may be its own.
+bool LauncherReporter::leave_in_folders(StoreReport report) const {
+  bool has_left = false;
+  const auto leave_in = [&](const std::string& directory) {
+    if (directory.empty()) return;
+    for (const ReportFolder& folder : ReportFolder::all_in(directory)) {
+      has_left |= folder.add(report);
+    }
+  };
+  leave_in(launchers_directory_);
+  report.size_of_job = 0;
+  if (!is_same_place(directory_, launchers_directory_)) leave_in(directory_);
+  return has_left;
+}
+
+void LauncherReporter::tell(StoreReport report) const {
+  const bool has_reached = send(report);
+  const bool has_closed = report.stage == StoreReport::Stage::kClosed;
+  if (has_reached) {
+    const bool speaks_for_all =
+        report.stage == StoreReport::Stage::kProposed || (is_first_rank_ && !has_closed);
+    if (!speaks_for_all || turn_of_launch_.empty() || directory_.empty()) return;
+    // The other nodes of `launch` must know whose record this is before any rank there can end.
+    report.is_direct = true;
+    const ReportFolder folder(directory_, turn_of_launch_);
+    if (is_same_place(directory_, launchers_directory_) || folder.exists()) folder.add(report);
+  } else if (!leave_in_folders(std::move(report)) && !has_closed && !inbox_.empty() &&
+             std::ranges::count(users_with_name(inbox_), geteuid()) > 0) {
+    throw StartError(
+        "this rank cannot tell its launcher of the store, which could then end unsaved without an "
+        "error; check that the launcher is not stopped, and that files and sockets can be opened");
+  }
+}
+
+}  // namespace holdfast::core
