@@ -187,8 +187,7 @@ holdfast_result holdfast_source_of(holdfast_store* store, holdfast_source* sourc
     const Duration retry_for = is_patient(options.retry_for) ? options.retry_for : Duration{};
     required(source, "the source") = {
         .directory = directory.c_str(),
-        .id = options.is_snapshot ? id_of(read_manifest(directory))
-                                  : session.fetch_view()->plan().lineage.launch,
+        .id = options.is_snapshot ? id_of(read_manifest(directory)) : session.fetch_news()->launch,
         .is_snapshot = options.is_snapshot ? 1 : 0,
         .is_read_only = client_of(store).is_read_only() ? 1 : 0,
         .prefix = store->scope.prefix().data(),

@@ -15,13 +15,13 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxJobs = 64;
 
-ViewImage image_in(const Outcome& outcome) {
-  if (outcome.status == Status::kClosed) throw CallFailed({Status::kClosed});
-  auto image = decode_value<ViewImage>(outcome.value);
-  if (outcome.status != Status::kOk || !image) {
-    throw CallFailed({Status::kUnavailable}, "no rank of the job answered in time; try again");
-  }
-  return std::move(*image);
+constexpr const char* kNoAnswer = "no rank of the job answered in time; try again";
+
+template <class Answer>
+Answer answer_in(const Value& value) {
+  auto answer = decode_value<Answer>(value);
+  if (!answer) throw CallFailed({Status::kUnavailable}, kNoAnswer);
+  return std::move(*answer);
 }
 
 }  // namespace
@@ -45,9 +45,9 @@ Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWri
       interrupted_(std::move(interrupted)),
       process_(getpid()) {
   if (local_ != nullptr) return;
-  const ViewImage image = fetch_image(patience);
-  size_ = image.ranks.size();
-  place_.series = image.plan.series.directory;
+  const auto news = fetch_news(patience);
+  size_ = news->crew.size;
+  place_.series = news->series;
 }
 
 ThreadSlot<Duration>& Session::retry_for_of_thread() {
@@ -72,10 +72,11 @@ Duration Session::retry_for() const {
   return threads != nullptr ? std::max(own, *threads) : own;
 }
 
-ViewImage Session::fetch_image(Duration retry_for) const {
+Value Session::ask(Call question) const {
+  const Duration retry_for = question.retry_for;
   // Touched only under the endpoint's lock. The call may outlast an interruption.
   const auto answer = std::make_shared<std::optional<Outcome>>();
-  endpoint_->start({.op = Op::kView, .retry_for = retry_for},
+  endpoint_->start(std::move(question),
                    [answer](Outcome&& outcome) { *answer = std::move(outcome); });
   Outcome outcome{Status::kUnavailable};
   const auto has_come = [&] {
@@ -84,7 +85,23 @@ ViewImage Session::fetch_image(Duration retry_for) const {
   };
   block(std::max(retry_for, kLongestCall),
         [&](Duration slice) { return endpoint_->drive(has_come, slice); });
-  return image_in(outcome);
+  if (outcome.status == Status::kClosed) throw CallFailed({Status::kClosed});
+  if (outcome.status != Status::kOk) throw CallFailed({Status::kUnavailable}, kNoAnswer);
+  return outcome.value;
+}
+
+// The lock is not held during the call. Of two threads' answers, either is a base for the next.
+std::shared_ptr<const CrewNews> Session::fetch_news(Duration retry_for) {
+  std::unique_lock lock(news_mutex_);
+  std::shared_ptr<const CrewNews> known = news_;
+  lock.unlock();
+  const Value answer =
+      ask({.op = Op::kCrew, .value = encode_value(known->digests), .retry_for = retry_for});
+  if (answer.size() == 0) return known;
+  auto news = std::make_shared<CrewNews>(answer_in<CrewNews>(answer));
+  if (news->stretches.empty()) news->stretches = known->stretches;
+  lock.lock();
+  return news_ = std::move(news);
 }
 
 std::vector<Rank> Session::down_ranks() {
@@ -93,18 +110,22 @@ std::vector<Rank> Session::down_ranks() {
     const Work work(*this);
     return local_->down_ranks();
   }
-  const ViewImage image = fetch_image(retry_for());
-  std::vector<Rank> down;
-  for (uint32_t rank = 0; rank < image.ranks.size(); ++rank) {
-    if (image.ranks[rank].is_down()) down.push_back({rank});
-  }
-  return down;
+  return fetch_news(retry_for())->crew.down;
+}
+
+void Session::refuse_snapshot() const {
+  if (call_options_.is_snapshot)
+    throw std::invalid_argument("a snapshot is no job, and has no ranks");
+}
+
+std::shared_ptr<const CrewNews> Session::fetch_news() {
+  refuse_snapshot();
+  return fetch_news(retry_for());
 }
 
 ViewPtr Session::fetch_view() {
-  if (call_options_.is_snapshot)
-    throw std::invalid_argument("a snapshot is no job, and has no ranks");
-  return View::from_image(fetch_image(retry_for()));
+  refuse_snapshot();
+  return View::from_image(answer_in<ViewImage>(ask({.op = Op::kView, .retry_for = retry_for()})));
 }
 
 // In another PID namespace a child may have its parent's number. A bare clone counts no fork.

@@ -90,7 +90,9 @@ class Session {
   void on_last_save(std::function<void(const SaveState&)> note) { note_end_ = std::move(note); }
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
-  [[nodiscard]] ViewPtr fetch_view();
+  // The same object for as long as nothing changes.
+  [[nodiscard]] std::shared_ptr<const CrewNews> fetch_news();
+  [[nodiscard]] ViewPtr fetch_view();  // Which is large.
   [[nodiscard]] bool closing() const { return closing_; }
   // In a forked child the locks may be held by threads that did not come along.
   [[nodiscard]] bool forked() const;
@@ -131,7 +133,9 @@ class Session {
   };
 
   static ThreadSlot<Duration>& retry_for_of_thread();
-  [[nodiscard]] ViewImage fetch_image(Duration retry_for) const;
+  [[nodiscard]] Value ask(Call question) const;
+  [[nodiscard]] std::shared_ptr<const CrewNews> fetch_news(Duration retry_for);
+  void refuse_snapshot() const;
   [[nodiscard]] bool finish_work(Duration timeout) const;
   void close_with_others(Duration timeout);
   void hand_over(Leaving how, bool interruptible);
@@ -152,6 +156,8 @@ class Session {
   WayOut way_out_{*endpoint_, local_ == nullptr};
   CallOptions call_options_;
   OpenStore place_;
+  std::mutex news_mutex_;
+  std::shared_ptr<const CrewNews> news_ = std::make_shared<const CrewNews>();
   std::function<void()> note_left_;
   std::function<void(const SaveState&)> note_end_;
   SessionClient client_{*this};

@@ -13,7 +13,7 @@
 namespace holdfast::core {
 namespace {
 
-// A guest is not sent views, and each that it fetches is large.
+// A guest is not sent views, so it asks what has changed.
 constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 
 // Close waits for a task as a whole, and refuses none of its steps.
@@ -152,7 +152,9 @@ CrewPtr SessionClient::held_crew(Epoch wanted) {
       crew_ = std::make_shared<const Crew>(peer.view());
     });
   } else if (!crew_ || crew_->epoch() < wanted || now() - fetched_ > kGuestCrewLife) {
-    crew_ = std::make_shared<const Crew>(*session_.fetch_view());
+    const auto news = session_.fetch_news();
+    if (news != news_) crew_ = std::make_shared<const Crew>(*news);
+    news_ = news;
     fetched_ = now();
   }
   if (!crew_) throw CallFailed({Status::kClosed});

@@ -57,7 +57,8 @@ class SessionClient final : public Client {
   std::atomic<Time> seated_{kNever};   // and when.
   CallMutex mutex_;
   CrewPtr crew_;
-  Time fetched_;  // By a guest.
+  std::shared_ptr<const CrewNews> news_;  // That a guest has made it from,
+  Time fetched_;                          // and when it last asked.
   const uint64_t guest_name_ = random() >> 32 | 1;
 };
 

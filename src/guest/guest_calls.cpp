@@ -254,7 +254,8 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
     small_bytes_ += pending.flight.small_bytes = charge;
   }
   // A view comes back before a review would ask whether the gateway is in doubt.
-  if (follows_job_ && call.op == Op::kView && echoes_.empty()) send_echo();
+  if (follows_job_ && (call.op == Op::kView || call.op == Op::kCrew) && echoes_.empty())
+    send_echo();
   if (!gateway_->send(std::move(request))) finish(id, {Status::kInvalid});
   if (is_large && goes_whole) {
     send_echo({.bulk = link_bytes});

@@ -6,7 +6,9 @@
 
 #include "bootstrap/start_context.h"
 #include "directory/rivals.h"
+#include "membership/view/crew_image.h"
 #include "runtime/clock.h"
+#include "wire/codec.h"
 
 namespace holdfast::core {
 namespace {
@@ -17,8 +19,8 @@ constexpr Duration kOwnJobLookInterval = std::chrono::milliseconds(200);
 std::unique_ptr<Endpoint> attach_if_own(const GuestConfig& config) {
   std::unique_ptr<Endpoint> job = attach(config);
   if (config.launch || config.turn.empty()) return job;
-  const ViewPtr view = view_in(job->run({.op = Op::kView}));
-  return view && view->plan().is_of_turn(config.turn) ? std::move(job) : nullptr;
+  const auto news = decode_value<CrewNews>(job->run({.op = Op::kCrew}).value);
+  return news && news->turn == config.turn ? std::move(job) : nullptr;
 }
 
 std::unique_ptr<Endpoint> choose_among(const std::vector<Directory>& rivals, GuestConfig config) {

@@ -47,7 +47,7 @@ bool has_crashed_several_nodes(const Crew& crew, std::span<const TaskTry> tries)
   for (const TaskTry& each : tries) {
     const Owner& owner = each.owner;
     if (each.has_crashed && owner.is_rank && crew.domain_of(owner) && !crew.lost_domain_of(owner)) {
-      nodes.insert(crew.layout().node_of(owner.member.rank));
+      nodes.insert(crew.node_of(owner.member.rank));
     }
   }
   return nodes.size() > 1;
@@ -199,7 +199,7 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
     return share_domain(crew, each.owner, self_) && !crew.is_up(each.owner.member.rank);
   });
   const bool defers = waited < kWaitForOtherRank;
-  if (defers && is_neighbour && crew.layout().domain_count() > 1) return kLeave;
+  if (defers && is_neighbour && crew.domain_count() > 1) return kLeave;
   const bool is_hardware = std::ranges::all_of(tries, [&](const TaskTry& each) {
     return !is_silent(each) || crew.is_silent_with_neighbours(each.owner);
   });
@@ -226,8 +226,7 @@ Takeovers::Verdict::Action Takeovers::weigh_risk(const Crew& crew, std::span<con
 
   // A job that has no margin after a single failure must take the risk, or that failure would fail
   // innocent tasks. The crash would stop some ranges, but lose no data.
-  const bool is_worn_down =
-      crew.domains_with_deaths() > 1 && crew.layout().copies() > kHoldersToServe;
+  const bool is_worn_down = crew.domains_with_deaths() > 1 && crew.copies() > kHoldersToServe;
   return has_crashed && is_worn_down ? kSetAside : kTakeListed;
 }
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/placed_as.h"
+#include "membership/view/crew_image.h"
 #include "snapshot/format.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
@@ -70,13 +71,13 @@ class SavedStore final : public Endpoint {
     }
     if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);
     if (call.op == Op::kUsage) return usage(call.target, call.key);
-    if (call.op != Op::kView) {
+    if (call.op != Op::kCrew) {
       throw std::invalid_argument(
           "a snapshot can only be read and scanned; for other calls, restore it into a job");
     }
-    ViewImage image;
-    image.ranks.resize(parts_.size());
-    return {.value = encode_value(image)};
+    CrewNews news;
+    news.crew.size = parts_.size();
+    return {.value = encode_value(news)};
   }
 
   // The format lets a key be in any file, but a job saves it in that of its range.

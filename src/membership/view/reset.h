@@ -19,6 +19,9 @@ struct Resets {
   uint64_t losses = 0;  // 0 until the first reset. It may also change with a restore.
   uint64_t last = 0;    // Names the last reset, also one before a restore. 0 for none.
 
+  HOLDFAST_FIELDS(job, losses, last)
+
+  Resets() = default;
   Resets(std::span<const RangeState> ranges, uint32_t block_resets, const RestoreSource& source)
       : job(source.first_generation) {
     Generation youngest;
