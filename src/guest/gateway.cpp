@@ -9,6 +9,8 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMostVanishedGuests = 1024;
+// A process that exits lets go of its name a moment after its connection.
+constexpr Duration kTimeToExit = milliseconds(50);
 
 // A process's exit closes its connection, or resets it if an answer was unread. But a guest that
 // has given a silent gateway up also resets whatever arrives later, and its notice may have been
@@ -112,7 +114,11 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
   } else if (std::holds_alternative<GuestMove>(packet)) {
     guest->name = 0;
   } else if (std::holds_alternative<GuestClose>(packet)) {
-    release_results(*guest);
+    guest->results.note_close();
+  } else if (const auto* heard = std::get_if<GuestHeard>(&packet)) {
+    guest->results.note(*heard);
+  } else if (const auto* mark = std::get_if<GuestMark>(&packet)) {
+    guest->results.note(*mark);
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
@@ -163,15 +169,10 @@ bool Gateway::advance() {
     machine_.cancel(id);
     has_work = true;
   }
-  for (Call& release : std::exchange(releases_, {})) {
-    const PendingCalls::Group unheard{.done = [](size_t, Outcome&&) {}, .is_machines = true};
-    const CallId id =
-        machine_.calls.add(release.op, std::make_shared<PendingCalls::Group>(unheard));
-    machine_.submit(id, std::move(release), {});
-    has_work = true;
-  }
-  due_ = std::min(
-      {silence_due_, waiting_due_, transfers_due, held_.empty() ? kNever : held_.begin()->first});
+  if (release_results()) has_work = true;
+  due_ = std::min({silence_due_, waiting_due_, transfers_due,
+                   held_.empty() ? kNever : held_.begin()->first,
+                   departed_.empty() ? kNever : departed_.front().due});
   return has_work;
 }
 
@@ -254,8 +255,19 @@ void Gateway::review_guests() {
   }
 }
 
-void Gateway::release_results(Client& guest) {
-  for (Call& release : guest.results.take_releases()) releases_.push_back(std::move(release));
+// Returns whether a call was made.
+bool Gateway::release_results() {
+  bool has_work = false;
+  for (; !departed_.empty() && departed_.front().due <= reactor_.now(); departed_.pop_front()) {
+    for (Call& release : departed_.front().results.take_releases()) {
+      const PendingCalls::Group unheard{.done = [](size_t, Outcome&&) {}, .is_machines = true};
+      const CallId id =
+          machine_.calls.add(release.op, std::make_shared<PendingCalls::Group>(unheard));
+      machine_.submit(id, std::move(release), {});
+      has_work = true;
+    }
+  }
+  return has_work;
 }
 
 void Gateway::take_grant_from(Client& guest) {
@@ -266,6 +278,9 @@ void Gateway::take_grant_from(Client& guest) {
 void Gateway::dismiss(ClientPtr guest) {
   if (!guest) return;
   take_grant_from(*guest);
+  if (!guest->results.is_empty()) {
+    departed_.push_back({reactor_.now() + kTimeToExit, std::exchange(guest->results, {})});
+  }
   for (const auto& [number, id] : std::exchange(guest->waits, {})) abandoned_.push_back(id);
   stop_writes(*guest);
   for (auto& [number, asked] : std::exchange(guest->asked, {})) stop_holding(*guest, asked);

@@ -106,6 +106,10 @@ class Gateway {
     MemoryAccount::Charge room;
     MemoryAccount::Charge kept;
   };
+  struct Departed {
+    Time due;
+    KeptResults results;
+  };
   struct Waiting {
     std::weak_ptr<Client> guest;
     uint64_t number;
@@ -125,7 +129,7 @@ class Gateway {
   void free_room(const GuestRoom::Sharer& sharer, uint64_t bytes);
   void renew_grant(const ClientPtr& guest);
   void review_guests();
-  void release_results(Client& guest);
+  bool release_results();
   void take_grant_from(Client& guest);
   void dismiss(ClientPtr guest);
 
@@ -178,8 +182,8 @@ class Gateway {
   Time silence_due_ = kNever;
   Time waiting_due_ = kNever;
   std::vector<CallId> abandoned_;  // Waits and writes.
-  std::vector<Call> releases_;     // See KeptResults.
-  GuestRoom room_;                 // Taken by values that move, and by calls that have been made.
+  std::deque<Departed> departed_;
+  GuestRoom room_;  // Taken by values that move, and by calls that have been made.
   std::optional<Charges> charges_;
 };
 

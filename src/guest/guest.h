@@ -16,6 +16,7 @@
 #include "guest/guest_link.h"
 #include "guest/guest_writes.h"
 #include "runtime/background_tasks.h"
+#include "runtime/exposed_socket.h"
 #include "runtime/loop.h"
 
 namespace holdfast::core {
@@ -115,6 +116,7 @@ class Guest final : public Machine {
   bool has_room(Time room_at);
   bool has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_bytes);
   bool may_begin_write();
+  void release_write(const WriteId& id);
   bool forward(CallId id, Pending& pending, uint64_t answer_bytes);
   void add_terms(GuestCall& request, const Pending& pending) const;
   void send_echo(Window::Cost cost = {});
@@ -191,6 +193,8 @@ class Guest final : public Machine {
   absl::btree_set<std::pair<Time, CallId>> short_deadlines_;  // Of those that asked for no wait.
   GuestWrites writes_;
   bool grant_asked_ = false;
+  const GuestMark mark_{random_number()};
+  ExposedSocket held_name_;  // From its first write.
   Timer review_{reactor_, [this] { review(); }};
 };
 

@@ -94,7 +94,7 @@ bool Guest::tries_again(CallId id, const Outcome& outcome) {
   }
   if (!pending.is_settling && !is_refused) return false;
   if (!pending.is_settling || status == Status::kCancelled) {
-    if (const auto author = std::exchange(call.author, {})) writes_.release(author->id);
+    if (const auto author = std::exchange(call.author, {})) release_write(author->id);
     pending.is_settling = false;
   }
   send_again(id);

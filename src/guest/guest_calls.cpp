@@ -1,5 +1,7 @@
 // A guest's calls: when each is sent, and how it ends. They wait here, where giving up is certain.
 #include "guest/guest.h"
+#include "guest/kept_results.h"
+#include "runtime/local_socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -204,8 +206,17 @@ bool Guest::has_room_for(uint64_t value_bytes, uint64_t charge, uint64_t link_by
 
 bool Guest::may_begin_write() {
   if (holds_writes_) return false;
-  if (!writes_.has_grant() && !std::exchange(grant_asked_, true)) gateway_->send(WriteIdGrant{});
+  if (!writes_.has_grant() && !std::exchange(grant_asked_, true)) {
+    if (!held_name_) held_name_ = mark_locally(local_name_of(mark_));
+    if (held_name_) gateway_->send(mark_);
+    gateway_->send(WriteIdGrant{});
+  }
   return writes_.has_grant();
+}
+
+void Guest::release_write(const WriteId& id) {
+  const std::optional<GuestHeard> heard = writes_.release(id);
+  if (heard && gateway_) gateway_->send(*heard);
 }
 
 // Returns false if the call has to wait.
@@ -355,7 +366,7 @@ void Guest::finish(CallId id, Outcome&& outcome) {
   if (!outcome.is_lost) large_window_.on_done(flight.large, reactor_.now());
   land(pending);
   waits_ -= is_wait ? 1 : 0;
-  if (pending.call.author) writes_.release(pending.call.author->id);
+  if (pending.call.author) release_write(pending.call.author->id);
   deadlines_.erase({pending.deadline, id});
   short_deadlines_.erase({pending.deadline, id});
   pending_.erase(found);

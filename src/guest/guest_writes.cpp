@@ -1,5 +1,7 @@
 #include "guest/guest_writes.h"
 
+#include "guest/kept_results.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -28,13 +30,18 @@ Authorship GuestWrites::name_next() {
   const WriteId id = next_.value_or(WriteId{});
   open_.insert(id);
   const Authorship author{id, open_.begin()->number, granted_in_};
+  has_had_many_ |= id.number >= author.released + kFewResults;
   next_ = {id.origin, id.number + 1};
   // The last number is the gateway's; see KeptResults.
   if ((next_->number + 1) % WriteIdGrant::kWrites == 0) drop_grant();
   return author;
 }
 
-void GuestWrites::release(const WriteId& id) { open_.erase(id); }
+std::optional<GuestHeard> GuestWrites::release(const WriteId& id) {
+  open_.erase(id);
+  if (!next_ || !open_.empty() || !std::exchange(has_had_many_, false)) return std::nullopt;
+  return GuestHeard{*next_};
+}
 
 uint64_t GuestWrites::doubt(const Authorship& author, std::string key) {
   if (open_.contains(author.id)) drop_grant();

@@ -21,7 +21,8 @@ class GuestWrites {
 
   Authorship name_next();  // Needs a grant.
   // The write's outcome has been heard, so its range may forget it.
-  void release(const WriteId& id);
+  // Returns what to tell the gateway, if that was the last of many.
+  std::optional<GuestHeard> release(const WriteId& id);
   // Returns a ticket. The grant is dropped, as its next write would release this one's result.
   uint64_t doubt(const Authorship& author, std::string key);
   // The call that settles a ticket, unless that is another process's or long forgotten.
@@ -36,6 +37,7 @@ class GuestWrites {
   std::optional<WriteId> next_;
   Epoch granted_in_;
   absl::btree_set<WriteId> open_;  // Of the current grant.
+  bool has_had_many_ = false;      // Since it was last empty.
   absl::btree_map<uint64_t, Doubt> doubts_;
   uint64_t last_ticket_ = random_number() >> 2;  // Apart from those of other processes.
 };

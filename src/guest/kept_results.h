@@ -8,36 +8,37 @@
 
 namespace holdfast::core {
 
+inline constexpr uint64_t kFewResults = 8;
+
+std::string local_name_of(GuestMark mark);
+
 // A range keeps the results of a guest's writes until a later write releases them, so the last ones
-// would stay after the guest has closed. This notes the ranges that may have more than a few.
+// would stay after the guest has gone. This notes the ranges that may have more than a few.
+//
+// The end of a connection proves nothing: a proxy may have cut a guest that runs on, and needs
+// those results to settle its writes.
 class KeptResults {
  public:
-  void note(const Call& write, const Layout& layout) {
-    if (!write.author || write.author->id.number < write.author->released + kFewResults) return;
-    // The grant's last number, which no write has.
-    Authorship last = *write.author;
-    last.released = last.id.number |= WriteIdGrant::kWrites - 1;
-    const auto [entry, is_new] = releases_.try_emplace({last.id, layout.range_of(write.key)});
-    if (is_new) entry->second = {last, write.key};
-    if (releases_.size() > kMostReleases) releases_.erase(releases_.begin());
-  }
+  void note(const Call& write, const Layout& layout);
+  void note(const GuestHeard& heard);
+  void note(GuestMark mark);
+  void note_close() { has_closed_ = true; }
 
-  // Settles that release all those results. None of the guest's writes can happen after them.
-  std::vector<Call> take_releases() {
-    std::vector<Call> calls;
-    for (const auto& [place, release] : std::exchange(releases_, {})) {
-      calls.push_back({.op = Op::kSettle, .key = release.second, .author = release.first});
-    }
-    return calls;
-  }
+  [[nodiscard]] bool is_empty() const { return releases_.empty(); }
+  // For a guest whose connection has ended. Settles that release the results which it has heard, or
+  // all if it has closed or exited. None of its writes can then happen after them.
+  std::vector<Call> take_releases();
 
  private:
-  static constexpr uint64_t kFewResults = 8;
-  // Among more ranges than this, the writes that a guest can have open are few in each.
-  static constexpr size_t kMostReleases = 1024;
+  struct Release {
+    Authorship author;  // It releases what the guest has heard.
+    std::string key;    // Of the range.
+    bool is_worthwhile = false;
+  };
 
-  // With a key of the range.
-  std::map<std::pair<WriteId, RangeId>, std::pair<Authorship, std::string>> releases_;
+  std::map<std::pair<WriteId, RangeId>, Release> releases_;
+  std::optional<GuestMark> mark_;  // If it was seen to be held on this host.
+  bool has_closed_ = false;
 };
 
 }  // namespace holdfast::core

@@ -119,6 +119,18 @@ struct GuestClose {
   HOLDFAST_FIELDS()
 };
 
+// The guest has heard the outcomes of its grant's writes before `next`, after many were open.
+struct GuestHeard {
+  WriteId next;
+  HOLDFAST_FIELDS(next)
+};
+
+// The guest holds this local name until it ends. A gateway on its host can see that.
+struct GuestMark {
+  uint64_t number = 0;
+  HOLDFAST_FIELDS(number)
+};
+
 // A gateway sends it back. That shows that it runs, and has had all that came before.
 struct Echo {
   bool is_cut_off = false;   // The gateway hears nobody outside its domain.
@@ -142,9 +154,10 @@ struct EndNotice {
   HOLDFAST_FIELDS(closed_in)
 };
 
-using Packet = std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration,
-                            Progress, EncodedRoster, Registrations, RegistrationAnswers,
-                            WriteIdGrant, GuestHeld, GuestDone, ReadReceipt, EndNotice, GuestMove,
-                            GuestNotYet, GuestPart, GuestReads, PieceAt, GatewayClock, GuestClose>;
+using Packet =
+    std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration, Progress,
+                 EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld,
+                 GuestDone, ReadReceipt, EndNotice, GuestMove, GuestNotYet, GuestPart, GuestReads,
+                 PieceAt, GatewayClock, GuestClose, GuestHeard, GuestMark>;
 
 }  // namespace holdfast::core

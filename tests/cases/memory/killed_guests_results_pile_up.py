@@ -3,8 +3,6 @@
 Guests each overwrite the same 3,000 tiny keys, and are killed. With --control they close.
 """
 
-# Expected to fail: bug 2600.
-
 from job import CONTROL, run
 
 WORKERS = f"""
