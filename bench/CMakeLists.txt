@@ -20,4 +20,7 @@ target_link_libraries(snapshot_bench PRIVATE holdfast)
 add_executable(watching_bench watching_bench.cpp)
 target_link_libraries(watching_bench PRIVATE holdfast_tools)
 
+add_executable(lockstep_bench lockstep_bench.cpp)
+target_link_libraries(lockstep_bench PRIVATE holdfast_tools)
+
 add_subdirectory(overload)

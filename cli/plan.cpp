@@ -28,6 +28,8 @@ using core::Odds;
 
 constexpr double kNotablyFull = 1.5;
 constexpr double kUsualSmallShare = 0.02;
+// At 50 small calls a second each; see journal/spare-cores.md.
+constexpr size_t kRanksPerSpareCore = 32;
 constexpr double kMebibyte = 1 << 20;
 
 struct Question {
@@ -214,6 +216,14 @@ void add_codes(const core::CodedOdds& odds, const core::Contents& contents,
   plan["chance_of_loss_one_keeper_short"] = odds.loss_one_short;
 }
 
+size_t spare_cores_for(const Layout& layout) {
+  size_t widest = 0;
+  for (core::NodeId node; node.value < layout.node_count(); node = node.next()) {
+    widest = std::max(widest, layout.ranks_of(node).size());
+  }
+  return (widest + kRanksPerSpareCore - 1) / kRanksPerSpareCore;
+}
+
 nlohmann::ordered_json answer(const Question& question) {
   const Layout layout(sites_of(question), question.copies);
   const bool is_coded = core::codes_blocks(layout, question.copies);
@@ -238,6 +248,7 @@ nlohmann::ordered_json answer(const Question& question) {
       {"bytes_on_fullest_rank_after_a_loss", std::llround(memory.after_a_loss)},
       {"memory_setting_mib", std::llround(std::ceil(memory.budget / kMebibyte))},
       {"fullest_node_over_mean", odds.fullest_node},
+      {"spare_cores", spare_cores_for(layout)},
       {"hops", digits.hops()},
       {"routing_links", digits.links},
       {"five_percent_of_nodes", odds.dead_nodes},
@@ -273,6 +284,8 @@ void print_table(const nlohmann::ordered_json& plan) {
                                      std::ceil(number("bytes_on_fullest_rank") / kMebibyte)));
     row("Setting", fmt::format("HOLDFAST_MEMORY={:.0f}MiB", number("memory_setting_mib")));
   }
+  row("Spare cores", fmt::format("HOLDFAST_CORES=last:{:.0f}, if ranks compute in lockstep",
+                                 number("spare_cores")));
   row("Hops", fmt::format("at most {}, over about {} links a rank", number("hops"),
                           number("routing_links")));
   row("A random 5% die", fmt::format("{} at one instant", number("five_percent_of_nodes")));

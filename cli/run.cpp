@@ -13,6 +13,7 @@
 #include "tools/launcher/nesting.h"
 #include "tools/launcher/own_stores.h"
 #include "tools/launcher/respawn.h"
+#include "tools/launcher/spare_cores.h"
 #include "tools/launcher/stand_ins.h"
 #include "tools/launcher/start_watch.h"
 #include "tools/system/interrupts.h"
@@ -261,6 +262,9 @@ int run(const Arguments& arguments) {
   tools::Interrupts interrupts;
   tools::StartWatch start(options.directory);
   tools::JobOptions told = options;
+  told.adjust = [cores = tools::move_to_spare_cores()](core::NodeId, tools::Launch& rank) {
+    rank.cores = cores;
+  };
   told.environment = tools::changes_for_new_job(options.directory);
   tools::become_owner(options.directory, told.environment);
   told.environment[core::kEarlierLaunchVariable] = std::to_string(start.earlier_launch());

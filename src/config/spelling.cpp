@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/user_input.h"
+#include "config/spare_cores.h"
 
 namespace holdfast::core {
 namespace {
@@ -68,6 +69,7 @@ void refuse_misspelt_settings(const holdfast_options& options, const char* const
   const std::vector<std::string_view> names = names_with_values(variables);
   const auto is_set = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
   for (const std::string_view name : names) {
+    if (name == kCoresVariable) continue;  // It is only two letters from HOLDFAST_COPIES.
     // A variable that resembles a setting which is given may be the script's own.
     std::string_view meant;
     bool given = false;

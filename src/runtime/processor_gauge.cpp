@@ -1,7 +1,6 @@
 #include "runtime/processor_gauge.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <array>
 #include <numeric>
@@ -10,6 +9,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/process_state.h"
+#include "runtime/thread.h"
 
 namespace holdfast::core {
 namespace {
@@ -27,17 +27,17 @@ std::optional<uint64_t> user_ticks_of(pid_t process) {
   return fields >> ticks ? std::optional(ticks) : std::nullopt;
 }
 
-void add_ticks_of(const cpu_set_t& processors, ProcessorUse& use) {
+void add_ticks_of(const Cores& processors, ProcessorUse& use) {
   std::istringstream lines = proc_file("/proc/stat");
   std::string line;
   std::getline(lines, line);  // The sum for all processors.
   while (std::getline(lines, line) && line.starts_with("cpu")) {
     std::istringstream fields(line.substr(3));
-    size_t processor = 0;
+    int processor = 0;
     std::array<uint64_t, 7> ticks{};  // User, nice, system, idle, iowait, irq and softirq.
     fields >> processor;
     for (uint64_t& each : ticks) fields >> each;
-    if (!fields || !CPU_ISSET(processor, &processors)) continue;
+    if (!fields || processor >= Cores::kMost || !processors.has(processor)) continue;
     use.all += std::reduce(ticks.begin(), ticks.end());
     use.programs += ticks[0] + ticks[1];
   }
@@ -48,18 +48,19 @@ void add_ticks_of(const cpu_set_t& processors, ProcessorUse& use) {
 ProcessorUse ProcessorGauge::read(absl::FunctionRef<std::vector<pid_t>()> job) {
   if (read_clock() < read_at_ + kProcessorUseStaysFresh) return last_;
   last_ = {};
-  cpu_set_t processors{};
+  Cores processors;
   const std::vector<pid_t> listed = job();
   // One process may run several ranks.
   for (const pid_t process : std::set(listed.begin(), listed.end())) {
-    cpu_set_t allowed{};
+    const Cores allowed = Cores::of_process(process);
     const std::optional<uint64_t> ticks = user_ticks_of(process);
-    if (!ticks || sched_getaffinity(process, sizeof allowed, &allowed) != 0) continue;
-    CPU_OR(&processors, &processors, &allowed);
+    if (!ticks || allowed.empty()) continue;
+    processors.add(allowed);
+    processors.add(Thread::cores());  // Its ticks include those of the library's threads.
     last_.job += *ticks;
     last_.scope += static_cast<uint64_t>(process) * CPU_SETSIZE;
   }
-  last_.scope += CPU_COUNT(&processors);
+  last_.scope += processors.count();
   add_ticks_of(processors, last_);
   read_at_ = read_clock();
   return last_;

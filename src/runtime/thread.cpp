@@ -37,6 +37,8 @@ size_t thread_local_bytes() {
 }
 
 std::atomic<size_t> running_threads = 0;
+// Never freed, as another thread may be reading it. A lock could be held across a fork.
+std::atomic<const Cores*> cores_of_threads = nullptr;
 
 struct Launch {
   const char* name;
@@ -68,12 +70,18 @@ Thread::Thread(const char* name, std::function<void()> body, Need need) {
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
   pthread_attr_setstacksize(&attributes, stack_bytes);
+  const Cores spare = cores();
+  if (!spare.empty()) pthread_attr_setaffinity_np(&attributes, sizeof spare.raw(), &spare.raw());
   pthread_t handle{};
   int error = 0;
   // The result is EAGAIN for want of memory and at the limit of threads. Only errno tells which.
   for (const ReserveAccess access(need);;) {
     errno = 0;
     error = pthread_create(&handle, &attributes, run_launch, launch.get());
+    if (error == EINVAL && !spare.empty()) {  // The cgroup has lost those cores since.
+      pthread_attr_setaffinity_np(&attributes, 0, &spare.raw());
+      error = pthread_create(&handle, &attributes, run_launch, launch.get());
+    }
     if (error == 0 || errno != ENOMEM || !ReserveAccess::make_room()) break;
   }
   pthread_attr_destroy(&attributes);
@@ -93,6 +101,15 @@ void Thread::join() {
 }
 
 size_t Thread::running() { return running_threads; }
+
+void Thread::use_cores(const Cores& cores) {
+  if (cores != Thread::cores()) cores_of_threads = new Cores(cores);
+}
+
+Cores Thread::cores() {
+  const Cores* const cores = cores_of_threads;
+  return cores != nullptr ? *cores : Cores{};
+}
 
 void Thread::detach() {
   if (const auto handle = std::exchange(handle_, {})) pthread_detach(*handle);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/memory_reserve.h"
+#include "runtime/cores.h"
 
 namespace holdfast::core {
 
@@ -26,6 +27,10 @@ class Thread {
   void detach();
 
   static size_t running();  // Of this process. None counts before or after its body.
+
+  // Where this process's threads start from now on. With none, where their creator runs.
+  static void use_cores(const Cores& cores);
+  static Cores cores();
 
  private:
   std::optional<pthread_t> handle_;

@@ -36,7 +36,7 @@ TEST(Spelling, ANameLikeThatOfAMissingSettingIsRefused) {
 TEST(Spelling, OtherVariablesAreLeftAlone) {
   EXPECT_NO_THROW(check_spelling({"HOLDFAST_RESTARTS=1", "HOLDFAST_DIR=job", "HOLDFAST_HOME=/opt",
                                   "HOLDFAST_SNAPSHOT_DIR=saved", "HOLDFAST_RESTORE=", "", "=",
-                                  "HOLDFAST_TOPLOGY=", "HOLDFAST=1"}));
+                                  "HOLDFAST_TOPLOGY=", "HOLDFAST=1", "HOLDFAST_CORES=3"}));
   EXPECT_NO_THROW(check_spelling({"HOLDFAST_TOPOLOGY_FILE=file", "HOLDFAST_TOPOLOGY=file"}));
   holdfast_options options = holdfast_default_options();
   options.restore = "saved";

@@ -10,6 +10,7 @@
 #include "config/launch_variables.h"
 #include "config/options.h"
 #include "config/sources.h"
+#include "config/spare_cores.h"
 #include "config/topology/host_lists.h"
 #include "config/topology/topology.h"
 #include "directory/launcher_marks.h"
@@ -68,6 +69,7 @@ class Script {
     if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
       throw std::invalid_argument(kStartsItsOwnTasks);
     }
+    core::check_form_of_spare_cores(core::process_environment);
     // SLURM_JOB_ID may name a whole array. A job inherits the array variables of a task that
     // submitted it, and then that name must not be used.
     orders_.job = id;

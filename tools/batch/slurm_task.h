@@ -90,6 +90,7 @@ class SlurmTask {
   const uint32_t seat_ = slurm_number("SLURM_LOCALID");
   const uint32_t tasks_ = tasks_of_node().size();
   const core::Presence presence_{name_of(seat_)};
+  core::Cores cores_of_ranks_;
   std::optional<core::Presence> as_successor_;  // The name of a lead that was killed.
   std::optional<core::Presence> as_respawner_;
   std::optional<core::Presence> waiting_;

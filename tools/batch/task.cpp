@@ -10,6 +10,7 @@
 #include "config/launcher.h"
 #include "guest/attach.h"
 #include "tools/batch/slurm_task.h"
+#include "tools/launcher/spare_cores.h"
 
 namespace holdfast::tools {
 namespace {
@@ -38,6 +39,17 @@ std::vector<uint32_t> SlurmTask::tasks_of_node() {
 
 SlurmTask::SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders)
     : signals_(signals), board_(std::move(board)), orders_(std::move(orders)) {
+  try {
+    cores_of_ranks_ = move_to_spare_cores();
+    if (!cores_of_ranks_.empty() && orders_.members == 0 &&
+        cores_of_ranks_.without(core::Cores::of_this_thread()).empty()) {
+      board_.announce(fmt::format(
+          "Slurm has bound a rank to core {}, which HOLDFAST_CORES calls spare, so it will run "
+          "slowly; ask for whole nodes with fewer tasks, or name other cores",
+          cores_of_ranks_.text()));
+    }
+  } catch (const std::invalid_argument&) {  // NOLINT(bugprone-empty-catch): `open` reports it.
+  }
   if (is_lead()) waiting_.emplace(name_of(0) + kWaiting);
   if (is_lead() && (orders_.respawns || orders_.members > 0)) {
     as_respawner_.emplace(core::LauncherMarks(board_.job_directory()).respawner_name());

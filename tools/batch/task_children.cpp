@@ -116,6 +116,7 @@ void SlurmTask::start(Child& child) {
   }
   if (input.get() >= 0) lseek(input.get(), static_cast<off_t>(orders_.input_offset), SEEK_SET);
   Launch launch = launch_of(child);
+  launch.cores = cores_of_ranks_;
   launch.input = input.get();
   launch.output = output.get();
   try {

@@ -70,6 +70,7 @@ void become(const Launch& launch, pid_t parent, char** arguments, char** environ
       (dup2(launch.output, STDOUT_FILENO) < 0 || dup2(launch.output, STDERR_FILENO) < 0)) {
     return;
   }
+  launch.cores.move_this_thread();
   execvpe(arguments[0], arguments, environment);
 }
 

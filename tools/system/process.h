@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "runtime/cores.h"
+
 namespace holdfast::tools {
 
 struct Launch {
@@ -20,6 +22,7 @@ struct Launch {
   std::vector<std::string> hidden;  // Our variables that start with one of these are not passed on.
   // A process group to join, not one of its own. Only SIGKILL then reaches its descendants too.
   pid_t group = 0;
+  core::Cores cores;  // Those of the starting thread if none.
 };
 
 // The leader of a new process group, so that a wrapper script's children share its fate. It is
