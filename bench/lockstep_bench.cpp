@@ -6,7 +6,7 @@
 // It uses the cores that it is given. The last is spare, and a rank computes on each other. A step
 // is 1 ms of running undisturbed, and ends in a barrier, so the slowest rank sets the pace. For
 // each rank, a guest on the spare core makes calls through it: a fifth are puts, and each get is
-// checked. The loss is against the same job with no calls. What serving does to the caches is not
+// checked. The loss is against the same steps with no store. What serving does to the caches is not
 // counted.
 
 #include <fmt/format.h>
@@ -46,6 +46,13 @@ struct Setup {
   int spare = 0;
   holdfast::Seconds phase{};
 };
+
+std::shared_ptr<Shared> share_memory() {
+  void* const memory =
+      mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return {new (memory) Shared, [](Shared* shared) { munmap(shared, sizeof(Shared)); }};
+}
 
 void move_to(int core) {
   Cores one;
@@ -96,11 +103,41 @@ void make_calls(Shared& shared, holdfast::Store& store, int own) {
   }
 }
 
+struct Speeds {
+  double steps = 0;  // A second.
+  double calls = 0;  // A second, for each rank.
+};
+
+Speeds measure(const Setup& setup, const Shared& shared) {
+  std::this_thread::sleep_for(200ms);
+  const int64_t arrivals = shared.arrivals;
+  const int64_t calls = shared.calls;
+  const Clock::time_point began = Clock::now();
+  std::this_thread::sleep_for(setup.phase);
+  const double seconds =
+      holdfast::Seconds(Clock::now() - began).count() * static_cast<double>(setup.computing.size());
+  return {static_cast<double>(shared.arrivals - arrivals) / seconds,
+          static_cast<double>(shared.calls - calls) / seconds};
+}
+
+double steps_with_no_store(const Setup& setup) {
+  const auto shared = share_memory();
+  std::list<holdfast::tools::Process> processes;
+  for (const int core : setup.computing) {
+    processes.emplace_back([&] {
+      move_to(core);
+      compute(*shared, std::ssize(setup.computing));
+    });
+  }
+  const double steps = measure(setup, *shared).steps;
+  fmt::print("no store: {:.1f} steps\n", steps);
+  return steps;
+}
+
 // Returns the steps a second at each of kRates.
 std::vector<double> run_job(const Setup& setup, bool uses_spare_core) {
-  void* const memory =
-      mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  Shared& shared = *new (memory) Shared;
+  const auto memory = share_memory();
+  Shared& shared = *memory;
   const holdfast::tools::ScratchDirectory directory;
   const int computing = static_cast<int>(setup.computing.size());
   const int size = std::max(computing, kLeastRanks);
@@ -134,23 +171,15 @@ std::vector<double> run_job(const Setup& setup, bool uses_spare_core) {
   std::vector<double> speeds;
   for (const int rate : kRates) {
     shared.rate = rate;
-    std::this_thread::sleep_for(200ms);
-    const int64_t arrivals = shared.arrivals;
-    const int64_t calls = shared.calls;
-    const Clock::time_point began = Clock::now();
-    std::this_thread::sleep_for(setup.phase);
-    const double seconds = holdfast::Seconds(Clock::now() - began).count() * computing;
-    speeds.push_back(static_cast<double>(shared.arrivals - arrivals) / seconds);
+    const auto [steps, calls] = measure(setup, shared);
+    speeds.push_back(steps);
     fmt::print("{:>6}: {:3.0f} of {:3} calls a second, {:.1f} steps\n",
-               uses_spare_core ? "spare" : "beside",
-               static_cast<double>(shared.calls - calls) / seconds, rate, speeds.back());
+               uses_spare_core ? "spare" : "beside", calls, rate, steps);
   }
-  std::fflush(stdout);
   shared.is_over = true;
   for (holdfast::tools::Process& process : processes) {
     if (process.wait() != 0) throw std::runtime_error("a process has failed");
   }
-  munmap(memory, sizeof(Shared));
   return speeds;
 }
 
@@ -168,13 +197,16 @@ int main(int argc, char** argv) try {
   setup.spare = setup.computing.back();
   setup.computing.pop_back();
   move_to(setup.spare);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
 
   std::map<std::pair<bool, int>, std::vector<double>> losses;
-  for (int run = 0; run < 2 * rounds; ++run) {
-    const bool uses_spare_core = run % 2 == 1;
-    const std::vector<double> speeds = run_job(setup, uses_spare_core);
-    for (size_t phase = 1; phase < kRates.size(); ++phase) {
-      losses[{uses_spare_core, kRates.at(phase)}].push_back(100 * (1 - speeds[phase] / speeds[0]));
+  for (int round = 0; round < rounds; ++round) {
+    const double alone = steps_with_no_store(setup);
+    for (const bool uses_spare_core : {false, true}) {
+      const std::vector<double> speeds = run_job(setup, uses_spare_core);
+      for (size_t phase = 0; phase < kRates.size(); ++phase) {
+        losses[{uses_spare_core, kRates.at(phase)}].push_back(100 * (1 - speeds[phase] / alone));
+      }
     }
   }
   for (auto& [kind, percents] : losses) {

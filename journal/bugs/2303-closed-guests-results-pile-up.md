@@ -1,6 +1,6 @@
 # Ranks keep the results of each closed guest's last writes, far beyond their budget
 
-Rank: 3. Status: open. Tests: `cases.memory.closed_guests_results_pile_up`.
+Rank: 3. Status: fixed. Tests: `cases.memory.closed_guests_results_pile_up`.
 
 **Found by** a model testing the core's calls through guests.
 
@@ -16,5 +16,3 @@ So the results of its last window of writes stay on every holder until its gatew
 **Test.** The case was expected to fail until the fix, and passes with it, also with `--control`.
 
 **Cost.** One write for each such range at a guest's close, and a look-up at the gateway for each write of a batch.
-
-**Open** for its remainder, [bug 2600](2600-killed-guests-results-pile-up.md), which has the test.
