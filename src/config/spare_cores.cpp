@@ -15,6 +15,11 @@ struct CoresWanted {
   int last = 0;
 };
 
+Setting setting_of_cores(const Environment& environment) {
+  const Sources sources(environment);
+  return sources.text("cores", nullptr);
+}
+
 CoresWanted cores_wanted(const Setting& setting) {
   const auto number = [&](const std::string& digits) {
     int value = 0;
@@ -45,12 +50,12 @@ CoresWanted cores_wanted(const Setting& setting) {
 }  // namespace
 
 void check_form_of_spare_cores(const Environment& environment) {
-  const Setting setting = Sources(environment).variable(kCoresVariable);
+  const Setting setting = setting_of_cores(environment);
   if (setting.given()) cores_wanted(setting);
 }
 
 Cores spare_cores(const Environment& environment, Cores (*allowed)()) {
-  const Setting setting = Sources(environment).variable(kCoresVariable);
+  const Setting setting = setting_of_cores(environment);
   if (!setting.given()) return {};
   auto [cores, last] = cores_wanted(setting);
   const Cores usable = allowed();
