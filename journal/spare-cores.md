@@ -18,6 +18,7 @@ The figures are the time lost against the same steps with no store, as the media
 
 The target is 1%. The medians under load meet it, but single runs on this machine cannot tell 0 from 3%, as the idle row shows: with the threads moved, the loss does not rise with the calls.
 A second set ran beside a build, and its steps with no store varied from 693 to 972 a second. Its medians were 1.1%, 2.4% and 14.9% beside the model, and 1.6%, 1.1% and -0.3% on the spare core, with single runs up to 26%.
+A third was disturbed too (835 to 955). It gave 2.1%, 5.7% and 21.3% beside the model, and -0.3%, -1.2% and 0.1% on the spare core, with single runs from -11% to 13%.
 
 The first version of the benchmark compared with the same job making no calls. That hid what an idle store costs:
 it gave 0.6% (0.2 to 4.9) beside the model and 0.1% (0.0 to 0.3) on the spare core. At 752 it gave 14.1% and 0.0%.
