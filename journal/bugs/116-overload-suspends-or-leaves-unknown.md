@@ -1,6 +1,6 @@
 # Overload alone suspends a healthy rank, or leaves over 1% of writes `Unknown`, in about 1 seed in 400
 
-Rank: 3. Status: partly fixed. Tests: `sim.Search.BurstsThatOverflowAShortQueueSuspendNoRank`, `cases.overload.overload_alone_does_harm`, `cases.overload.briefly_full_link_is_called_slow`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
+Rank: 3. Status: partly fixed. Tests: `sim.Search.ARankThatOneWitnessHearsIsNotSuspendedOnTheOthersWord`, `sim.Search.BurstsThatOverflowAShortQueueSuspendNoRank`, `cases.overload.overload_alone_does_harm`, `cases.overload.briefly_full_link_is_called_slow`, `sim.Search.OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm`.
 
 The seed search found it. All figures are simulated, for `holdfast sim --overload-alone --seeds 500001..503000`.
 
@@ -75,3 +75,15 @@ Whether the races caused its suspension or only moved its schedule was not trace
 
 **`Unknown` writes are as before.** Six more seeds were traced. In three of them a value of 100 KB spent 0.3 to 1.5 s on its way, with less than that left. A request carries only its time left, so nobody who could cancel it knows that it is late.
 No cure was tried.
+
+**With that fix,** 4 of the fresh seeds 100,001 to 120,000 suspend a rank, all for silence, and none for loss or delay. 36 leave too many writes `Unknown`. In all four, most links fall to a quarter of their speed at once.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 104440, 118683 | In the first, the rank's heartbeats wait 0.28 s behind pieces that it sends. One witness receives those, but said so only with its testimony, a millisecond after the other's had been acted on | Both pass, as a witness now says at once that it hears the suspect |
+| 101356 | The same queue, but nobody who is asked gets any of its bytes | Open. The watcher would have to ask those whom the suspect sends to |
+| 110802 | Not traced | Open |
+
+Two causes of the seeds 1 to 26,000 are open too: a node is slower than its controls where half of all nodes are slow (7378, 16361), and bytes are counted before the answer that waits for them (20693).
+
+**Not calm.** Since uploads outlast their calls, 87 of those 20,000 seeds are not calm 2 s after the overload; none of 8,000 was before. In three that were traced, pieces of blocks still filled the links 2 s after the last put had failed.

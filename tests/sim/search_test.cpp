@@ -24,6 +24,11 @@ TEST(Search, BurstsThatOverflowAShortQueueSuspendNoRank) {
   }
 }
 
+// All links slow down, and a rank's heartbeats wait behind the pieces that it sends to a witness.
+TEST(Search, ARankThatOneWitnessHearsIsNotSuspendedOnTheOthersWord) {
+  EXPECT_EQ(run_trial(104440, /*overload_alone=*/true).violation, "");
+}
+
 TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
   const SearchResult result =
       search({.first = kFirstCodedSeed, .last = kFirstCodedSeed + 99, .jobs = 2});

@@ -114,6 +114,11 @@ Time Witness::tick() {
       if (link != LinkState::kNone) check.left = now;
       if (link != LinkState::kOpen) check.round_trips = kRoundTripsWithDial;
     }
+    // The asker acts on the first testimony of silence, which may be the other witness's.
+    if (context_.host.last_heard(check.suspect) > check.began + timeouts_.own_slack() &&
+        !std::exchange(check.has_said_heard, true)) {
+      context_.send(check.asker, NodeHeard{check.suspect, check.stamp});
+    }
     next = std::min({next, check.probe_at, check.left == kNever ? now + kOverdue : ends(check)});
   }
   return next;

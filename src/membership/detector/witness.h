@@ -41,6 +41,7 @@ class Witness {
     Time left = kNever;  // When the probe was sent, or its dial began.
     int round_trips = 1;
     uint32_t breaks = 0;
+    bool has_said_heard = false;
   };
 
   void testify(Finding finding, absl::FunctionRef<bool(const Check&)> applies);
