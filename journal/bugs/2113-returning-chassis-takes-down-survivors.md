@@ -1,6 +1,6 @@
 # When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s
 
-Rank: 2. Status: open. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`.
+Rank: 2. Status: fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -15,9 +15,5 @@ Then the chassis dialed at full speed, and returned after 2 s with most links st
 
 **Cost.** A rewrite that is not critical begins up to 50 ms later for each rank of the job, and 8 s at most. Through a full uplink, a rank that the job can do without returns up to 25 s later. Its own calls work meanwhile.
 
-**Open again.** The case with four chassis passes, though its latest run served only 59% in the worst 5 s. Two things are left.
-
-- With 33 nodes in three chassis on the same uplinks, the return left the others 10% of their small calls for 5 s, and under two thirds for 20 s. That was one run, on four cores that were 72 to 94% busy, partly with work of lower priority.
-  Nobody healthy was suspended, and no repeated call took over 9 s. There were about 6,000 dials, and 170 views. The cause was not traced. A second run, on later code, left them none for 5 s.
-- Critical rewrites keep to no pace. That run was meant to show them and did not: its codes, 8+8 and 9+8, leave fragments to spare after the loss of a chassis, and next to no call failed during the cut.
-  It takes a further loss, or a leave. They were left unpaced, as a rest lengthens the time in which one more crash loses the block, and no run has yet shown what a rest would gain.
+**With three chassis** the return still left the others none of their calls. Copies, polls of needs and link checks added up. They now share [one budget](../repair.md#the-return), which also replaces the pacing of rewrites above.
+Three runs of three pass. Critical rewrites still keep to no pace.

@@ -1,6 +1,6 @@
 # A chassis that dies and restarts makes the job send 26 times the bytes that it held
 
-Rank: 3. Status: open. Tests: `cases.noise.lost_chassis_moves_all_blocks`.
+Rank: 3. Status: fixed. Tests: `cases.noise.lost_chassis_moves_all_blocks`, `sim.LeastRepair`.
 
 **Found by** a model testing freezes and repair, at 3d83c52e.
 
@@ -11,3 +11,5 @@ Rank: 3. Status: open. Tests: `cases.noise.lost_chassis_moves_all_blocks`.
 Rebuilding only the missing rows would send about 7 times the lost bytes (calculated).
 
 The [scoreboard](../scoreboard.md) measures it in `chassis-restart`, `sim-five-percent` and `sim-cabinet`.
+
+**Fix.** The blocks stay as they are while they are safe, and restarted keepers are sent only their own rows. [repair.md](../repair.md) has the figures. A cabinet of a large job still has all blocks rewritten.

@@ -11,3 +11,5 @@ This is beyond the promises, and the loss is reported. It is a missed goal, file
 The rewrites then need several times the lost bytes ([bug 3764](3764-lost-chassis-moves-all-blocks.md)), and the fifth death comes before they end.
 
 The [scoreboard](../scoreboard.md) measures it in `rolling-loss`.
+
+**Now** repair begins at the second death, and deaths 7 s apart lose nothing. At 3 s the primaries' links cannot carry the rewrites: see [repair.md](../repair.md#the-rolling-loss).

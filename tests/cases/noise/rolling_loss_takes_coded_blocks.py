@@ -1,11 +1,10 @@
 """Five of 16 nodes lose power, one every 3 s. Most blocks are lost, but no small key is.
 
 This is beyond the promises, but whole copies outlive it on the same links. A node's data takes
-3.5 s of its link here. For the first two deaths the links stay idle. The rewrites that the third
-starts then need several times the lost bytes, and the fifth comes before they are done.
+3.5 s of its link here. Every block must be rewritten between the second death and the fifth.
 
-Cause (read): Rewrites::need_of awaits silent keepers for 30 s until two more crashes could lose a
-block, and a rewrite moves the whole block twice. The control keeps four whole copies. Needs root.
+Cause: a rewrite moves the whole block twice, through its primary's link (journal/repair.md).
+--gap=7 loses nothing. The control keeps four whole copies. Needs root.
 """
 
 # Needs: root.
