@@ -94,7 +94,7 @@ Both came from guarding a rank only where its program passes through the library
 | Trap `exit_group` with seccomp | Every child would inherit the filter, and a signal that is raised again passes it |
 | **Trace the program's threads for the length of the hold** | Chosen. The library's threads run on, and debuggers are shut out only for seconds |
 
-Where the saver's task may not trace, it seals at once, since the store matters more than a handler's last write. A task that may not trace also holds the signal back from its handlers. Ranks that Slurm signals itself, and that are untraced and quicker than the save, remain lost ([bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md)).
+Where the saver's task may not trace, it seals at once, since the store matters more than a handler's last write. A task that may not trace also holds the signal back from its handlers. Ranks that Slurm signals itself, and that are untraced and quicker than the save, were still lost ([bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md)).
 
 | Tried with the guard | Result |
 |---|---|
@@ -126,6 +126,6 @@ With those fixes, each of these ran once, on three nodes. Each job ended with th
 - C++ with 50 threads, one of which throws.
 - Fortran with OpenMP, which ignores the signal and runs commands. Also with MPICH initialized, but each rank alone in its world, so no messages passed.
 
-[Bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md) is now mended wherever Slurm signals only the tasks. Its file says why no proof closes the rest.
+[Bug 3842](bugs/3842-untraced-rank-ends-before-emergency-save.md) was then mended wherever Slurm signals only the tasks, and later by [a gate](sigterm-gate.md) in each rank.
 
 The changed `forwarding_wrapper_beats_save_when_batch_node_is_set_down` is as strict as before: only its wait differs. With the snapshot removed before the requeue, it showed the fault, though the doomed run had printed its count.

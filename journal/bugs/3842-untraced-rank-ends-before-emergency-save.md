@@ -1,27 +1,25 @@
 # Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save
 
-Rank: 1. Status: open. Tests: `cases.snapshots.untraced_ranks_exit_where_slurm_signals_them`, `cases.snapshots.untraced_ranks_exit_before_emergency_save`, `cases.snapshots.loss_of_untraced_ranks_is_hidden`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.untraced_ranks_exit_where_slurm_signals_them`, `cases.snapshots.untraced_ranks_exit_before_emergency_save`, `cases.snapshots.loss_of_untraced_ranks_is_hidden`, `cases.snapshots.ranks_end_at_first_sign_of_emergency_save`, `cases.snapshots.refused_write_aborts_untraced_ranks`, `cases.snapshots.loss_of_ranks_that_wait_for_sigterm_is_hidden`, `cases.processes.gate_changes_what_handlers_get`.
 
 **Found by** a model testing the fix of [bug 3840](3840-handlers-that-end-their-ranks-leave-no-save.md).
 
-**How it shows.** The batch node is set down, Slurm signals the ranks itself, and their handlers end them by `_exit` or a fatal signal before they are saved. It takes one of these:
+**How it showed.** The batch node was set down, Slurm signalled the ranks itself, and their handlers called `_exit` before the tasks had attached, or where `ptrace` is forbidden. The job had no emergency save.
+Where `ptrace` is forbidden, ranks that abort at a refused write were lost in the same way, whoever was signalled.
 
-- The site forbids `ptrace`, or the ranks already have a tracer, and they end before a save that begins at once. The first case shows this.
-- Their handlers end before the tasks have attached.
+**Cause.** The program could learn of the job's end before anything kept it from ending its rank.
 
-No success is reported. The requeued job fails and says why, which the third case demands, or goes back by its user's consent and logs that.
-3d83c52e also lost a job whose handlers were quicker than its save.
+**Fix.** In a hold, a program learns of the job's end, by the signal or by a failed call, only if its rank is guarded. Otherwise it learns after the save. See [the gate](../sigterm-gate.md).
 
-**Cause.** Only a tracer can stop a process that calls `_exit`, and the task attaches when it gets SIGTERM.
+**Closed by proof:** a program can still take Slurm's own signal past the library, and end all its ranks at once. It may take it by `sigwait` or a `signalfd`, or by a handler that it has installed since the gate last looked, which is at most 0.1 s ago.
+It may also be a wrapper that answers the signal with SIGKILL. No store in the program's processes could prevent that:
 
-**Fix, in part.** A task that cannot trace a rank holds the signal back from all its handlers until the hold ends. That saves the job wherever Slurm signals only the tasks.
-The second case fails before and passes after. The cost is that a warning reaches those handlers about 3 s late.
+1. A site can have Slurm signal every process of a job, with no earlier notice. With cgroups and `SignalChildrenProcesses`, no process can leave that set.
+2. The kernel gives that signal to whatever the program chose last. A thread in `sigwait` gets it with no handler run and no tracer told. So does a new handler, until the library next runs, and the program need not let it run in between.
+3. The program's next system call may end the process. Until the signal, such a run looks like any other. So the store would have to intercept the program's system calls for the whole of every run.
+4. A library cannot. Replacing functions misses static programs, `syscall` and a wrapper's SIGKILL. That leaves `ptrace`, which a site may forbid, and a seccomp filter, which every child inherits for good, and which takes away their `setuid` programs.
+5. So all ranks are gone before the store has had notice. That is [bug 1120](1120-bad-task-takes-the-store.md) again: data that is only in their memory cannot outlive them.
 
-**Why no proof closes the rest.** It resembles [bug 1120](1120-bad-task-takes-the-store.md), in that the program's own code ends all ranks. But there a store cannot tell a sound run from a doomed one, and here a signal comes first, which a store could intercept.
-These ways would each save some of the jobs. None is built:
+Members of an ensemble are guests, so none of this can harm their store.
 
-| Way | Cost |
-|---|---|
-| Attach to ranks from their start, and follow system calls only in a hold | It ends the race alone. No debugger could ever attach |
-| Put the library's handler in front of the program's, and call that after the hold | It misses a handler that is installed later, unless the library replaces `sigaction` |
-| Preload a library that replaces `_exit`, `abort`, `raise` and `kill` | It misses static programs and containers, and changes every child's environment |
+**Test of the proof.** In `loss_of_ranks_that_wait_for_sigterm_is_hidden` every rank calls `_exit` as `sigwait` returns. The requeued job must have every acknowledged write, or fail without running its program.

@@ -8,6 +8,7 @@
 #include "api/scope.h"
 #include "api/session.h"
 #include "base/memory_reserve.h"
+#include "policy/sigterm_hold.h"
 #include "runtime/caller_state.h"
 
 // What the files of the C API share.
@@ -23,6 +24,15 @@ struct holdfast_store {
 
 namespace holdfast::core {
 
+// Calls fail in a store that is sealed for its emergency save, and a program may abort for that.
+inline holdfast_result told_safely(const holdfast_result& result) {
+  if (result.status == HOLDFAST_UNAVAILABLE || result.status == HOLDFAST_UNKNOWN ||
+      result.status == HOLDFAST_CANCELLED || result.status == HOLDFAST_TIMEOUT) {
+    outlast_unguarded_hold();
+  }
+  return result;
+}
+
 // Runs the body of a C function, so that no exception leaves it. A body with no result is OK.
 template <class Body>
 holdfast_result guarded(const Body& body) {
@@ -36,10 +46,10 @@ holdfast_result guarded(const Body& body) {
       body();
       return result_of(HOLDFAST_OK);
     } else {
-      return body();
+      return told_safely(body());
     }
   } catch (const std::exception&) {
-    return result_of_exception();
+    return told_safely(result_of_exception());
   }
 }
 

@@ -30,6 +30,7 @@ holdfast_status run_all(holdfast_store* store, size_t count, holdfast_result* re
   const holdfast_result whole = guarded([&] {
     check_batch_size(count);
     run_batch(session_of(store), scope_of(store), calls(), conversion, all);
+    std::ranges::for_each(all, told_safely);
   });
   if (whole.status != HOLDFAST_OK) std::ranges::fill(all, whole);
   const auto failed = std::ranges::find_if(all, [](const holdfast_result& result) {

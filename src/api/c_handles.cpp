@@ -153,6 +153,7 @@ holdfast_result holdfast_collect(holdfast_queue* queue, holdfast_result* results
           count = queue->queue.take(room);
           return count > 0 || queue->queue.uncollected() == 0;
         });
+    std::ranges::for_each(room.first(count), told_safely);
     return in_time ? result_with_size(count) : result_of(HOLDFAST_TIMEOUT);
   });
 }

@@ -26,9 +26,12 @@ inline constexpr const char* kNoGoingBackVariable = "HOLDFAST_LAUNCH_NO_GOING_BA
 // What snapshots record of their owner; see StoreOwner. `run` sets only the second.
 inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";
-// The process ID of the rank's task, and the key of its hold; see policy/sigterm_hold.h.
+// The process IDs of the rank's task and of that one's parent, which signals it, and the key of its
+// hold. With the suffix, that is the key of its guard. See policy/sigterm_hold.h.
 inline constexpr const char* kLaunchTaskVariable = "HOLDFAST_LAUNCH_TASK";
 inline constexpr const char* kLaunchHoldVariable = "HOLDFAST_LAUNCH_HOLD";
+inline constexpr const char* kLaunchParentVariable = "HOLDFAST_LAUNCH_PARENT";
+inline constexpr const char* kGuardKeySuffix = "/guard";
 // For a member of an ensemble: its MemberStart and its store's directory, as
 // MEMBER:START:LAUNCH:DIRECTORY.
 inline constexpr const char* kLaunchLifeVariable = "HOLDFAST_LAUNCH_LIFE";

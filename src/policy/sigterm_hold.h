@@ -3,20 +3,23 @@
 #include <sys/types.h>
 
 // When Slurm ends a job with its batch node, `holdfast launch` saves the store, for which the ranks
-// must outlive SIGTERM. Some sites have Slurm send that to the ranks themselves, and a wrapper may
-// pass it on. So under `launch` a rank defers it for as long as its task holds it,
-// which that shows by a SecretSwitch.
+// must outlive SIGTERM. Their task shows by two SecretSwitches that it holds that signal, and that
+// it guards them, so that they cannot end themselves.
+//
+// The rule: in a hold, a program learns of the job's end, by the signal or by a failed call, only
+// if its rank is guarded. It does not matter who sends the signal.
 namespace holdfast::core {
 
-// Under `launch`, if SIGTERM would kill this process, installs a handler that lets it do so only
-// after await_end_of_hold. A handler that the program installs later takes its place.
+// Under `launch`, makes SIGTERM wait by that rule. One that would kill waits for the whole hold.
 void defer_sigterm_under_launch() noexcept;
 
-// For a process that has got SIGTERM from `sender`. Returns at once unless it runs under `launch`.
+// For a process that has taken SIGTERM from `sender`. Returns at once unless it runs under
+// `launch`.
 void await_end_of_hold(pid_t sender);
 
-// For a rank whose program is about to end it, or may do so. Waits while its task holds SIGTERM, as
-// the save needs its copies. Returns at once in any other process.
+// Both return at once in any process but a rank of `launch`. The first is for a rank that is about
+// to end, and the second for one whose program is about to hear of a failure.
 void outlast_hold() noexcept;
+void outlast_unguarded_hold() noexcept;
 
 }  // namespace holdfast::core

@@ -23,10 +23,10 @@ void SecretSwitch::turn(bool is_on) {
   if (!turns_.emplace_back(mark_locally(name_of_turn(key_, turns_.size())))) turns_.clear();
 }
 
-bool SecretSwitch::is_on(const std::string& key) {
+size_t SecretSwitch::turns_of(const std::string& key) {
   size_t turns = 0;
   while (!key.empty() && is_marked_locally(name_of_turn(key, turns))) ++turns;
-  return turns % 2 == 1;
+  return turns;
 }
 
 }  // namespace holdfast::core

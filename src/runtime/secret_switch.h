@@ -14,11 +14,13 @@ namespace holdfast::core {
 // who have seen one cannot take it.
 class SecretSwitch {
  public:
-  SecretSwitch();  // Off.
+  SecretSwitch();                                                   // Off.
+  explicit SecretSwitch(std::string key) : key_(std::move(key)) {}  // It must be as secret.
   [[nodiscard]] const std::string& key() const { return key_; }
   void turn(bool is_on);
 
-  [[nodiscard]] static bool is_on(const std::string& key);
+  [[nodiscard]] static size_t turns_of(const std::string& key);
+  [[nodiscard]] static bool is_on(const std::string& key) { return turns_of(key) % 2 == 1; }
 
  private:
   const std::string key_;

@@ -100,6 +100,7 @@ void SignalRelay::work() {
       hold_.compare_exchange_strong(in_doubt, Hold::kNone);
     }
     if (is_holding()) continue;
+    guard_sign_.turn(false);
     exit_guard_.reset();
     hold_sign_.turn(false);
     for (const Kin& kin : std::exchange(spared_, {})) {
@@ -140,10 +141,11 @@ void SignalRelay::begin_hold() {
   } catch (const std::system_error&) {
     guards_ranks_ = false;  // No thread is to be had.
   }
+  guard_sign_.turn(guards_ranks_);
 }
 
-// If Slurm has signalled them too, their handlers already run. So those that need no search go
-// first.
+// A program that takes Slurm's own signal by sigwait has it already. So those that need no search
+// go first.
 void SignalRelay::guard_ranks(const ExitGuard::Watch& watch) {
   std::unique_lock lock(mutex_);
   const std::vector<pid_t> started = ranks_;

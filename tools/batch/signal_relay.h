@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "config/launch_variables.h"
 #include "runtime/secret_switch.h"
 #include "tools/system/exit_guard.h"
 #include "tools/system/process.h"
@@ -23,10 +24,9 @@ sigset_t relayed_signals();
 // process group or to all its descendants, as the site has chosen. So the ranks have a group of
 // their own, whose leader tells whether Slurm has reached it, and kills it when the task ends.
 //
-// SIGTERM begins a hold, in which the job can be saved. Processes that have no handler for it get
-// it only afterwards. Ranks that get it sooner wait for the hold themselves before they die, close
-// or leave (policy/sigterm_hold.h). An ExitGuard keeps those that end themselves in any other way.
-// If it cannot, handlers too get the signal only afterwards.
+// SIGTERM begins a hold, in which the job can be saved. Handlers get it once an ExitGuard keeps the
+// ranks from ending themselves. All else gets it only after the hold. A rank that gets it from
+// another sender keeps that rule itself (policy/sigterm_hold.h).
 class SignalRelay {
  public:
   SignalRelay();  // Start no thread before it.
@@ -72,6 +72,7 @@ class SignalRelay {
   std::vector<pid_t> ranks_;  // Under mutex_.
   std::vector<Kin> spared_;
   core::SecretSwitch hold_sign_;
+  core::SecretSwitch guard_sign_{hold_sign_.key() + core::kGuardKeySuffix};
   std::optional<ExitGuard> exit_guard_;  // During a hold.
   std::atomic<Clock::time_point> hold_began_;
   std::atomic<Hold> hold_ = Hold::kNone;

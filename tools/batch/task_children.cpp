@@ -87,6 +87,7 @@ Launch SlurmTask::launch_of(const Child& child) const {
                           {"HOLDFAST_SIZE", size},
                           {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                           {core::kLaunchTaskVariable, std::to_string(getpid())},
+                          {core::kLaunchParentVariable, std::to_string(getppid())},
                           {core::kLaunchHoldVariable, signals_.hold_key()},
                           {core::kLaunchInboxVariable, inbox_},
                           {"SLURM_PROCID", number},

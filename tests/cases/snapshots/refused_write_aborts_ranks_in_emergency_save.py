@@ -6,16 +6,8 @@ where no range serves from the moment that the batch node is gone.
 
 # Needs: slurm.
 
-from sealed_save import set_down_under
+from sealed_save import ABORTS, set_down_under
 from slurm import CONTROL
 
-RANK = """
-store = holdfast.open()
-start(store)
-while True:
-    try: count(store)
-    except holdfast.Error: os.path.exists("slow") and os.kill(os.getpid(), signal.SIGKILL)
-    time.sleep(0.005)
-"""
 nodes = 3 if CONTROL else 6
-set_down_under(RANK, nodes, nodes=nodes, write_seconds=6)
+set_down_under(ABORTS, nodes, nodes=nodes, write_seconds=6)

@@ -5,7 +5,6 @@ In the control Slurm signals only the tasks.
 """
 
 # Needs: slurm.
-# Expected to fail: bug 3842.
 
 from sealed_save import set_down_untraced
 from slurm import CONTROL

@@ -54,6 +54,14 @@ signal.signal(signal.SIGTERM, on_sigterm)
 store = holdfast.open(retry_for=30)
 start(store), time.sleep(300)
 """
+ABORTS = """
+store = holdfast.open()
+start(store)
+while True:
+    try: count(store)
+    except holdfast.Error: os.path.exists("slow") and os.kill(os.getpid(), signal.SIGKILL)
+    time.sleep(0.005)
+"""
 RAISES_AGAIN = "signal.signal(signal.SIGTERM, signal.SIG_DFL), signal.raise_signal(signal.SIGTERM)"
 
 
@@ -113,9 +121,14 @@ def set_down_under(
 
 def set_down_untraced(handler, allows_ptrace, **options):
     """The same for ranks that have written once, and whose handlers run that statement and call
-    `_exit`. A preloaded library refuses `ptrace`, as some sites do."""
-    source = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
+    `_exit`."""
     handles = f"def end(*_): {handler}; os._exit(0)\nsignal.signal(signal.SIGTERM, end)"
+    set_down_at_site(handles + WRITES_ONCE, allows_ptrace, **options)
+
+
+def set_down_at_site(program, allows_ptrace, **options):
+    """For six writers. A preloaded library refuses `ptrace`, as some sites do."""
+    source = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
     with tempfile.TemporaryDirectory() as folder:
         preload = "" if allows_ptrace else compiled.library(folder + "/no_ptrace.so", source)
-        set_down_under(handles + WRITES_ONCE, 6, preload=preload, **options)
+        set_down_under(program, 6, preload=preload, **options)
