@@ -1,6 +1,6 @@
 # Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.untraced_ranks_exit_where_slurm_signals_them`, `cases.snapshots.untraced_ranks_exit_before_emergency_save`, `cases.snapshots.loss_of_untraced_ranks_is_hidden`, `cases.snapshots.ranks_end_at_first_sign_of_emergency_save`, `cases.snapshots.refused_write_aborts_untraced_ranks`, `cases.snapshots.loss_of_ranks_that_wait_for_sigterm_is_hidden`, `cases.processes.gate_changes_what_handlers_get`.
+Rank: 1. Status: fixed. Tests: `cases.snapshots.untraced_ranks_exit_where_slurm_signals_them`, `cases.snapshots.untraced_ranks_exit_before_emergency_save`, `cases.snapshots.loss_of_untraced_ranks_is_hidden`, `cases.snapshots.ranks_end_at_first_sign_of_emergency_save`, `cases.snapshots.ranks_exit_before_slow_task_traces_them`, `cases.snapshots.refused_write_aborts_untraced_ranks`, `cases.snapshots.loss_of_ranks_that_wait_for_sigterm_is_hidden`, `cases.processes.gate_changes_what_handlers_get`.
 
 **Found by** a model testing the fix of [bug 3840](3840-handlers-that-end-their-ranks-leave-no-save.md).
 
