@@ -1,3 +1,7 @@
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "cli/as_typed.h"
 #include "cli/command.h"
 #include "tools/batch/script.h"
 #include "tools/batch/task.h"
@@ -9,6 +13,8 @@ namespace {
 
 struct Arguments {
   tools::Orders orders;
+  tools::Program first;  // Its command goes on to the end of the line.
+  double hung_after = 0;
   double lost_after = 30;
   double save_before = 300;
   std::string board;
@@ -19,28 +25,94 @@ core::Duration from_seconds(double seconds) {
   return std::chrono::duration_cast<core::Duration>(std::chrono::duration<double>(seconds));
 }
 
+const CLI::Range kCount(0, 1'000'000);
+
+void declare_program(CLI::App& app, tools::Program& program) {
+  const CLI::Range some(1, 1'000'000);
+  CLI::Option* members =
+      app.add_option(
+             "--members", program.members,
+             "Run the program as so many MPI jobs, beside a rank on each node that only stores")
+          ->check(kCount);
+  app.add_option("--nodes", program.nodes,
+                 "Nodes of each member; by default they share all that are left")
+      ->check(some)
+      ->needs(members);
+  app.add_option("--tasks-per-node", program.tasks_per_node,
+                 "A member's processes on each node; by default as many as the job has")
+      ->check(some)
+      ->needs(members);
+  // Without `--`, the first word that is no option begins the program.
+  app.add_option(
+      "program", program.command,
+      "What each rank or member runs, after --. Add another with `: --members M PROGRAM...`");
+  app.positionals_at_end();
+}
+
+// A colon that `--members` does not follow is an argument.
+std::vector<tools::Program> split_programs(tools::Program first) {
+  const auto begins_program = [](const std::string& word, const std::string& next) {
+    return word == ":" && (next == "--members" || next.starts_with("--members="));
+  };
+  std::vector<tools::Program> programs{std::move(first)};
+  while (true) {
+    std::vector<std::string>& words = programs.back().command;
+    const auto colon = std::ranges::adjacent_find(words, begins_program);
+    const bool is_last = colon == words.end();
+    if (is_last && programs.size() == 1 && programs.back().members == 0) return {};
+    if (programs.back().members == 0 || colon == words.begin()) {
+      throw std::invalid_argument(fmt::format(
+          "program {} of this launch needs --members of at least 1, and then its command",
+          programs.size() - 1));
+    }
+    if (is_last) return programs;
+    std::vector<std::string> rest = shielded_words({colon + 1, words.end()});
+    words.erase(colon, words.end());
+    CLI::App app;
+    app.set_help_flag();
+    declare_program(app, programs.emplace_back());
+    read_as_typed(app);
+    try {
+      app.parse(rest);
+    } catch (const CLI::ParseError& error) {
+      throw std::invalid_argument(
+          fmt::format("program {} of this launch: {}. After a colon, only --members, --nodes and "
+                      "--tasks-per-node may precede the command",
+                      programs.size() - 1, absl::StrReplaceAll(error.what(), {{kShield, ""}})));
+    }
+  }
+}
+
 int launch(const Arguments& arguments) {
   tools::block_warning_signals();
   tools::outlive_failed_output();
   if (arguments.member) return tools::run_member(arguments.board, *arguments.member);
   if (!arguments.board.empty()) return tools::run_task(arguments.board);
   tools::Orders orders = arguments.orders;
+  orders.command = arguments.first.command;
   if (orders.command.empty()) {
     throw std::invalid_argument("name the program to run, after --; see `holdfast launch --help`");
   }
+  orders.programs = split_programs(arguments.first);
+  for (const tools::Program& program : orders.programs) orders.members += program.members;
+  if (arguments.hung_after > 0 && orders.members == 0) {
+    throw std::invalid_argument("--hung-after watches members, so it needs --members");
+  }
+  orders.hung_after = from_seconds(arguments.hung_after);
   orders.lost_after = from_seconds(arguments.lost_after);
   orders.save_before = from_seconds(arguments.save_before);
   return tools::run_script(std::move(orders));
 }
 
 void declare(CLI::App& app, Arguments& given) {
-  const CLI::Range count(0, 1'000'000);
   const CLI::Validator seconds = seconds_between(1, 1e6);
   app.add_option("--spares", given.orders.spares, "Nodes to keep idle until others are lost")
-      ->check(count);
-  app.add_option("--members", given.orders.members,
-                 "Run the program as so many MPI jobs, beside a rank on each node that only stores")
-      ->check(count);
+      ->check(kCount);
+  declare_program(app, given.first);
+  app.add_option(
+         "--hung-after", given.hung_after,
+         "Restart a member that neither makes progress nor waits in the store for so many seconds")
+      ->check(seconds);
   app.add_flag("--respawn", given.orders.respawns, "Restart a rank that fails, on its own node");
   app.add_flag(
       "--requeue", given.orders.requeues,
@@ -55,9 +127,6 @@ void declare(CLI::App& app, Arguments& given) {
                  "Seconds before the time limit at which to save; at most a quarter of the limit")
       ->check(seconds)
       ->capture_default_str();
-  // Without `--`, the first word that is no option begins the program.
-  app.add_option("program", given.orders.command, "What each rank or member runs, after --");
-  app.positionals_at_end();
   // For the processes that this command starts on the nodes.
   app.add_option("--board", given.board)->group("");
   app.add_option("--member", given.member)->group("");

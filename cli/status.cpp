@@ -12,7 +12,9 @@
 #include "cli/guest.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "policy/ensemble_report.h"
 #include "tools/launcher/job_end.h"
+#include "tools/status/ensemble_forms.h"
 #include "tools/status/health_metrics.h"
 #include "tools/status/health_text.h"
 #include "tools/system/files.h"
@@ -23,14 +25,17 @@ namespace {
 
 constexpr int kExitKeysUnusable = 2;
 constexpr int kExitNotSaved = 3;
+constexpr int kExitMemberGivenUp = 4;
 
 constexpr size_t kKeysInStatus = 10;
+constexpr size_t kMembersInStatus = 10;
 
 struct Arguments {
   GuestOptions guest;
   bool watch = false;
   bool prometheus = false;
   bool nodes = false;
+  bool members = false;
   double interval_seconds = 1;
   size_t top_rows = 0;  // Only `top` has any.
 };
@@ -38,6 +43,12 @@ struct Arguments {
 std::string screen_of(const Arguments& arguments, const tools::HealthReport& health) {
   const bool is_top = arguments.top_rows > 0;
   std::string head = is_top ? tools::health_summary(health) : tools::health_text(health);
+  if (health.contains("ensemble")) {
+    const tools::HealthReport& ensemble = health["ensemble"];
+    head +=
+        fmt::format("{}\n{}", tools::ensemble_summary(ensemble),
+                    tools::member_table(ensemble, is_top ? arguments.top_rows : kMembersInStatus));
+  }
   if (!arguments.nodes) return head;
   return fmt::format("{}\n{}\n{}", head,
                      tools::node_table(health["nodes"], is_top ? arguments.top_rows : SIZE_MAX),
@@ -91,10 +102,33 @@ std::optional<core::Reading> read_unless_ended(core::Endpoint& job, const core::
 int exit_code_of(const core::Reading& now, const tools::HealthReport& health) {
   if (!core::safety_in(now).is_usable()) return kExitKeysUnusable;
   const tools::HealthReport& snapshots = health["snapshots"];
-  return snapshots["failing"] == true || snapshots["overdue"] == true ? kExitNotSaved : 0;
+  if (snapshots["failing"] == true || snapshots["overdue"] == true) return kExitNotSaved;
+  return health.contains("ensemble") && tools::has_given_member_up(health["ensemble"])
+             ? kExitMemberGivenUp
+             : 0;
+}
+
+// It only reads a file, so it serves another account too, and a job that has ended.
+int show_members(const Arguments& arguments) {
+  const tools::HealthReport ensemble = core::read_ensemble_report(arguments.guest.dir);
+  if (ensemble.is_null()) {
+    throw std::runtime_error(fmt::format(
+        "{:?} has no {}; only `holdfast launch --members` writes that, once its store has started",
+        arguments.guest.dir, core::kEnsembleReportFile));
+  }
+  if (arguments.guest.json) {
+    print_json(ensemble);
+  } else if (arguments.prometheus) {
+    fmt::print("{}", tools::ensemble_metrics(ensemble));
+  } else {
+    fmt::print("{}\n{}", tools::ensemble_summary(ensemble),
+               tools::member_table(ensemble, SIZE_MAX));
+  }
+  return tools::has_given_member_up(ensemble) ? kExitMemberGivenUp : 0;
 }
 
 int status(const Arguments& arguments) {
+  if (arguments.members) return show_members(arguments);
   const auto job = attach_command(arguments.guest.dir);
   core::Reading earlier = core::read_job(*job, fetch_view(*job));
   int exit_code = 0;
@@ -110,7 +144,8 @@ int status(const Arguments& arguments) {
       tools::say("holdfast: {}\n", unsaved);
       return kExitNotSaved;
     }
-    const tools::HealthReport health = core::assess(earlier, *now);
+    tools::HealthReport health = core::assess(earlier, *now);
+    core::add_ensemble(health, arguments.guest.dir);
     print(arguments, health, earlier, *now);
     exit_code = exit_code_of(*now, health);
     earlier = std::move(*now);
@@ -131,6 +166,10 @@ void declare_status(CLI::App& app, Arguments& arguments) {
   app.add_flag("--prometheus", arguments.prometheus, "Report in Prometheus's text format")
       ->excludes("--json");
   app.add_flag("--watch", arguments.watch, "Report after every interval, until the job ends");
+  app.add_flag(
+         "--members", arguments.members,
+         "Only list an ensemble's members, from a file that other accounts may be able to read")
+      ->excludes("--watch", "--nodes");
 }
 
 void declare_top(CLI::App& app, Arguments& arguments) {
@@ -138,7 +177,7 @@ void declare_top(CLI::App& app, Arguments& arguments) {
   declare_shared(app, arguments);
   app.add_flag_callback(
       "--once", [&arguments] { arguments.watch = false; }, "Report once, and exit");
-  app.add_option("--rows", arguments.top_rows, "How many nodes and keys to show")
+  app.add_option("--rows", arguments.top_rows, "How many members, nodes and keys to show")
       ->check(CLI::Range(1, 100'000))
       ->capture_default_str();
 }

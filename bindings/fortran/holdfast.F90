@@ -66,6 +66,8 @@ module holdfast
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
             holdfast_put_many, holdfast_start_get_many, holdfast_start_put_many, holdfast_scan, &
             holdfast_erase_prefix, holdfast_snapshot
+  public :: holdfast_alive, holdfast_members, holdfast_member, HOLDFAST_MEMBER_RUNNING, &
+            HOLDFAST_MEMBER_RESTARTING, HOLDFAST_MEMBER_DONE, HOLDFAST_MEMBER_GIVEN_UP
   public :: holdfast_confined, holdfast_stat, holdfast_get_range, holdfast_get_range_into, &
             holdfast_wait_version
   public :: holdfast_open_snapshot, holdfast_status, holdfast_put_array, holdfast_get_array, &
@@ -113,7 +115,7 @@ module holdfast
       checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
     procedure :: confined => holdfast_confined, stat => holdfast_stat, &
       get_range => holdfast_get_range, wait_version => holdfast_wait_version
-    procedure :: log => holdfast_log_open
+    procedure :: log => holdfast_log_open, alive => holdfast_alive, members => holdfast_members
     procedure, private :: down_ranks32, down_ranks64, barrier32, barrier64
     generic :: down_ranks => down_ranks32, down_ranks64
     generic :: barrier => barrier32, barrier64
@@ -258,6 +260,21 @@ contains
     integer(c_int32_t), allocatable :: narrow(:)
     outcome = down_ranks32(store, narrow)
     ranks = narrow
+  end function
+
+  type(holdfast_result) function holdfast_alive(store) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    call adopt(raw_alive(store%raw), outcome)
+  end function
+
+  ! Member 0 is members(1).
+  type(holdfast_result) function holdfast_members(store, members) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    type(holdfast_member), allocatable, intent(out) :: members(:)
+    type(holdfast_member), allocatable :: room(:)
+    allocate (room(store%size))
+    call adopt(raw_members(store%raw, room, size(room, kind=c_size_t)), outcome)
+    members = room(:outcome%size)
   end function
 
   ! The value comes back as the string outcome%value. For arrays use get_into.

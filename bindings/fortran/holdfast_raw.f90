@@ -11,6 +11,17 @@ module holdfast_raw
   ! Whether pack_bytes copies the elements of a section with gaps, or only makes room for them.
   integer(c_int), parameter :: filled = 1, unfilled = 0
 
+  enum, bind(c)
+    enumerator :: HOLDFAST_MEMBER_RUNNING = 0, HOLDFAST_MEMBER_RESTARTING, HOLDFAST_MEMBER_DONE, &
+                  HOLDFAST_MEMBER_GIVEN_UP
+  end enum
+
+  type, bind(c) :: holdfast_member
+    integer(c_int) :: state, program, number, restarts, failures, has_step
+    integer(c_int64_t) :: step
+    real(c_double) :: age
+  end type
+
   type, bind(c) :: raw_bytes
     type(c_ptr) :: data = c_null_ptr
     integer(c_size_t) :: size = 0
@@ -165,6 +176,18 @@ module holdfast_raw
       import
       type(c_ptr), value :: store
       integer(c_int), intent(out) :: ranks(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    type(raw_result) function raw_alive(store) bind(c, name="holdfast_alive")
+      import
+      type(c_ptr), value :: store
+    end function
+
+    type(raw_result) function raw_members(store, members, capacity) bind(c, name="holdfast_members")
+      import
+      type(c_ptr), value :: store
+      type(holdfast_member), intent(out) :: members(*)
       integer(c_size_t), value :: capacity
     end function
 

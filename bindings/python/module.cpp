@@ -251,6 +251,23 @@ struct Store {
     return ranks;
   }
 
+  void alive() const {
+    checked(without_gil([&] { return holdfast_alive(store.get()); }));
+  }
+
+  [[nodiscard]] py::list members() const {
+    std::vector<holdfast_member> all(holdfast_size(store.get()));
+    const auto ask = [&] { return holdfast_members(store.get(), all.data(), all.size()); };
+    all.resize(std::min(all.size(), checked(without_gil(ask)).size));
+    py::list rows;
+    for (const holdfast_member& each : all) {
+      const py::object step = each.has_step != 0 ? py::cast(each.step) : py::none();
+      rows.append(py::make_tuple(holdfast_member_state_name(each.state), each.program, each.number,
+                                 step, each.age, each.restarts, each.failures));
+    }
+    return rows;
+  }
+
   [[nodiscard]] py::object run(int op, py::handle key, py::handle data, py::handle number,
                                py::handle timeout) const {
     Pace pace;
@@ -370,6 +387,8 @@ PYBIND11_MODULE(_native, module) {
       .def("close_at_exit", &Store::close_at_exit)
       .def("leave", &Store::leave)
       .def("down_ranks", &Store::down_ranks)
+      .def("alive", &Store::alive)
+      .def("members", &Store::members)
       .def("run", &Store::run)
       .def("batch", &Store::batch)
       .def("start", &Store::start)

@@ -192,6 +192,36 @@ HOLDFAST_API int holdfast_size(const holdfast_store* store);
 HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks,
                                                  size_t capacity);
 
+/* Tells `holdfast launch --hung-after` that this process's member makes progress. It sends no call,
+ * and does nothing in any other process. */
+HOLDFAST_API holdfast_result holdfast_alive(holdfast_store* store);
+
+typedef enum holdfast_member_state {
+  HOLDFAST_MEMBER_RUNNING,
+  HOLDFAST_MEMBER_RESTARTING,
+  HOLDFAST_MEMBER_DONE, /* It has exited with 0. */
+  HOLDFAST_MEMBER_GIVEN_UP
+} holdfast_member_state;
+
+typedef struct holdfast_member {
+  holdfast_member_state state;
+  int program; /* Its HOLDFAST_PROGRAM, */
+  int number;  /* and its HOLDFAST_MEMBER. */
+  int restarts;
+  int failures; /* Since it last saved a higher step. */
+  int has_step;
+  int64_t step; /* Its newest whole checkpoint, or the one that it has resumed from. */
+  double age;   /* Seconds since its last progress. */
+} holdfast_member;
+
+/* Writes up to `capacity` of the members that `holdfast launch --members` runs with this store, in
+ * order; `size` counts them all, and is 0 in any other job. There are never more than ranks. It
+ * reads a file that is a few seconds behind, so call it at most once a second. A member that is
+ * done or given up stays so, unless the whole store goes back to a snapshot. */
+HOLDFAST_API holdfast_result holdfast_members(holdfast_store* store, holdfast_member* members,
+                                              size_t capacity);
+HOLDFAST_API const char* holdfast_member_state_name(holdfast_member_state state);
+
 /* Like holdfast_get, for the text of `holdfast status --json`. It asks every rank twice, and
  * measures rates over the `interval` between.
  *
@@ -209,6 +239,7 @@ HOLDFAST_API holdfast_result holdfast_down_ranks(holdfast_store* store, int* ran
  *   only if its rank has just answered.
  * - survives: how many more nodes may die with no loss, and whether any_domain may.
  *   five_percent_loss_chance is an upper bound for five_percent_nodes dying at once.
+ * - ensemble: only under `holdfast launch --members`, as its members.json.
  * - repair: copies_under_way, bytes_per_second.
  * - data: keys and bytes, counting one copy.
  * - memory: used_bytes, budget_bytes, fullest_rank_ratio, full_ranks (within 1% of what writes may

@@ -127,6 +127,13 @@ class Store {
     if (result.size() < ranks.size()) ranks.resize(result.size());
     return {std::move(result), std::move(ranks)};
   }
+  Result alive() { return Result(holdfast_alive(raw())); }
+  Expected<std::vector<holdfast_member>> members() {
+    std::vector<holdfast_member> all(static_cast<std::size_t>(size()));
+    Result result(holdfast_members(raw(), all.data(), all.size()));
+    if (result.size() < all.size()) all.resize(result.size());
+    return {std::move(result), std::move(all)};
+  }
 
   Result get(std::string_view key) { return run(Call::get(key)); }
   Result get_into(std::string_view key, Buffer buffer) { return run(Call::get_into(key, buffer)); }

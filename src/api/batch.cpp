@@ -11,12 +11,34 @@
 namespace holdfast::core {
 namespace {
 
+// Tells a member's pulse of the first few waits that are under way or have timed out, and of those
+// before them that have ended well.
+void note_waits(MemberPulse& pulse, const Scope& scope, std::span<const holdfast_call> calls,
+                std::span<const holdfast_result> results) {
+  for (size_t index = 0, unanswered = 0; index < calls.size() && unanswered < kMostAwaitedKeys;
+       ++index) {
+    const holdfast_call& call = calls[index];
+    const holdfast_result& result = results[index];
+    if (!is_wait(call.op) || fault_in(call, scope) != nullptr) continue;
+    const std::string key = scope.full_name({call.key, call.key_size});
+    if (result.message == nullptr || result.status == HOLDFAST_TIMEOUT) {
+      pulse.note_waiting(key);
+      ++unanswered;
+    } else if (result.status == HOLDFAST_OK) {
+      pulse.note_arrival(key);
+    }
+  }
+}
+
 // Takes results after each slice, so that values are copied to the caller's buffers and freed
 // early.
-void collect(Queue& queue, std::span<holdfast_result> results) {
+void collect(Queue& queue, std::span<holdfast_result> results,
+             absl::FunctionRef<void()> after_slice) {
   const auto finished = [&](Duration slice) {
     queue.wait_for(queue.uncollected(), slice);
     queue.take_in_place(results);
+    after_slice();
+    if (queue.uncollected() > 0) queue.session().note_waiting();
     return queue.uncollected() == 0;
   };
   // A write's outcome must be reported, so an interruption only ends the retrying.
@@ -70,7 +92,9 @@ void run_batch(const std::shared_ptr<Session>& session, const Scope& scope,
   try {
     Queue queue(session, scope);
     queue.submit(calls, conversion, CallSource::Pace::kAsNeeded);
-    collect(queue, results);
+    collect(queue, results, [&] {
+      if (MemberPulse* pulse = session->pulse()) note_waits(*pulse, scope, calls, results);
+    });
   } catch (const std::exception&) {
     const holdfast_result rest = result_of_exception();
     for (size_t index = 0; index < calls.size(); ++index) {

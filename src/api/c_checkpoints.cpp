@@ -16,8 +16,10 @@ holdfast_result found_step(std::optional<int64_t> step) {
   return step ? numbered(*step) : result_of(HOLDFAST_NOT_FOUND, "no step has all its parts");
 }
 
-holdfast_result resumed_from(StepId base) {
-  return found_step(base.save != 0 ? std::optional(base.number) : std::nullopt);
+holdfast_result resumed_from(holdfast_checkpoints* checkpoints, StepId base) {
+  const std::optional<int64_t> step = base.save != 0 ? std::optional(base.number) : std::nullopt;
+  checkpoints->session->client().note_progress(step);
+  return found_step(step);
 }
 
 // What each process of a group tells the others as they resume.
@@ -94,8 +96,9 @@ holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* checkpoints, i
 
 holdfast_result holdfast_checkpoints_resume_at_most(holdfast_checkpoints* checkpoints, int64_t life,
                                                     int64_t at_most) {
-  return guarded(
-      [&] { return resumed_from(usable(checkpoints).checkpoints.resume(life, at_most).base); });
+  return guarded([&] {
+    return resumed_from(checkpoints, usable(checkpoints).checkpoints.resume(life, at_most).base);
+  });
 }
 
 holdfast_result holdfast_checkpoints_resume_alone(holdfast_checkpoints* checkpoints) {
@@ -104,8 +107,9 @@ holdfast_result holdfast_checkpoints_resume_alone(holdfast_checkpoints* checkpoi
 
 holdfast_result holdfast_checkpoints_resume_alone_at_most(holdfast_checkpoints* checkpoints,
                                                           int64_t at_most) {
-  return guarded(
-      [&] { return resumed_from(usable(checkpoints).checkpoints.resume_alone(at_most).base); });
+  return guarded([&] {
+    return resumed_from(checkpoints, usable(checkpoints).checkpoints.resume_alone(at_most).base);
+  });
 }
 
 holdfast_result holdfast_checkpoints_resume_all(holdfast_checkpoints* checkpoints, double timeout) {
@@ -117,7 +121,7 @@ holdfast_result holdfast_checkpoints_resume_all_at_most(holdfast_checkpoints* ch
   return guarded([&] {
     const Time deadline = usable(checkpoints).session->client().now() + checked_timeout(timeout);
     const std::optional<ModelLife> life = checkpoints->checkpoints.resume_all(deadline, at_most);
-    return life ? resumed_from(life->base) : result_of(HOLDFAST_TIMEOUT);
+    return life ? resumed_from(checkpoints, life->base) : result_of(HOLDFAST_TIMEOUT);
   });
 }
 
@@ -144,7 +148,8 @@ holdfast_result holdfast_checkpoints_resume_member_at_most(holdfast_checkpoints*
           "HOLDFAST_LIFE; "
           "elsewhere call resume_mpi(), resume_all() or resume_alone()");
     }
-    return resumed_from(usable(checkpoints).checkpoints.resume_once(life, at_most).base);
+    return resumed_from(checkpoints,
+                        usable(checkpoints).checkpoints.resume_once(life, at_most).base);
   });
 }
 
@@ -173,7 +178,7 @@ holdfast_result holdfast_checkpoints_resume_group_at_most(holdfast_checkpoints* 
     };
     const ResumeNote life = processes.share(begin, /*must_agree=*/false);
     checkpoints->checkpoints.join(life.id);
-    return resumed_from(life.base);
+    return resumed_from(checkpoints, life.base);
   });
 }
 

@@ -8,6 +8,7 @@
 #include "api/translate.h"
 #include "config/options.h"
 #include "holdfast/binding.h"
+#include "policy/ensemble_report.h"
 #include "policy/health.h"
 #include "snapshot/format.h"
 #include "snapshot/saved_store.h"
@@ -207,8 +208,9 @@ holdfast_result holdfast_status_json(holdfast_store* store, double interval) {
     const Duration pause = checked_timeout(interval);
     const Reading earlier = read();
     session.client().sleep(pause);
-    const std::string text =
-        assess(earlier, read()).dump(-1, ' ', false, HealthReport::error_handler_t::replace);
+    HealthReport health = assess(earlier, read());
+    add_ensemble(health, session.place().dir);
+    const std::string text = health.dump(-1, ' ', false, HealthReport::error_handler_t::replace);
     return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = Value::copy_of(text)});
   });
 }

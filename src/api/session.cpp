@@ -144,6 +144,7 @@ bool Session::is_interrupted() const {
 bool Session::block(Duration timeout, absl::FunctionRef<bool(Duration)> wait_for) const {
   const auto deadline = Clock::now() + timeout;
   for (Duration left = timeout; !wait_for(std::min(left, kSlice));) {
+    if (left > 0us) note_waiting();
     left = time_until(deadline);
     if (left <= 0us) return false;
     if (is_interrupted()) throw Failure(HOLDFAST_INTERRUPTED);

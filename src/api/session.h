@@ -20,6 +20,7 @@
 #include "holdfast/holdfast.h"
 #include "policy/autosaver.h"
 #include "policy/caretaker.h"
+#include "policy/member_pulse.h"
 #include "rank/rank.h"
 #include "runtime/background_tasks.h"
 #include "runtime/descriptor.h"
@@ -68,6 +69,11 @@ class Session {
     autosaver_ = std::make_unique<Autosaver>(*local_, plan, std::move(log));
   }
   void start_tidying();
+  void set_pulse(std::unique_ptr<MemberPulse> pulse) { pulse_ = std::move(pulse); }
+  [[nodiscard]] MemberPulse* pulse() const { return pulse_.get(); }  // Only a member has one.
+  void note_waiting(std::string_view key = {}) const {
+    if (pulse_) pulse_->note_waiting(key);
+  }
 
   [[nodiscard]] Endpoint& endpoint() const { return *endpoint_; }
   [[nodiscard]] LocalRank* local() const { return local_; }
@@ -145,6 +151,7 @@ class Session {
   std::string last_save_failure(bool repeats);
   [[nodiscard]] bool has_job_ended() const;
 
+  std::unique_ptr<MemberPulse> pulse_;  // First, as the threads of the others use it.
   std::unique_ptr<Endpoint> endpoint_;
   std::shared_ptr<SnapshotWriter> writer_;
   LocalRank* local_;  // The endpoint, unless this is a guest.

@@ -42,6 +42,7 @@ class SessionFlight final : public Client::Flight {
     auto work = work_of(session_, caller_);
     if (calls.front().op == Op::kWait) {
       has_waits_ = true;
+      if (session_.pulse() != nullptr) awaited_ = calls.front().key;
       work.reset();
     }
     // Only one rank can answer it, and close would wait for the retries if that has died.
@@ -71,8 +72,11 @@ class SessionFlight final : public Client::Flight {
     };
     if (session_.endpoint().drive(take, std::min(timeout, Session::kSlice))) {
       uncollected_ -= taken.size();
+      if (session_.pulse() != nullptr && taken.front().second.status == Status::kOk)
+        session_.pulse()->note_arrival(awaited_);
       return taken;
     }
+    session_.note_waiting(awaited_);
     if (has_waits_ && session_.closing()) throw CallFailed({Status::kClosed});
     if (has_waits_ && !has_writes_) CallerState::allow_cancellation();
     if (Clock::now() >= hurries_from_) session_.endpoint().stop_retrying(arrived_.get());
@@ -101,6 +105,7 @@ class SessionFlight final : public Client::Flight {
   Clock::time_point hurries_from_;
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
+  std::string awaited_;  // The key of the last wait, in a member.
   size_t uncollected_ = 0;
   bool has_waits_ = false;
   bool has_writes_ = false;
@@ -168,6 +173,10 @@ std::optional<Member> SessionClient::member() const {
 void SessionClient::inspect_view(absl::FunctionRef<void(const View&)> look) {
   const Session::Work work(session_);
   session_.local()->inspect([&](const Peer& peer) { look(peer.view()); });
+}
+
+void SessionClient::note_progress(std::optional<int64_t> whole_step) {
+  if (MemberPulse* pulse = session_.pulse()) pulse->note_progress(whole_step);
 }
 
 // A seat is out of date once the guest has moved. A crash then goes uncounted, which is safe.

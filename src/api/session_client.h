@@ -39,6 +39,7 @@ class SessionClient final : public Client {
   }
   void inspect_view(absl::FunctionRef<void(const View&)> look) override;
   void log_event(std::string_view text) override { log_(text); }
+  void note_progress(std::optional<int64_t> whole_step) override;
   Member guest_seat() override;
   bool has_guest_vanished(Member seat) override;
   Time now() override;

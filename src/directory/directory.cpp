@@ -273,6 +273,16 @@ std::string Directory::read_file(const char* name, Names names) const {
                               : Descriptor();
   if (!file && (errno == ENOENT || errno == ESTALE)) return {};
   struct stat status {};
+  if (!file && errno == EACCES) {
+    const bool is_seen = stat(path.c_str(), &status) == 0 || stat(path_.c_str(), &status) == 0;
+    if (is_seen && status.st_uid != geteuid()) {
+      throw StartError(fmt::format(
+          "only user {} can use the job in {:?}, and this is user {}; run as its owner. Other "
+          "accounts may have `holdfast events` and `holdfast status --members`",
+          status.st_uid, path_, geteuid()));
+    }
+    errno = EACCES;
+  }
   if (!file || fstat(file.get(), &status) != 0) fail("read", name);
   if (status.st_uid != geteuid() && !is_mapped_owner(path_, status)) {
     throw StartError(

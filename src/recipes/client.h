@@ -102,6 +102,8 @@ class Client {
   // Shows a rank's view as it is now. `look` must be quick, and make no call. Not for guests.
   virtual void inspect_view(absl::FunctionRef<void(const View&)> /*look*/) {}
   virtual void log_event(std::string_view /*text*/) {}  // For `holdfast events`.
+  // A checkpoint's part is stored. `whole_step` is its step, if that now has all parts.
+  virtual void note_progress(std::optional<int64_t> /*whole_step*/) {}
   // A guest's gateway, with a random name for the guest in place of the incarnation.
   virtual Member guest_seat() { return {}; }
   // Whether that gateway saw the guest's connection end with no close, and no move to another.

@@ -298,6 +298,86 @@ TEST_F(Dispatch, WithoutTheStepManagerOnlyARequeueRestartsAMember) {
   EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{}));
 }
 
+// Two members, which are hung after ten rounds.
+class WatchedMembers : public Dispatch {
+ protected:
+  WatchedMembers() {
+    start(2);
+    evidence.period = 1s;
+    evidence.hung_after = 10s;
+    evidence.members = {{0, {.has_progressed = true}}, {1, {}}};
+  }
+  std::vector<std::string> decide_for(int rounds) {
+    std::vector<std::string> all;
+    while (rounds-- > 0) std::ranges::copy(decide(), std::back_inserter(all));
+    return all;
+  }
+  void fail_from(int64_t step) {
+    evidence.members[1].step = step;
+    evidence.exit_codes[{true, 1, roster.members[1].attempt}] = 9;
+    evidence.rounds_since_failure[1] = 100;
+    decide();
+  }
+};
+
+TEST_F(WatchedMembers, AWaitExcusesOneUnlessAProcessIsStopped) {
+  evidence.members[1].has_waited = true;
+  EXPECT_THAT(decide_for(100), IsEmpty());
+  evidence.members[1].stopped = "process 7 on d";
+  EXPECT_THAT(decide_for(10), IsEmpty());
+  EXPECT_THAT(decide(),
+              ElementsAre("member 1 is hung, as it has made no progress for 10 s, and its "
+                          "process 7 on d does not run; restarting it"));
+  EXPECT_THAT(decide_for(10), IsEmpty()) << "the next attempt has its own time";
+}
+
+TEST_F(WatchedMembers, NoneIsBlamedForItsNodeOrTheStore) {
+  evidence.nodes["d"] = NodeHealth::kQuiet;
+  EXPECT_THAT(decide_for(100), IsEmpty());
+  evidence.nodes["d"] = NodeHealth::kAnswering;
+  evidence.store.is_unreachable = true;
+  EXPECT_THAT(decide_for(100), IsEmpty());
+  evidence.store.is_unreachable = false;
+  evidence.members.erase(1);
+  evidence.may_delay_steps = true;
+  EXPECT_THAT(decide_for(100), IsEmpty());
+  evidence.may_delay_steps = false;
+  EXPECT_THAT(decide_for(11), ElementsAre(testing::HasSubstr("has not attached")));
+}
+
+TEST_F(WatchedMembers, OnlyAHigherStepForgivesFailures) {
+  for (int64_t step = 1; step <= 10; ++step) fail_from(step);
+  EXPECT_EQ(roster.members[1].failures, 1);
+  fail_from(9);
+  fail_from(10);
+  EXPECT_EQ(roster.members[1].exit_code, std::nullopt);
+  fail_from(10);
+  EXPECT_EQ(roster.members[1].exit_code, 9);
+}
+
+TEST_F(WatchedMembers, ThoseThatOnlyWaitAreEndedOnceAnotherIsGivenUp) {
+  for (uint32_t tries = 0; tries <= kMostMemberFailures; ++tries) fail_from(1);
+  evidence.members[0].has_waited = true;
+  EXPECT_THAT(decide_for(100), IsEmpty()) << "it still makes progress";
+  evidence.members[0].has_progressed = false;
+  EXPECT_THAT(decide_for(10), IsEmpty());
+  EXPECT_THAT(decide(), ElementsAre(testing::StartsWith("ending the member 0")));
+  EXPECT_TRUE(roster.members[0].must_be_killed);
+  exit_ranks({0, 1, 2, 3, 4, 5, 6, 7});
+  EXPECT_THAT(decide(), IsEmpty()) << "member 0 has yet to be killed";
+  evidence.exit_codes[{true, 0, 1}] = 0;
+  EXPECT_THAT(decide(), ElementsAre(testing::StartsWith("the job fails, as member 1")));
+  EXPECT_EQ(roster.exit_code, 9);
+}
+
+TEST(ShareNodes, GivesWhatIsNamedAndSharesTheRest) {
+  EXPECT_THAT(share_nodes(10, 1, {0, 0, 3}), ElementsAre(3, 3, 3));
+  EXPECT_THROW(share_nodes(9, 1, {0, 0, 3}), std::invalid_argument);
+  EXPECT_THROW(share_nodes(4, 1, {0, 3}), std::invalid_argument);
+  EXPECT_THROW(share_nodes(6, 1, {1, 3}), std::invalid_argument);
+  EXPECT_EQ(nodes_left_over(8, {0, 0, 3}), 1);
+}
+
 TEST(FirstRoster, RefusesShapesThatCannotWork) {
   EXPECT_THROW(first_roster({{"a", {0}}}, 1, 0), std::invalid_argument);
   EXPECT_THROW(first_roster({{"a", {0}}, {"b", {1}}, {"c", {2}}}, 0, 2), std::invalid_argument);

@@ -404,6 +404,12 @@ contains
     call expect(r%ok .and. r%number == 9, "snapshot")
     call holdfast_check(store%down_ranks(down))
     call expect(size(down) == 0, "down_ranks")
+    call holdfast_check(store%alive())
+    block
+      type(holdfast_member), allocatable :: members(:)
+      call holdfast_check(store%members(members))
+      call expect(size(members) == 0, "members")
+    end block
   end subroutine
 
 end program

@@ -4,8 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <span>
+#include <numeric>
 #include <stdexcept>
+
+#include "tools/batch/member_rules.h"
 
 namespace holdfast::tools {
 namespace {
@@ -19,6 +21,7 @@ class Dispatcher {
     review_store();
     for (size_t index = 0; index < roster_.slots.size(); ++index) review_slot(index);
     for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
+    if (auto line = end_vain_waits(roster_, evidence_)) lines_.push_back(std::move(*line));
     if (evidence_.store.is_running && roster_.members.empty()) review_awaited();
     roster_.exit_code = exit_code();
     if (!roster_.exit_code && roster_.members.empty()) review_dead_store();
@@ -78,6 +81,8 @@ class Dispatcher {
     if (before == 0 || before == launch || roster_.members.empty()) return;
     lines_.emplace_back("the store has resumed from a snapshot; restarting all members");
     for (MemberRun& run : roster_.members) run = {run.attempt + 1};
+    roster_.has_failing_member = false;
+    has_gone_back_ = true;
   }
 
   [[nodiscard]] bool has_any_rank_ended() const {
@@ -174,7 +179,7 @@ class Dispatcher {
     }
     slot = {*spare, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);
-    if (!roster_.members.empty()) moved_members_.insert(index / roster_.slots_per_member());
+    if (!roster_.members.empty()) moved_members_.insert(roster_.member_in(index));
   }
 
   // MPI fails as soon as a node does, and srun may exit with 0 without a lost node's tasks. So an
@@ -183,8 +188,8 @@ class Dispatcher {
   void review_member(uint32_t member) {
     MemberRun& run = roster_.members[member];
     if (run.exit_code) return;
-    const size_t width = roster_.slots_per_member();
-    const auto slots = std::span(roster_.slots).subspan(member * width, width);
+    if (!has_gone_back_) follow_progress(roster_, member, evidence_);
+    const std::span<const Slot> slots = roster_.slots_of(member);
     const std::optional<uint32_t> code = code_of({true, member, run.attempt});
     const auto since = evidence_.rounds_since_failure.find(member);
     const bool ended_alone =
@@ -212,13 +217,11 @@ class Dispatcher {
       run.exit_code = 1;
     } else if (moved_members_.contains(member)) {
       lines_.push_back(fmt::format("restarting member {}", member));
-      ++run.attempt;
+      run.restart();
     } else if (ended_alone) {
-      const bool gives_up = run.failures++ == kMostMemberFailures;
-      lines_.push_back(fmt::format("member {} failed with code {}; {}", member, *code,
-                                   gives_up ? "giving it up" : "restarting it"));
-      if (gives_up) run.exit_code = code;
-      if (!gives_up) ++run.attempt;
+      lines_.push_back(fail_member(roster_, member, *code));
+    } else if (auto line = fail_if_hung(roster_, member, evidence_)) {
+      lines_.push_back(std::move(*line));
     }
   }
 
@@ -252,14 +255,20 @@ class Dispatcher {
                             !evidence_.store.restarted.contains(rank));
   }
 
+  void name_members_given_up() {
+    for (uint32_t member = 0; member < roster_.members.size(); ++member) {
+      if (roster_.members[member].failures <= kMostMemberFailures) continue;
+      lines_.push_back(
+          fmt::format("the job fails, as member {0} kept failing; see member-{0}.out", member));
+    }
+  }
+
   // The highest of all that ended on nodes that are still there.
   std::optional<uint32_t> exit_code() {
     std::optional<uint32_t> highest;
     std::vector<uint32_t> unfinished;
-    for (const MemberRun& run : roster_.members) {
-      if (!run.exit_code) return std::nullopt;
-      highest = std::max(highest, run.exit_code);
-    }
+    if (!have_members_ended(roster_, evidence_)) return std::nullopt;
+    for (const MemberRun& run : roster_.members) highest = std::max(highest, run.exit_code);
     for (const Slot& slot : roster_.slots) {
       for (const uint32_t rank : slot.ranks) {
         const std::optional<uint32_t> code = code_of(slot, rank);
@@ -274,6 +283,7 @@ class Dispatcher {
         highest = std::max(highest, code);
       }
     }
+    name_members_given_up();
     if (unfinished.empty()) return highest.value_or(1);
     lines_.push_back(
         fmt::format("the job fails, as the store closed before a spare could finish rank {}",
@@ -283,29 +293,50 @@ class Dispatcher {
 
   Roster& roster_;
   const Evidence& evidence_;
+  bool has_gone_back_ = false;  // So the members' news is of attempts that are over.
   std::set<size_t> moved_members_;
   std::vector<std::string> lines_;
 };
 
 }  // namespace
 
-void check_node_count(size_t nodes, uint32_t spares, uint32_t members) {
+uint32_t nodes_left_over(size_t nodes, const std::vector<uint32_t>& wanted) {
+  const size_t rest = nodes - std::min(nodes, std::reduce(wanted.begin(), wanted.end(), size_t{0}));
+  const size_t sharers = std::ranges::count(wanted, 0U);
+  return sharers > 0 ? rest % sharers : rest;
+}
+
+std::vector<uint32_t> share_nodes(size_t nodes, uint32_t spares, std::vector<uint32_t> wanted) {
   if (spares >= nodes) {
     throw std::invalid_argument(
         fmt::format("the job has {} nodes, so --spares must be below that", nodes));
   }
-  if (members > 0 && (nodes - spares) % members != 0) {
+  const size_t named = std::reduce(wanted.begin(), wanted.end(), size_t{0});
+  const size_t sharers = std::ranges::count(wanted, 0U);
+  if (!wanted.empty() &&
+      (named + sharers > nodes - spares || nodes_left_over(nodes - spares, wanted) > 0)) {
+    const std::string others =
+        named > 0 ? fmt::format(" and the {} that --nodes asks for", named) : "";
     throw std::invalid_argument(
-        fmt::format("{} nodes, less {} spares, cannot be shared equally among {} members", nodes,
-                    spares, members));
+        sharers > 0
+            ? fmt::format("{} nodes, less {} spares{}, cannot be shared equally among {} members",
+                          nodes, spares, others, sharers)
+            : fmt::format("the job has {} nodes, but its members and {} spares take {}", nodes,
+                          spares, named + spares));
   }
+  if (sharers > 0)
+    std::ranges::replace(wanted, 0U, static_cast<uint32_t>((nodes - spares - named) / sharers));
+  return wanted;
 }
 
-Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares,
-                    uint32_t members) {
+Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares, uint32_t members,
+                    std::vector<uint32_t> wanted) {
   const size_t nodes = tasks_by_node.size();
-  check_node_count(nodes, spares, members);
-  Roster roster{.members = std::vector<MemberRun>(members)};
+  wanted.resize(members);
+  Roster roster{.members = std::vector<MemberRun>(members), .first_slots = {0}};
+  for (const uint32_t width : share_nodes(nodes, spares, std::move(wanted))) {
+    roster.first_slots.push_back(roster.first_slots.back() + width);
+  }
   std::vector<uint32_t> working;
   for (const auto& [node, tasks] : tasks_by_node) {
     if (roster.slots.size() == nodes - spares) {

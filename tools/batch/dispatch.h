@@ -21,8 +21,9 @@ enum class NodeHealth : uint8_t {
 struct StoreNews {
   bool is_running = false;
   bool has_finished = false;
-  bool is_unreachable = false;        // It has started and not finished, but does not answer.
-  bool is_loading = false;            // Its snapshot.
+  bool is_unreachable = false;  // It has started and not finished, but does not answer.
+  bool is_loading = false;      // Its snapshot.
+  bool saves_itself = false;
   bool is_sound = false;              // No key is known to be unavailable or lost.
   uint64_t launch = 0;                // 0 until the job's own store is on record.
   std::vector<core::Member> members;  // By rank, while it runs.
@@ -35,6 +36,18 @@ struct StoreNews {
   std::set<uint32_t> waiting;    // If no rank answers: restarts that have yet to open.
 };
 
+// What a member's processes have told since the last round.
+struct MemberNews {
+  bool has_progressed = false;
+  bool has_waited = false;
+  std::optional<int64_t> step;
+  std::string stopped;  // Names one of them, if any does not run.
+  std::vector<core::AwaitedKey> awaited;
+
+  // One process may wait on behalf of the others, but not for one that is stopped.
+  [[nodiscard]] bool is_excused() const { return has_waited && stopped.empty(); }
+};
+
 struct Evidence {
   std::map<std::string, NodeHealth> nodes;
   std::set<std::string> cut_off_spares;  // Silent, as the ranks that moved there cannot rejoin.
@@ -42,7 +55,12 @@ struct Evidence {
   std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
   StoreNews store;
   bool may_requeue = false;
-  bool can_start_steps = true;  // Not once a batch node that manages them is lost.
+  bool can_start_steps = true;             // Not once a batch node that manages them is lost.
+  bool may_delay_steps = false;            // The scheduler does not answer.
+  std::map<uint32_t, MemberNews> members;  // Those whose attempt has attached.
+  core::Duration now{};                    // Since 1970. It is only shown, and decides nothing.
+  core::Duration period{};                 // These two are as in Orders.
+  core::Duration hung_after{};
 };
 
 // Rounds after which a node that reports is known to have outlived an event, and one that does not
@@ -56,11 +74,15 @@ struct NodeTasks {
 };
 
 // Throws std::invalid_argument if the nodes are too few, or cannot be shared out among the members.
-void check_node_count(size_t nodes, uint32_t spares, uint32_t members);
+// `wanted` is as Orders::nodes_by_member() gives it. Returns that with no 0.
+std::vector<uint32_t> share_nodes(size_t nodes, uint32_t spares, std::vector<uint32_t> wanted);
+// How many of `nodes` are left over if the members get as many as they can share.
+uint32_t nodes_left_over(size_t nodes, const std::vector<uint32_t>& wanted);
 
 // Makes a rank of each task but those of the last `spares` nodes, in the order of their numbers.
 // Throws as above.
-Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares, uint32_t members);
+Roster first_roster(const std::vector<NodeTasks>& tasks_by_node, uint32_t spares, uint32_t members,
+                    std::vector<uint32_t> wanted = {});
 
 // Moves lost nodes' slots to spares, restarts members and ends the launch. Returns what it did.
 std::vector<std::string> dispatch(Roster& roster, const Evidence& evidence);

@@ -35,8 +35,8 @@ std::string for_shell(const std::string& word) {
 // Two things must not pass through srun. It takes a lone colon, wherever it stands, for the start
 // of another program. And as it forwards an input, a task that does not read it all stalls the
 // others, or fails the step by ending. So each task opens the input itself.
-std::vector<std::string> shielded_from_srun(const Orders& orders) {
-  const std::vector<std::string>& command = orders.command;
+std::vector<std::string> shielded_from_srun(const Orders& orders,
+                                            const std::vector<std::string>& command) {
   if (orders.input.empty() && std::ranges::count(command, ":") == 0) return command;
   std::string script;
   if (!orders.input.empty()) {
@@ -80,28 +80,37 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
     throw std::runtime_error(fmt::format("{:?} has no member {}", board_path.native(), member));
   }
   const std::string name = fmt::format("member-{}", member);
-  const uint32_t attempt = roster->members[member].attempt;
-
-  const size_t width = roster->slots_per_member();
-  std::vector<std::string> nodes;
-  for (size_t seat = 0; seat < width; ++seat) {
-    nodes.push_back(roster->slots[member * width + seat].node);
+  const MemberRun& run = roster->members[member];
+  if (run.must_be_killed) {
+    cancel_steps_named(name, *orders);
+    return 0;
   }
+  const uint32_t attempt = run.attempt;
+  const MemberPlace place = orders->place_of(member);
+  const Program& program = orders->programs[place.program];
+  const uint32_t tasks =
+      program.tasks_per_node > 0 ? program.tasks_per_node : orders->member_tasks_per_node;
+
+  std::vector<std::string> nodes;
+  for (const Slot& slot : roster->slots_of(member)) nodes.push_back(slot.node);
+  const size_t width = nodes.size();
   std::vector<std::string> words{
       "--job-name=" + name,
       "--kill-on-bad-exit=1",
       "--wait=0",  // A site may end a step soon after its first task has finished.
       fmt::format("--nodes={}", width),
       fmt::format("--nodelist={}", fmt::join(nodes, ",")),
-      fmt::format("--ntasks={}", width * orders->member_tasks_per_node),
-      fmt::format("--ntasks-per-node={}", orders->member_tasks_per_node)};
-  std::ranges::copy(shielded_from_srun(*orders), std::back_inserter(words));
+      fmt::format("--ntasks={}", width * tasks),
+      fmt::format("--ntasks-per-node={}", tasks)};
+  std::ranges::copy(shielded_from_srun(*orders, program.command), std::back_inserter(words));
   Launch launch = step_launch(*orders, words);
-  launch.environment["HOLDFAST_MEMBER"] = std::to_string(member);
-  launch.environment["HOLDFAST_MEMBERS"] = std::to_string(roster->members.size());
+  launch.environment["HOLDFAST_MEMBER"] = std::to_string(place.number);
+  launch.environment["HOLDFAST_MEMBERS"] = std::to_string(program.members);
+  launch.environment["HOLDFAST_PROGRAM"] = std::to_string(place.program);
+  launch.environment["HOLDFAST_FAILURES"] = std::to_string(run.failures);
   // Names the life of the member's checkpoints. It rises with each srun, and no two members share
   // one.
-  uint64_t life = (uint64_t{attempt} << 44) + member;
+  uint64_t life = (uint64_t{attempt} << (kBitsOfStart + 24)) + member;
   // No step starts while Slurm's controller is down, which is no failure of the member's.
   for (uint32_t restarts = attempt;; restarts = std::max(attempt, 1U)) {
     const core::GuestLife start{member, life >> 24};

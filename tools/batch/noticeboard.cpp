@@ -10,7 +10,6 @@
 #include "base/checksum.h"
 #include "directory/event_log.h"
 #include "runtime/address.h"
-#include "runtime/handshake.h"
 #include "tools/system/files.h"
 
 namespace holdfast::tools {
@@ -47,15 +46,7 @@ std::string Noticeboard::contents_of(const std::string& name) const {
 }
 
 void Noticeboard::replace(const std::string& name, std::string_view bytes) const {
-  const fs::path draft = path_ / fmt::format("{}.{:x}", name, core::random_number());
-  try {
-    write_file(draft, bytes);
-    fs::rename(draft, path_ / name);
-  } catch (const std::system_error&) {
-    std::error_code ignored;
-    fs::remove(draft, ignored);
-    throw;
-  }
+  replace_file(path_ / name, bytes);
 }
 
 void Noticeboard::post(const Roster& roster) const {

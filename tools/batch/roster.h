@@ -2,21 +2,39 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
+#include "policy/member_pulse.h"
 #include "tools/batch/launch_exit.h"
 
 // What the processes of `holdfast launch` tell each other, through files.
 namespace holdfast::tools {
+
+// What some of an ensemble's members run.
+struct Program {
+  std::vector<std::string> command;
+  uint32_t members = 0;
+  uint32_t nodes = 0;           // Of each member. With 0, they share those that the others leave.
+  uint32_t tasks_per_node = 0;  // With 0, as many as the job has.
+  HOLDFAST_FIELDS(command, members, nodes, tasks_per_node)
+};
+
+struct MemberPlace {
+  uint32_t program = 0;
+  uint32_t number = 0;  // Among that program's members.
+};
 
 // What the user asked for. It does not change.
 struct Orders {
   std::vector<std::string> command;
   std::string stage;  // The name by which a requeued job knows this launch again; may be empty.
   uint32_t spares = 0;
-  uint32_t members = 0;  // If not 0, the ranks only store, and `command` runs as so many MPI jobs.
+  uint32_t members = 0;           // If not 0, the ranks only store, beside so many MPI jobs.
+  std::vector<Program> programs;  // Of those, in their order. `command` has the words of all.
+  core::Duration hung_after{};    // With 0, no member is ever taken for hung.
   bool respawns = false;
   bool requeues = false;  // At the time limit, or when it cannot go on without a spare.
   core::Duration lost_after = std::chrono::seconds(30);
@@ -43,7 +61,20 @@ struct Orders {
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file, input_offset, cpus_per_task, exit, turn)
+                  stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after)
+
+  [[nodiscard]] MemberPlace place_of(uint32_t member) const {
+    MemberPlace place{0, member};
+    while (place.number >= programs.at(place.program).members) {
+      place.number -= programs[place.program++].members;
+    }
+    return place;
+  }
+  [[nodiscard]] std::vector<uint32_t> nodes_by_member() const {
+    std::vector<uint32_t> nodes;
+    for (const Program& each : programs) nodes.insert(nodes.end(), each.members, each.nodes);
+    return nodes;
+  }
 };
 
 // The ranks that began on one node, and where they run now.
@@ -65,10 +96,54 @@ struct Slot {
 // One MPI job of an ensemble. The members share out the slots in order.
 struct MemberRun {
   uint32_t attempt = 0;
-  uint32_t failures = 0;  // Of its own, with all its nodes up.
+  uint32_t failures = 0;  // Of its own, with all its nodes up, since it passed `failed_step`.
   std::optional<uint32_t> exit_code;
+  bool must_be_killed = false;  // It has been given up while it ran.
+  std::optional<int64_t> step;
+  std::optional<int64_t> failed_step;  // The highest from which it has failed.
+  std::optional<uint32_t> attached;    // The last attempt that has.
+  core::Duration progressed{};         // Or started, as in Evidence::now. 0 until its first round.
+  uint32_t idle_rounds = 0;            // Since it last made progress or waited.
+
+  void restart() {
+    ++attempt;
+    progressed = {};
+    idle_rounds = 0;
+  }
   bool operator==(const MemberRun&) const = default;
-  HOLDFAST_FIELDS(attempt, failures, exit_code)
+  HOLDFAST_FIELDS(attempt, failures, exit_code, must_be_killed, step, failed_step, attached,
+                  progressed, idle_rounds)
+};
+
+// A member's attempt may take several starts, which its low bits count.
+inline constexpr int kBitsOfStart = 20;
+inline uint32_t attempt_of(const core::GuestLife& life) {
+  return static_cast<uint32_t>(life.start >> kBitsOfStart);
+}
+
+// Keeps the few that have been awaited longest, longest first.
+inline void add_awaited(std::vector<core::AwaitedKey>& keys, core::AwaitedKey added) {
+  if (const auto same = std::ranges::find(keys, added.key, &core::AwaitedKey::key);
+      same != keys.end()) {
+    added.for_time = std::max(added.for_time, same->for_time);
+    keys.erase(same);
+  }
+  const auto place =
+      std::ranges::upper_bound(keys, added.for_time, std::greater(), &core::AwaitedKey::for_time);
+  keys.insert(place, std::move(added));
+  keys.resize(std::min(keys.size(), core::kMostAwaitedKeys));
+}
+
+// The pulses that one node has had from one attempt of a member.
+struct MemberSigns {
+  uint32_t member = 0;
+  uint32_t attempt = 0;
+  uint64_t progress = 0;  // How many told of that,
+  uint64_t waits = 0;     // and of a wait.
+  std::optional<int64_t> step;
+  std::optional<uint32_t> stopped_process;  // It is attached, and sends none.
+  std::vector<core::AwaitedKey> awaited;
+  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited)
 };
 
 // The processes on a node whose ranks have moved to a spare.
@@ -96,15 +171,24 @@ struct Roster {
   std::vector<uint32_t> awaited;  // Ranks whose work a spare is to do, so the store must stay open.
   bool has_stranded_ranks = false;  // See DeadStoreWatch.
   std::vector<OldRanks> old_ranks;
+  std::vector<uint32_t> first_slots;  // Of each member, and then the number of slots.
+  uint32_t vain_rounds = 0;           // See end_vain_waits.
+  bool has_failing_member = false;    // One has been given up for its own failures.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
-                  evicted, reserves, awaited, has_stranded_ranks, old_ranks)
+                  evicted, reserves, awaited, has_stranded_ranks, old_ranks, first_slots,
+                  vain_rounds, has_failing_member)
 
   [[nodiscard]] uint32_t size() const {
     size_t total = 0;
     for (const Slot& slot : slots) total += slot.ranks.size();
     return total;
   }
-  [[nodiscard]] size_t slots_per_member() const { return slots.size() / members.size(); }
+  [[nodiscard]] std::span<const Slot> slots_of(uint32_t member) const {
+    return {slots.begin() + first_slots[member], slots.begin() + first_slots[member + 1]};
+  }
+  [[nodiscard]] uint32_t member_in(size_t slot) const {
+    return std::ranges::upper_bound(first_slots, slot) - first_slots.begin() - 1;
+  }
 };
 
 struct NodeReport {
@@ -112,7 +196,8 @@ struct NodeReport {
   uint64_t beat = 0;
   uint32_t step = 0;        // Slurm's number for it.
   bool is_cut_off = false;  // Ranks have moved here and have yet to open, and no rank answers it.
-  HOLDFAST_FIELDS(tasks, beat, step, is_cut_off)
+  std::vector<MemberSigns> members;
+  HOLDFAST_FIELDS(tasks, beat, step, is_cut_off, members)
 };
 
 // A process that has ended: a rank after so many moves, or a member's attempt.

@@ -90,6 +90,8 @@ void requeue_and_save(const Noticeboard& board, const Orders& orders, const Rost
   if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
 }
 
+bool SaveErrands::may_yet_save() const { return wish_ && failures_ < kSavesBeforeRequeue; }
+
 bool SaveErrands::was_refused_requeue() const { return refusals_ >= kMostRefusals; }
 
 void SaveErrands::ask(Wish wish) {

@@ -31,6 +31,7 @@ class SaveErrands {
   void follow(bool is_store_sound);  // Call it every round.
 
   [[nodiscard]] bool is_to_requeue() const { return wish_ && !wish_->requeue_reason.empty(); }
+  [[nodiscard]] bool may_yet_save() const;  // It has been asked to, and has not failed too often.
   [[nodiscard]] bool was_refused_requeue() const;
 
  private:

@@ -145,7 +145,7 @@ class Script {
     for (size_t index = 0; index < names.size(); ++index) {
       nodes_.emplace_back(names[index], orders_.members > 0 ? 1 : counts[index]);
     }
-    check_node_count(nodes_.size(), orders_.spares, orders_.members);
+    share_nodes(nodes_.size(), orders_.spares, orders_.nodes_by_member());
     orders_.member_tasks_per_node = std::ranges::min(counts);
     orders_.period = std::max<core::Duration>(1s, nodes_.size() * kPeriodPerNode);
     const std::string mpi = variable("SLURM_MPI_TYPE");
@@ -245,7 +245,7 @@ class Script {
       if (orders_.spares > 0) {
         --orders_.spares;
       } else if (orders_.members > 0) {
-        orders_.spares = nodes_.size() % orders_.members;
+        orders_.spares = nodes_left_over(nodes_.size(), orders_.nodes_by_member());
       }
     }
     if (nodes_.empty()) throw std::runtime_error("no node of the job can start a task");
@@ -312,7 +312,7 @@ class Script {
         step_ = fmt::format("{}.{}", orders_.job, report->step);
       }
       if (heard.size() == nodes_.size())
-        return first_roster(heard, orders_.spares, orders_.members);
+        return first_roster(heard, orders_.spares, orders_.members, orders_.nodes_by_member());
     }
     board_->post(Roster{.exit_code = 1});
     if (has_warned_task(srun_->output()) && ++warned_steps_ < kMostWarnedSteps) return std::nullopt;

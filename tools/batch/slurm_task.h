@@ -6,6 +6,7 @@
 #include <set>
 
 #include "runtime/presence.h"
+#include "tools/batch/pulse_inbox.h"
 #include "tools/batch/signal_relay.h"
 #include "tools/batch/supervisor.h"
 #include "tools/launcher/job_notes.h"
@@ -105,6 +106,7 @@ class SlurmTask {
   std::list<Child> children_;
   std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
   std::optional<Ending> last_member_;
+  PulseInbox pulses_;
   Clock::time_point next_report_;
   uint64_t beat_ = 0;
   std::future<bool> probe_;

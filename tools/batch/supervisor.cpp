@@ -5,7 +5,9 @@
 
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "policy/ensemble_report.h"
 #include "tools/batch/evictions.h"
+#include "tools/batch/member_rules.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/launcher/job_view.h"
 
@@ -109,6 +111,7 @@ NodeHealth Supervisor::examine(const std::string& node) {
   } else {
     pulse = {pulse.beat, 0, pulse.missed + 1, pulse.is_confirmed};
   }
+  if (report) member_reader_.read(roster_, node, *report);
   if (report && report->is_cut_off) {
     cut_off_rounds_.try_emplace(node);
   } else {
@@ -200,6 +203,7 @@ StoreNews Supervisor::ask_store() {
   }
   StoreNews news{
       .is_running = !view->closing, .is_loading = !view->restore.shares.empty(), .launch = launch};
+  news.saves_itself = view->plan.series.saves_itself();
   add_standings(news, *view);
   add_safety(news, *view);
   if (!news.absent.empty()) news.restarted = rejoined(roster_, JobNotes(directory));
@@ -261,11 +265,16 @@ Evidence Supervisor::gather() {
   // A node takes over from the script when that is lost, and the step manager is lost with it.
   evidence.can_start_steps = roster_.term == 0 || !orders_.batch_node_manages_steps;
   for (uint32_t member = 0; member < roster_.members.size(); ++member) {
-    const bool ended =
-        evidence.exit_codes.contains({true, member, roster_.members[member].attempt});
-    rounds_since_failure_[member] = ended ? rounds_since_failure_[member] + 1 : 0;
+    const Ending ending{true, member, roster_.members[member].attempt};
+    if (!evidence.exit_codes.contains(ending)) continue;
+    evidence.rounds_since_failure[member] = ++rounds_since_ending_[ending];
   }
-  evidence.rounds_since_failure = rounds_since_failure_;
+  evidence.members = member_reader_.end_round();
+  evidence.may_delay_steps = has_status_problem_;
+  evidence.now = std::chrono::duration_cast<core::Duration>(
+      std::chrono::system_clock::now().time_since_epoch());
+  evidence.period = orders_.period;
+  evidence.hung_after = orders_.hung_after;
   evidence.may_requeue =
       orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
   suspects_ = is_news;
@@ -364,6 +373,36 @@ void Supervisor::check_reach_at_end() {
   if (query.exit_code() != 0) roster_.cut_off = own_slurm_node();
 }
 
+// The others' work must not go with a member that keeps failing, so that store is saved first.
+void Supervisor::stop_servers_after_members(const Evidence& evidence) {
+  const StoreNews& store = evidence.store;
+  if (roster_.members.empty() || !have_members_ended(roster_, evidence) ||
+      store.launch != roster_.launch || roster_.launch == stopped_launch_) {
+    return;
+  }
+  if (roster_.has_failing_member && store.is_running && !store.saves_itself &&
+      std::exchange(saved_launch_, store.launch) != store.launch) {
+    saves_.ask({"as a member has been given up"});
+  }
+  if (saved_launch_ == store.launch && saves_.may_yet_save()) return;
+  if (JobNotes(own_).ask_servers_to_stop()) stopped_launch_ = store.launch;
+}
+
+void Supervisor::report_on_members(const Evidence& evidence) {
+  if (roster_.members.empty() || roster_.launch == 0) return;
+  try {
+    replace_file(board_.job_directory() / core::kEnsembleReportFile,
+                 ensemble_report(orders_, roster_, evidence)
+                         .dump(-1, ' ', true, core::HealthReport::error_handler_t::replace) +
+                     '\n');
+    report_problem_.clear();
+  } catch (const std::system_error& error) {
+    const std::string cause = error.code().message();
+    if (std::exchange(report_problem_, cause) == cause) return;
+    board_.announce(fmt::format("cannot write {}: {}", core::kEnsembleReportFile, cause));
+  }
+}
+
 bool Supervisor::run_round() {
   // Nobody could answer while this process was stopped, as it is when the job is suspended.
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
@@ -404,12 +443,7 @@ bool Supervisor::run_round() {
     for (const core::Member who : moved) notes.note_moved(who);
   };
   for (const std::string& line : lines) board_.announce(line);
-  const auto has_ended = [](const MemberRun& run) { return run.exit_code.has_value(); };
-  if (!roster_.members.empty() && std::ranges::all_of(roster_.members, has_ended) &&
-      evidence.store.launch == roster_.launch && roster_.launch != stopped_launch_ &&
-      notes.ask_servers_to_stop()) {
-    stopped_launch_ = evidence.store.launch;
-  }
+  stop_servers_after_members(evidence);
   if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
     saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
   } else if (roster_.needs_nodes && !needed_nodes) {
@@ -417,6 +451,7 @@ bool Supervisor::run_round() {
                 evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
   }
   if (roster_.term > 0) stand_in_for_script(evidence);
+  report_on_members(evidence);  // First, so that a member which starts finds it.
   ++roster_.round;
   board_.post(roster_);
   std::move(excuse_silence).Cancel();

@@ -6,6 +6,7 @@
 #include "membership/view/view.h"
 #include "runtime/endpoint.h"
 #include "tools/batch/dispatch.h"
+#include "tools/batch/member_news.h"
 #include "tools/batch/noticeboard.h"
 #include "tools/batch/save_errands.h"
 #include "tools/launcher/dead_store.h"
@@ -47,6 +48,8 @@ class Supervisor {
   void on_status(const std::string& output);
   void stand_in_for_script(const Evidence& evidence);
   void look_for_stranded_ranks(Evidence& evidence);
+  void stop_servers_after_members(const Evidence& evidence);
+  void report_on_members(const Evidence& evidence);
 
   Noticeboard board_;
   Orders orders_;
@@ -61,7 +64,7 @@ class Supervisor {
   uint64_t layout_launch_ = 0;
   Clock::time_point store_answered_ = Clock::now();
   Clock::time_point slurm_answered_ = Clock::now();
-  std::map<uint32_t, uint32_t> rounds_since_failure_;
+  std::map<Ending, uint32_t> rounds_since_ending_;
   std::optional<Errand> query_;
   Clock::time_point queried_;
   std::optional<JobStatus> status_;
@@ -76,6 +79,9 @@ class Supervisor {
   std::optional<Errand> empty_step_;
   Clock::time_point next_empty_step_;
   uint64_t stopped_launch_ = 0;
+  uint64_t saved_launch_ = 0;  // As its members had failed.
+  MemberReader member_reader_;
+  std::string report_problem_;
 };
 
 }  // namespace holdfast::tools

@@ -60,6 +60,7 @@ int SlurmTask::run() {
   for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
     try {
       own_.inbox().take_mail();
+      pulses_.take_mail();
       take_sigterm();
       look_for_end();
       succeed_lead();
@@ -154,7 +155,10 @@ void SlurmTask::adopt(Ending rank) {
 void SlurmTask::report() {
   if (Clock::now() < next_report_) return;
   next_report_ = Clock::now() + orders_.period / 2;
-  board_.post(node_, {tasks_of_node(), ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_});
+  // Before the first report, and so before any member starts.
+  if (orders_.members > 0) pulses_.listen(orders_.turn);
+  board_.post(node_, {tasks_of_node(), ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_,
+                      pulses_.signs()});
 }
 
 // Ranks that have moved here are down until their program opens the store, which may take long.

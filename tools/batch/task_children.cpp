@@ -58,12 +58,13 @@ void SlurmTask::give_slot_up() {
 }
 
 // A member's srun runs on the first of its nodes, so that it shares their fate and no other's.
+// To kill a member, it runs once more, and only ends what is left of the last attempt.
 void SlurmTask::follow_members() {
   for (uint32_t member = 0; member < roster_->members.size(); ++member) {
     const MemberRun& run = roster_->members[member];
     const bool is_wanted =
-        !run.exit_code && roster_->slots[member * roster_->slots_per_member()].node == node_;
-    const Ending wanted{true, member, run.attempt};
+        (!run.exit_code || run.must_be_killed) && roster_->slots_of(member).front().node == node_;
+    const Ending wanted{true, member, run.attempt + (run.must_be_killed ? 1 : 0)};
     std::erase_if(children_, [&](const Child& child) {
       return child.ending.is_member && child.ending.number == member &&
              (!is_wanted || child.ending != wanted);
@@ -97,7 +98,8 @@ Launch SlurmTask::launch_of(const Child& child) const {
                           {"SLURM_NPROCS", size},
                           {"SLURM_STEP_NUM_TASKS", size}},
           // Of a member that submitted the job.
-          .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE="},
+          .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE=", "HOLDFAST_PROGRAM=",
+                     "HOLDFAST_FAILURES="},
           .group = signals_.group()};
 }
 

@@ -7,6 +7,8 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "tools/status/ensemble_forms.h"
+#include "tools/status/exposition.h"
 #include "tools/status/report_words.h"
 #include "wire/codec.h"
 
@@ -80,29 +82,6 @@ std::string help_of_gauge(const std::string& name) {
   const auto found = kHelp.find(name);
   return found != kHelp.end() ? found->second : "As in holdfast status --json";
 }
-
-std::string metric_label(std::string_view name, std::string_view text) {
-  return fmt::format("{}=\"{}\"", name,
-                     absl::StrReplaceAll(shown(text), {{"\\", "\\\\"}, {"\"", "\\\""}}));
-}
-
-class Exposition {
- public:
-  void family(std::string_view name, const char* type, std::string_view help) {
-    name_ = fmt::format("holdfast_{}", name);
-    text += fmt::format("# HELP {0} {1}.\n# TYPE {0} {2}\n", name_, help, type);
-  }
-  void sample(std::string_view labels, const HealthReport& figure, const char* suffix = "") {
-    text += fmt::format("{}{}{} {}\n", name_, suffix,
-                        labels.empty() ? "" : fmt::format("{{{}}}", labels),
-                        figure.is_boolean() ? (figure == true ? "1" : "0") : figure.dump());
-  }
-
-  std::string text;
-
- private:
-  std::string name_;
-};
 
 void add_node_gauges(Exposition& out, const HealthReport& nodes) {
   using Gauge = std::pair<const char*, const char*>;
@@ -197,6 +176,7 @@ std::string health_metrics(const HealthReport& health) {
     out.sample(metric_label("verdict", verdict), health["verdict"] == verdict);
   }
   for (const auto& [section, figures] : health.items()) {
+    if (section == "ensemble") continue;
     for (const auto& [field, figure] : figures.items()) {
       if (!figure.is_number() && !figure.is_boolean()) continue;
       std::string name = fmt::format("{}_{}", section, field);
@@ -215,8 +195,8 @@ std::string health_metrics(const HealthReport& health) {
     out.sample(metric_label("key", key_in(key)), key["share"]);
   }
   out.family("report_timestamp_seconds", "gauge", "When this report was made");
-  out.sample("", std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1));
-  return out.text;
+  out.sample("", seconds_since_1970());
+  return out.text + (health.contains("ensemble") ? ensemble_metrics(health["ensemble"]) : "");
 }
 
 std::string node_metrics(const HealthReport& nodes, const core::Reading& now) {

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <chrono>
 #include <string>
 
 #include "policy/health.h"
@@ -17,6 +18,10 @@ inline std::string in_bytes(uint64_t bytes) {
   for (; amount >= 1024 && unit < 5; ++unit) amount /= 1024;
   return unit == 0 ? fmt::format("{} B", bytes)
                    : fmt::format("{:.1f} {}iB", amount, std::string_view(" KMGTP")[unit]);
+}
+
+inline int64_t seconds_since_1970() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
 }
 
 // The bytes of the key in a row of assess_keys.

@@ -10,6 +10,8 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "runtime/handshake.h"
+
 namespace holdfast::tools {
 
 namespace fs = std::filesystem;
@@ -56,6 +58,18 @@ void write_all(const Descriptor& file, std::string_view bytes) {
 }
 
 // Opening the directory makes the client ask whether that has changed.
+void replace_file(const std::filesystem::path& path, std::string_view bytes) {
+  const std::filesystem::path draft = fmt::format("{}.{:x}", path.native(), core::random_number());
+  try {
+    write_file(draft, bytes);
+    std::filesystem::rename(draft, path);
+  } catch (const std::system_error&) {
+    std::error_code ignored;
+    std::filesystem::remove(draft, ignored);
+    throw;
+  }
+}
+
 bool exists_afresh(const fs::path& path) {
   std::error_code ignored;
   const fs::directory_iterator afresh(path.parent_path(), ignored);

@@ -35,7 +35,8 @@ Descriptor create_file(const std::filesystem::path& path);
 void write_all(const Descriptor& file, std::string_view bytes);
 
 std::string read_file(const std::filesystem::path& path);
-void write_file(const std::filesystem::path& path, std::string_view bytes);  // Replaces it.
+void write_file(const std::filesystem::path& path, std::string_view bytes);    // Replaces it.
+void replace_file(const std::filesystem::path& path, std::string_view bytes);  // In one step.
 
 // Gets past an NFS client's memory of a name that was missing. False after any failure.
 bool exists_afresh(const std::filesystem::path& path);

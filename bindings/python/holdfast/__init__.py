@@ -50,6 +50,7 @@ from .errors import (
 )
 from .handles import Queue, Scan, Task
 from .log import Log, Records
+from .members import Member
 from .opening import attach, open, open_snapshot
 from .store import Store
 
@@ -67,6 +68,7 @@ __all__ = [
     "Loaded",
     "Log",
     "Lost",
+    "Member",
     "Queue",
     "Records",
     "Retired",

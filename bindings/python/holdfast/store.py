@@ -34,6 +34,7 @@ from .exiting import (
 )
 from .handles import Queue, Scan, Task, all_results, its_number, only_result
 from .log import Log
+from .members import Member
 from .paths import Path, encoded
 
 if TYPE_CHECKING:
@@ -283,6 +284,14 @@ class Store:
     def down_ranks(self) -> list[int]:
         """The ranks that are down now. One that was only paused comes back."""
         return self._store.down_ranks()
+
+    def alive(self) -> None:
+        """Tells `holdfast launch --hung-after` that this member makes progress."""
+        self._store.alive()
+
+    def members(self) -> list[Member]:
+        """The members of `holdfast launch`, as of a few seconds ago. Any other job has none."""
+        return [Member(*row) for row in self._store.members()]
 
     def close(self, timeout: float | None = None) -> None:
         """Serves until every rank that is up has called close. On Timeout, it is leaving."""
