@@ -1,6 +1,6 @@
 # Several guests on one slow link make the block calls of their gateway's other guests fail
 
-Rank: 2. Status: partly. Tests: `cases.memory.slow_hosts_shut_out_other_guests`, `cases.memory.slow_host_shuts_out_other_guests`, `guest.GuestRoom.OneHostLeavesRoomForOthers`.
+Rank: 2. Status: partly. Tests: `cases.memory.slow_hosts_shut_out_other_guests`, `cases.memory.slow_host_shuts_out_other_guests`, `guest.GuestRoom.OneHostLeavesRoomForOthers`, `guest.GuestRoom.ManyHostsLeaveRoomForTheGatewaysOwn`, `guest.GuestRoom.ManyHostsLeaveRoomForAnother`.
 
 **Found by** a model testing the fix of bug 2099.
 
@@ -13,5 +13,7 @@ That was so in 3 of 3 runs, and at 1a94ae0c. Both controls passed, whose link is
 
 **Cost.** The guests of one fast host have half as many bytes under way at one gateway.
 
-**Open** for several slow hosts: with four, 14 of 20 calls of the others failed. Two guests of one host also still fill the room with values of over half of it.
+**The second fix.** With four slow hosts, 14 of 20 calls of the others still failed. The guests of the gateway's own host may now always have half a room, or one value, whatever other hosts hold. That adds as much to the gateway's bound.
+
+**Open** for a fast guest on a host without a rank, beside several slow hosts. Two guests of one host also still fill the room with values of over half of it.
 A fix must take room back from a transfer that is under way, as nobody is known to be slow before that. That was not tried.

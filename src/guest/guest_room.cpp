@@ -12,8 +12,10 @@ bool GuestRoom::admits(const Sharer& guest, uint64_t bytes, uint64_t room) const
   const uint64_t half = (room + 1) / 2;
   if (own >= half) return false;
   const uint64_t most = std::min(bytes, half);
-  const auto host = guest.host ? by_host_.find(*guest.host) : by_host_.end();
-  if (host != by_host_.end() && host->second.counted_for(guest.serial, most) > half) return false;
+  const auto host = by_host_.find(guest.host);
+  const bool is_idle = host == by_host_.end();
+  if (!guest.host && (is_idle || host->second.bytes() + bytes <= half)) return true;
+  if (guest.host && !is_idle && host->second.counted_for(guest.serial, most) > half) return false;
   return all_.counted_for(guest.serial, most) < room;
 }
 
@@ -27,10 +29,9 @@ void GuestRoom::give_back(const Sharer& guest, uint64_t bytes) {
 
 void GuestRoom::set_part(const Sharer& guest, uint64_t bytes) {
   all_.set(guest.serial, bytes);
-  if (!guest.host) return;
-  Parts& of_host = by_host_[*guest.host];
+  Parts& of_host = by_host_[guest.host];
   of_host.set(guest.serial, bytes);
-  if (of_host.bytes() == 0) by_host_.erase(*guest.host);
+  if (of_host.bytes() == 0) by_host_.erase(guest.host);
 }
 
 uint64_t GuestRoom::Parts::of(uint64_t guest) const {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -20,7 +21,8 @@ namespace holdfast::core {
 // one value for each guest that is no block.
 //
 // The guests of another host share its link, and so are slow together. Counted in the same way,
-// they begin no call while they have over half of the room.
+// they begin no call while they have over half of the room. However many hosts are slow, the
+// gateway's own may have half a room, or one value, beside theirs.
 class GuestRoom {
  public:
   using Host = decltype(Address::ip);
@@ -52,7 +54,7 @@ class GuestRoom {
   void set_part(const Sharer& guest, uint64_t bytes);
 
   Parts all_;
-  absl::flat_hash_map<Host, Parts> by_host_;
+  std::map<std::optional<Host>, Parts> by_host_;
 };
 
 }  // namespace holdfast::core

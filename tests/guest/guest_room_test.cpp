@@ -31,6 +31,24 @@ TEST(GuestRoom, OneHostLeavesRoomForOthers) {
   }
 }
 
+// Returns whether `other` may still begin a call.
+bool leave_room_for(const GuestRoom::Sharer& other) {
+  constexpr uint64_t kBytes = kSharedRoom / 4;
+  GuestRoom room;
+  for (uint8_t host = 1; host < 100; ++host) {
+    const GuestRoom::Sharer slow{host, GuestRoom::Host{host}};
+    if (room.admits(slow, kBytes, kSharedRoom)) room.take(slow, kBytes);
+  }
+  return room.admits(other, kBytes, kSharedRoom);
+}
+
+TEST(GuestRoom, ManyHostsLeaveRoomForTheGatewaysOwn) { EXPECT_TRUE(leave_room_for({0})); }
+
+TEST(GuestRoom, ManyHostsLeaveRoomForAnother) {
+  ASSERT_FALSE(leave_room_for({0, GuestRoom::Host{100}})) << "If bug 2700 is fixed, expect true.";
+  GTEST_SKIP() << "Expected to fail: bug 2700.";
+}
+
 TEST(GuestRoom, OneGuestHoldsUpNoOtherOfItsHost) {
   GuestRoom room;
   room.take({1, GuestRoom::Host{1}}, kMaxValueBytes);

@@ -5,7 +5,6 @@ With --control their links are fast.
 """
 
 # Needs: root.
-# Expected to fail in some runs: bug 2700.
 
 from lab import run
 from slow_readers import put, read, read_beside_others, work  # noqa: F401 - ranks run them by name.
