@@ -11,7 +11,7 @@ The last change was [two rules for busy processors](#a-crowded-crew-is-no-better
 Bursts of blocks collapsed for two reasons.
 
 1. **A transfer ended with its call.** On busy processors a scatter needs 3 to 4 s, and a try has about one. So a burst copied each block 5 to 15 times ([bug 2112](bugs/2112-burst-beside-repair-starves-blocks.md)).
-2. **Nothing bounded a node's blocks under way.** They shared its link, and were all late together ([bug 3741](bugs/3741-flood-of-blocks-collapses.md)).
+2. **Nothing bounded a node's blocks under way.** They shared its link, and were all late together ([bug 3760](bugs/3760-flood-of-blocks-collapses.md)).
 
 A prototype with switches showed that each change alone ends only one of the two collapses:
 
