@@ -5,7 +5,7 @@
 namespace holdfast::core {
 
 // The one rule that turns waiting work away before its deadline. A rank's calls, a guest's calls
-// and a receiver's blocks each have an instance.
+// and a node's line each have an instance.
 //
 // Work is tried for as long as it could succeed. But under a lasting overload the oldest would
 // always start just too late. So for a while after something has run out of time in the queue, only

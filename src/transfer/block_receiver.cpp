@@ -265,7 +265,6 @@ void BlockReceiver::drop_pulls(Block& block) {
 Time BlockReceiver::tick() {
   const Time now = host_.now();
   while (!deadlines_.empty() && now >= deadlines_.begin()->first) {
-    triage_.on_late(now);
     end(blocks_.at(deadlines_.begin()->second), Arrival::kTooLate);
   }
   if (now >= sweep_at_) sweep();
@@ -282,7 +281,8 @@ Time BlockReceiver::tick() {
   while (Block* block = next_block()) advance(*block);
 
   const Time forget_at = kept_.tick();  // Blocks may have ended since.
-  sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + kReferralSilence);
+  const Duration sweep_period = first_in_line_ ? kMostQueueDelay : kReferralSilence;
+  sweep_at_ = blocks_.empty() ? kNever : std::min(sweep_at_, now + sweep_period);
   if (blocks_.empty()) return forget_at;
   return std::min({forget_at, sweep_at_, room_at_, windows_.review(),
                    deadlines_.empty() ? kNever : deadlines_.begin()->first});

@@ -8,7 +8,6 @@
 #include <map>
 #include <random>
 
-#include "flow/triage.h"
 #include "flow/window.h"
 #include "transfer/block_sender.h"
 #include "transfer/kept_blocks.h"
@@ -23,8 +22,7 @@ namespace holdfast::core {
 // start.
 //
 // It makes no forecast. A block is tried, and cancelled when its time is up. If its call is
-// repeated, it keeps its pieces and its place in the line. For a moment after a block was late,
-// first tries go one at a time, and those that have waited long are turned away.
+// repeated, it keeps its pieces and its place in the line.
 class BlockReceiver {
  public:
   enum class Arrival : uint8_t {
@@ -99,16 +97,12 @@ class BlockReceiver {
   // always has some under way for other primaries.
   static constexpr Duration kHeadStart = milliseconds(250);
 
-  // Blocks that go one after the other: those from one node, or all that are at risk.
-  using Group = uint32_t;
-  static constexpr Group kAtRisk = UINT32_MAX;
-
   struct Pulled {
     uint32_t end = 0;
     PullWindows::Ptr window;
     PathLimits::Pull on_path;
     Window::Ticket ticket = Window::kNoTicket;  // An early pull has none.
-    Group group = 0;
+    uint32_t node = 0;
   };
   struct Block {
     BlockHandle handle;
@@ -158,11 +152,9 @@ class BlockReceiver {
   Block* next_block();
   Block* best_of(Priority priority);
   [[nodiscard]] bool can_advance(const Block& block) const;
-  [[nodiscard]] bool is_at_risk(const Block& block) const;
   [[nodiscard]] bool is_behind(const Block& block) const;
   [[nodiscard]] bool must_hurry();
-  [[nodiscard]] Group group_of(const Block& block) const;
-  [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // Of its group.
+  [[nodiscard]] uint32_t pulls_out(const Block& block) const;  // To its source's node.
   [[nodiscard]] bool has_room(const Block& block) const;
   [[nodiscard]] uint64_t piece_bytes(const Block& block) const;
   [[nodiscard]] PathLimits::Pull next_pull(const Block& block) const;
@@ -172,7 +164,6 @@ class BlockReceiver {
   void pull(Block& block, const PathLimits::Pull& next);
   void forget_pull(const Pulled& pulled);
   void drop_pulls(Block& block);
-  [[nodiscard]] bool gives_way(const Block& block);
   bool begin(Block& block);
   static bool allocate(Block& block);
   bool start_filling(Block& block);
@@ -199,11 +190,10 @@ class BlockReceiver {
   KeptBlocks kept_{host_};
   absl::btree_set<BlockId> resumable_;  // They have yet to begin, and have pieces to go on from.
   uint32_t turns_ = 0;
-  Triage triage_;
   // The values that have begun, and whose memory no owner bounds, with their sources and sizes.
   std::map<BlockId, std::pair<Member, uint32_t>> filling_;
   uint64_t early_bytes_ = 0;
-  absl::flat_hash_map<Group, uint32_t> pulls_out_;  // Without the early ones.
+  absl::flat_hash_map<uint32_t, uint32_t> pulls_out_;  // By node, without the early ones.
   Time room_at_ = kNever;
   Time sweep_at_ = kNever;
 };

@@ -34,14 +34,12 @@ BlockReceiver::Block* BlockReceiver::next_block() {
   Block* const fresh = best_of(Priority::kNew);
   if (fresh == nullptr) return under_way != nullptr ? under_way : copy;
   if (under_way == nullptr) return fresh;
-  // In an overload a first try that has waited long would only be late too.
-  const Duration head_start = is_at_risk(*fresh) ? kCallDeadline : kHeadStart;
-  const bool is_first = std::pair(pulls_out(*fresh), fresh->turn + head_start) <
+  const bool is_first = std::pair(pulls_out(*fresh), fresh->turn + kHeadStart) <
                         std::pair(pulls_out(*under_way), under_way->turn);
   return is_first ? fresh : under_way;
 }
 
-// The oldest in its line, of those whose group has the fewest pulls out.
+// The oldest in its line, of those whose node has the fewest pulls out.
 BlockReceiver::Block* BlockReceiver::best_of(Priority priority) {
   Block* best = nullptr;
   uint32_t fewest = UINT32_MAX;
@@ -68,11 +66,6 @@ bool BlockReceiver::can_advance(const Block& block) const {
   return block.has_begun || (!awaits_earlier_try(block) && has_room(block));
 }
 
-// Whether the block may well be late, with no sign that its call would then go on.
-bool BlockReceiver::is_at_risk(const Block& block) const {
-  return triage_.is_overloaded(host_.now()) && !block.is_repeat() && block.deadline == block.due;
-}
-
 // Whether it has fewer bytes than it would have at an even pace that ends after kHoldUp.
 bool BlockReceiver::is_behind(const Block& block) const {
   const std::chrono::duration<double> taken = host_.now() - block.offered - kMostQueueDelay;
@@ -90,12 +83,8 @@ bool BlockReceiver::must_hurry() {
          });
 }
 
-BlockReceiver::Group BlockReceiver::group_of(const Block& block) const {
-  return is_at_risk(block) ? kAtRisk : host_.node_of(block.handle.source).value;
-}
-
 uint32_t BlockReceiver::pulls_out(const Block& block) const {
-  const auto found = pulls_out_.find(group_of(block));
+  const auto found = pulls_out_.find(host_.node_of(block.handle.source).value);
   return found == pulls_out_.end() ? 0 : found->second;
 }
 
@@ -140,7 +129,7 @@ void BlockReceiver::advance(Block& block) {
     return;
   }
   ++turns_;
-  if (!is_any_wanted(block.claims) || gives_way(block)) {
+  if (!is_any_wanted(block.claims)) {
     end(block, Arrival::kTooLate);
   } else if (!block.has_begun) {
     if (!begin(block)) end(block, Arrival::kWhole);
@@ -170,7 +159,7 @@ void BlockReceiver::pull(Block& block, const PathLimits::Pull& next) {
   if (next.is_early) {
     early_bytes_ += bytes;
   } else {
-    ++pulls_out_[pulled.group = group_of(block)];
+    ++pulls_out_[pulled.node = host_.node_of(handle.source).value];
     pulled.ticket = window_for(block).take({.bulk = bytes}, destination_of(handle.source), now,
                                            host_.path_to(handle.source));
   }
@@ -186,22 +175,9 @@ void BlockReceiver::forget_pull(const Pulled& pulled) {
   paths_.on_ended(pulled.on_path);
   if (pulled.on_path.is_early) {
     early_bytes_ -= pulled.on_path.bytes;
-  } else if (--pulls_out_.at(pulled.group) == 0) {
-    pulls_out_.erase(pulled.group);
+  } else if (--pulls_out_.at(pulled.node) == 0) {
+    pulls_out_.erase(pulled.node);
   }
-}
-
-bool BlockReceiver::gives_way(const Block& block) {
-  if (block.priority != Priority::kNew || block.deadline == kNever || block.is_repeat()) {
-    return false;
-  }
-  const auto work_of = [](Time end) {
-    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
-  };
-  const Time newest = std::get<Time>(*line(Priority::kNew).rbegin());
-  if (!triage_.gives_way(work_of(block.deadline), work_of(newest), host_.now())) return false;
-  triage_.on_late(host_.now());
-  return true;
 }
 
 // See PullWindows. A rank that waits for a processor would find healthy senders slow.
@@ -209,7 +185,7 @@ void BlockReceiver::test_holder_of_window() {
   if (windows_.waits_for_processor()) return;
   const auto first = first_in_line_ ? blocks_.find(*first_in_line_) : blocks_.end();
   if (first == blocks_.end() || !first->second.has_begun ||
-      host_.now() < first->second.began + kHeadStart || windows_.is_testing()) {
+      host_.now() < first->second.began + 2 * kMostQueueDelay || windows_.is_testing()) {
     return;
   }
   const Member suspect = first->second.handle.source;

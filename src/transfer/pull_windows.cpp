@@ -68,6 +68,7 @@ void PullWindows::on_empty_piece(BlockId block) {
   if (!is_slow || slow_.size() >= kMostSlowSenders) return;
   host_.count("slow_sender_set_apart");
   slow_.emplace(host_.node_of(test.suspect), make()).first->second->window.start_like(far_->window);
+  far_->window.start_afresh();  // What has shrunk it was that sender.
   on_still_slow(test.suspect);
 }
 

@@ -88,13 +88,6 @@ TEST_F(BlockEnds, ItDoesNotPassOneThatHasWaitedLong) {
   EXPECT_EQ(first_pulled(), 1);
 }
 
-TEST_F(BlockEnds, OnceABlockHasBeenLateThoseUnderWayGoFirst) {
-  offer(1, Priority::kNew, milliseconds(900));
-  offer(2, Priority::kUnderWay, milliseconds(1200));
-  offer(3, Priority::kNew, {});
-  EXPECT_EQ(first_pulled(), 2);
-}
-
 TEST_F(BlockEnds, ABlockWhoseSourceAnswersButNeverHasMoreIsGivenUp) {
   EXPECT_EQ(await_idle_source(seconds(5)), BlockReceiver::Arrival::kLost);
 }
