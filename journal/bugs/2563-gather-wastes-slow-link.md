@@ -1,6 +1,6 @@
 # On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job
 
-Rank: 3. Status: open. Tests: `sim.SlowGets.TheThirdGetOfABlockWorksAsTheFirstTwoDo`.
+Rank: 3. Status: partly fixed. Tests: `sim.SlowGets.TheThirdGetOfABlockWorksAsTheFirstTwoDo`, `sim.SlowGets.TheFirstGetOfABlockWorksOnASlowLink`.
 
 **Found by** a model scripting bug 1744, in the simulator only.
 
@@ -10,4 +10,6 @@ On links of 5 Mbit/s a rank's very first get does too, though the next takes 1.3
 **Cause** (traced at 10 Mbit/s). Three reads make a block hot, so its primary gathers it, and it crosses two slow links one after the other.
 And a rank's first gather knows no usual wait. `Gather::replace_late_rows` passes over every keeper after 30 ms, though their pieces are only queueing at its own port, and those bytes are wasted.
 
-**Not tried.** Call a keeper late only once another has delivered, and gather at the primary only if two crossings fit in the call's time.
+**Fix** of the third get. Reads that are seconds apart no longer make a block hot.
+
+**Open** for the first get. Not tried: call a keeper late only once another has delivered.

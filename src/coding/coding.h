@@ -20,9 +20,10 @@ class Coding {
   Coding(const Context& context, BlockSender& sender, BlockReceiver& receiver)
       : parts_{context, receiver}, scatters(parts_, keeper, sender), whole_blocks(parts_, sender) {}
 
+  NodeLine incoming_line{parts_.context, Board::Line::kIncoming};  // BlockDownloads ticks it.
   Keeper keeper{parts_};
   Scatters scatters;
-  Gathers gathers{parts_, keeper};
+  Gathers gathers{parts_, keeper, incoming_line};
   NeedPolls polls{parts_, keeper};
   ExcerptGathers excerpts{parts_, keeper};
   WholeBlocks whole_blocks;

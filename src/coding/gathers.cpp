@@ -4,20 +4,29 @@ namespace holdfast::core {
 namespace {
 
 constexpr Duration kGatherTrimPeriod = milliseconds(10);
-// Each has up to 16 rows in the receiver's line, which is searched for every piece.
-constexpr int kMostGathersAtOnce = 16;
 
 }  // namespace
 
 std::shared_ptr<const Gather> Gathers::begin(const Head& head, Gather::Purpose purpose,
                                              Time deadline, bool is_hot) {
   const Time now = parts_.context.now;
-  // One that was kept is whole, or has had its turn.
-  wanted_.insert(kept_.extract(head.name));
-  Entry& entry = (wanted_.contains(head.name) ? wanted_ : waiting_)[head.name];
+  auto known = waiting_.extract(head.name);
+  if (!known) known = kept_.extract(head.name);
+  const bool waits = purpose != Gather::Purpose::kReader && !wanted_.contains(head.name) &&
+                     (!known || known.mapped().gather->state() != Gather::State::kWhole);
+  Entries& entries = waits ? waiting_ : wanted_;
+  entries.insert(std::move(known));
+  Entry& entry = entries[head.name];
+  entry.first_deadline = entry.gather ? kNever : deadline;
   if (!entry.gather) {
-    entry = {std::make_shared<Gather>(parts_, keeper_, doubted_, head), now};
-    line_.emplace_back(head.name, deadline);
+    entry.gather = std::make_shared<Gather>(parts_, keeper_, doubted_, head);
+    entry.began = now;
+  }
+  if (waits && entry.place == 0) {
+    places_[entry.place = line_.draw_id()] = head.name;
+    line_.join(entry.place, *this, {entry.began, head.size, destination_of(head)});
+  } else if (!waits && line_.is_waiting(entry.place)) {
+    leave_line(entry);
   }
   entry.is_hot = entry.is_hot || is_hot;
   entry.is_for_others = entry.is_for_others || purpose == Gather::Purpose::kPrimary;
@@ -74,54 +83,56 @@ void Gathers::trim() {
   charge_.set(bytes);
 }
 
-// A gather gives up its place after a while, as it may be waiting for keepers that are down.
-void Gathers::start_waiting() {
-  if (line_.empty()) return;
-  const Time now = parts_.context.now;
-  auto under_way = std::ranges::count_if(wanted_, [&](const auto& each) {
-    return each.second.gather->state() == Gather::State::kUnderWay &&
-           each.second.started > now - kHoldUp;
-  });
-  const auto work_of = [](Time end) {
-    return Triage::Work{end - kCallDeadline, end, {}, kAmpleTime};
+// As NodeLine::destination_of, but the stripe names its crew.
+uint64_t Gathers::destination_of(const Head& head) const {
+  const Layout& layout = parts_.context.layout();
+  const auto node_of = [&](const Head::Fragment& row) {
+    return layout.node_of(row.keeper.rank).value;
   };
-  for (; !line_.empty() && under_way < kMostGathersAtOnce; line_.pop_front()) {
-    const auto [name, deadline] = line_.front();
-    auto next = waiting_.extract(name);
-    Entry& entry = next.mapped();
-    if (now >= deadline) triage_.on_late(now);
-    if (entry.gather.use_count() == 1) continue;
-    parts_.has_news = true;
-    if (triage_.gives_way(work_of(deadline), work_of(line_.back().second), now)) {
-      triage_.on_late(now);
-      entry.gather->stop(Gather::State::kTooLate);
-      continue;
-    }
-    entry.started = now;
-    ++under_way;
-    wanted_.insert(std::move(next));
+  return node_of(std::ranges::min(head.rows, {}, node_of));
+}
+
+void Gathers::leave_line(Entry& entry) {
+  entry.gather->state() == Gather::State::kWhole ? line_.finish(entry.place)
+                                                 : line_.leave(entry.place);
+  places_.erase(std::exchange(entry.place, 0));
+}
+
+// One that is turned away is kept too, so that the call's repeat has its age.
+void Gathers::take_turn(NodeLine::Id id) {
+  Entry& entry = wanted_.insert(waiting_.extract(places_.at(id))).position->second;
+  parts_.has_news = true;
+  if (entry.gather.use_count() > 1 && !line_.is_too_late(id, entry.first_deadline)) {
+    return line_.begin(id);
   }
+  entry.gather->stop(Gather::State::kTooLate);
+  leave_line(entry);
+}
+
+double Gathers::share_moved(NodeLine::Id id) const {
+  return wanted_.at(places_.at(id)).gather->share_received();
 }
 
 Time Gathers::tick() {
   if (kept_.empty()) charge_.set(0);
-  if (wanted_.empty() && kept_.empty() && line_.empty()) return kNever;
+  if (wanted_.empty() && kept_.empty() && waiting_.empty()) return kNever;
   const Time now = parts_.context.now;
   Time next = now + kHeartbeatPeriod;  // Owners drop their gathers without a word.
   int64_t work = kCodedBytesPerTurn;
   for (auto each = wanted_.begin(); each != wanted_.end();) {
     Entry& entry = each->second;
-    if (entry.gather.use_count() > 1) {
-      next = std::min(next, entry.gather->tick(work));
+    const bool is_wanted = entry.gather.use_count() > 1;
+    if (is_wanted) next = std::min(next, entry.gather->tick(work));
+    if (!is_wanted) entry.gather->stop(Gather::State::kTooLate);
+    if (entry.gather->state() != Gather::State::kUnderWay) leave_line(entry);
+    if (is_wanted) {
       ++each;
       continue;
     }
-    entry.gather->stop(Gather::State::kTooLate);
     entry.used = now;
     auto unwanted = wanted_.extract(each++);
     if (is_worth_keeping(unwanted.mapped())) kept_.insert(std::move(unwanted));
   }
-  start_waiting();
   if (now >= trim_at_) trim();
   return next;
 }

@@ -13,6 +13,8 @@ struct Intake {
   bool takes_small = true;
   Duration longest_wait = kCallDeadline;  // A call that is older would be turned away.
   bool is_unanswered = false;             // The queue stands for an outage, and not for overload.
+  bool turns_blocks_away = false;         // Its node's line lately has.
+  bool has_waiting_block = false;
 };
 
 }  // namespace holdfast::core

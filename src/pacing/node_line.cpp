@@ -16,6 +16,8 @@ constexpr uint64_t kLeastAllowance = uint64_t{1} << 20;
 constexpr int kWakeUpsOfProgress = 8;
 // If more destinations than this are slow, the node itself is the likelier cause.
 constexpr size_t kMostSlowDestinations = 2;
+// Each has up to 16 rows in the receiver's line, which is searched for every piece.
+constexpr size_t kMostIncomingBlocks = 16;
 constexpr Duration kMeasurePeriod = milliseconds(2);
 // A part lapses if its rank does not post it again.
 constexpr Duration kLifeOfPart = kPromisedBound;
@@ -31,16 +33,16 @@ uint64_t NodeLine::destination_of(RangeId range) const {
   return node_of(context_.view->primary(range).value_or(context_.self).rank);
 }
 
-void NodeLine::join(Id id, Block block) {
-  waiting_[id] = {block, context_.now};
+void NodeLine::join(Id id, User& user, Block block) {
+  waiting_[id] = {block, context_.now, &user};
   by_age_.emplace(block.since, id);
   has_changed_ = true;
 }
 
 void NodeLine::begin(Id id) {
-  const Block block = waiting_.at(id).block;
+  const auto [block, joined, user] = waiting_.at(id);
   leave(id);
-  moving_[id] = {block.bytes, block.bytes, block.destination, context_.now, context_.now};
+  moving_[id] = {block.bytes, block.bytes, block.destination, context_.now, context_.now, user};
 }
 
 void NodeLine::finish(Id id) {
@@ -54,11 +56,11 @@ void NodeLine::leave(Id id) {
   if (moving_.erase(id) > 0 || waiting) has_changed_ = true;
 }
 
-void NodeLine::measure(absl::FunctionRef<double(Id)> share_moved) {
+void NodeLine::measure() {
   if (moving_.empty() || context_.now < measured_at_ + kMeasurePeriod) return;
   measured_at_ = context_.now;
   for (auto& [id, block] : moving_) {
-    const double share = std::clamp(share_moved(id), 0.0, 1.0);
+    const double share = std::clamp(block.user->share_moved(id), 0.0, 1.0);
     note_left(block, static_cast<uint64_t>(static_cast<double>(block.bytes) * (1 - share)));
   }
 }
@@ -172,6 +174,7 @@ void NodeLine::add_own_part(Node& node) {
     const bool is_set_apart = now >= block.began + kCallDeadline &&
                               (own.slow_bytes > 0 ? own.slow_destination == block.destination
                                                   : may_set_apart(node, block.destination));
+    node.own_blocks += is_set_apart ? 0 : 1;
     if (is_set_apart) {
       own.slow_bytes += block.left;
       own.slow_destination = block.destination;
@@ -185,29 +188,38 @@ void NodeLine::add_own_part(Node& node) {
   const auto oldest = std::ranges::find_if(by_age_, [&](const auto& place) {
     return !node.is_slow(waiting_.at(place.second).block.destination);
   });
+  is_backed_up_ = oldest != by_age_.end();
   if (by_age_.empty()) return;
   const Id shown = (oldest != by_age_.end() ? oldest : by_age_.begin())->second;
   node.parts.back() = as_oldest(own, waiting_.at(shown).block);
 }
 
-std::optional<NodeLine::Id> NodeLine::next_turn() {
-  if (waiting_.empty()) return std::nullopt;
+bool NodeLine::has_own_room(const Node& node, const Part& waiting) const {
+  return node.has_room_for(waiting) &&
+         (which_ == Board::Line::kOutgoing || node.own_blocks < kMostIncomingBlocks);
+}
+
+bool NodeLine::give_turn() {
+  if (waiting_.empty()) return false;
   const Node node = read();
   absl::InlinedVector<uint64_t, kMostSlowDestinations> passed;
   for (const auto& [since, id] : by_age_) {
     const Block& block = waiting_.at(id).block;
     if (std::ranges::count(passed, block.destination) > 0) continue;
-    if (node.has_room_for(as_oldest(node.parts.back(), block))) return id;
+    if (has_own_room(node, as_oldest(node.parts.back(), block))) {
+      waiting_.at(id).user->take_turn(id);
+      return true;
+    }
     if (!node.is_slow(block.destination)) break;
     passed.push_back(block.destination);
   }
-  return std::nullopt;
+  return false;
 }
 
 // A block that has not had to wait is always tried, and so is one whose node knows nothing of its
 // speed. In an overload a block needs twice its expected time.
 bool NodeLine::is_too_late(Id id, Time deadline) {
-  const auto& [block, joined] = waiting_.at(id);
+  const auto& [block, joined, user] = waiting_.at(id);
   if (joined == context_.now) return false;
   const Node node = read();
   if (time_of(stamp(context_.now)) >= time_of(node.moved_at) + kHoldUp) return false;
@@ -250,7 +262,7 @@ Time NodeLine::tick() {
   const Node node = read();
   wake_mates(node);
   const Part& posted = node.parts.back();
-  return posted.oldest_bytes > 0 && node.has_room_for(posted) ? context_.now : due_;
+  return posted.oldest_bytes > 0 && has_own_room(node, posted) ? context_.now : due_;
 }
 
 }  // namespace holdfast::core

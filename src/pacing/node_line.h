@@ -4,7 +4,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <map>
-#include <optional>
 
 #include "flow/triage.h"
 #include "membership/context.h"
@@ -34,27 +33,37 @@ class NodeLine {
     uint64_t destination = 0;  // As destination_of gives it.
   };
 
+  // Several may share a line. Each must outlive its blocks' places.
+  class User {
+   public:
+    virtual ~User() = default;
+    virtual void take_turn(Id id) = 0;                          // It calls either begin or leave.
+    [[nodiscard]] virtual double share_moved(Id id) const = 0;  // Of a block that has begun.
+  };
+
   NodeLine(const Context& context, Board::Line which) : context_(context), which_(which) {}
 
   // Blocks with the same destination are slow together: it names the range's crew, or its primary's
   // node if all ranges have one crew.
   [[nodiscard]] uint64_t destination_of(RangeId range) const;
 
-  void join(Id id, Block block);
+  [[nodiscard]] Id draw_id() { return ++last_id_; }  // Never 0.
+  void join(Id id, User& user, Block block);
   [[nodiscard]] bool is_waiting(Id id) const { return waiting_.contains(id); }
-  [[nodiscard]] size_t waiting() const { return waiting_.size(); }
-  // The block that may begin now. The user then calls either begin or leave.
-  [[nodiscard]] std::optional<Id> next_turn();
-  // Whether that block would probably be late, so that a first try had better not begin.
+  // Whether a block waits for its node, and not only for a slow destination.
+  [[nodiscard]] bool is_backed_up() const { return is_backed_up_ && !waiting_.empty(); }
+  bool give_turn();  // To the next block, if it may begin now.
+  // Whether the block whose turn it is would probably be late, so that a first try had better not
+  // begin.
   [[nodiscard]] bool is_too_late(Id id, Time deadline);
   void on_late() { triage_.on_late(context_.now); }  // A block has run out of time.
   [[nodiscard]] bool is_overloaded() const { return triage_.is_overloaded(context_.now); }
   void begin(Id id);
-  // These three do nothing for a block that is not in the line.
+  // These two do nothing for a block that is not in the line.
   void finish(Id id);
   void leave(Id id);
-  // Asks what share of each block under way has moved, unless it has just done so.
-  void measure(absl::FunctionRef<double(Id)> share_moved);
+  // Asks how far the blocks under way have got, unless it has just done so.
+  void measure();
 
   // Posts what has changed, and wakes the ranks whose turn has come by that.
   Time tick();
@@ -63,6 +72,7 @@ class NodeLine {
   struct Waiting {
     Block block;
     Time joined;
+    User* user = nullptr;
   };
   struct Moving {
     uint64_t bytes = 0;
@@ -70,6 +80,7 @@ class NodeLine {
     uint64_t destination = 0;
     Time began;
     Time moved_at;
+    const User* user = nullptr;
   };
   struct Part : Board::LinePart {
     Rank rank;
@@ -79,6 +90,7 @@ class NodeLine {
     absl::InlinedVector<Part, 8> parts;  // This rank's is the last.
     uint64_t allowance = 0;
     uint64_t moved_at = 0;
+    size_t own_blocks = 0;  // Those of this rank that count.
 
     [[nodiscard]] bool is_slow(uint64_t destination) const;
     [[nodiscard]] uint64_t charge(uint64_t bytes) const;
@@ -95,6 +107,7 @@ class NodeLine {
   [[nodiscard]] double faded(double bytes, Duration age) const;
   [[nodiscard]] Part as_oldest(Part own, const Block& block) const;
   [[nodiscard]] Node read();
+  [[nodiscard]] bool has_own_room(const Node& node, const Part& waiting) const;
   void add_own_part(Node& node);
   [[nodiscard]] bool may_set_apart(const Node& node, uint64_t destination) const;
   void note_left(Moving& block, uint64_t left);
@@ -102,6 +115,7 @@ class NodeLine {
 
   const Context& context_;
   Board::Line which_;
+  Id last_id_ = 0;
   std::map<Id, Waiting> waiting_;
   absl::btree_set<std::pair<Time, Id>> by_age_;  // The same.
   std::map<Id, Moving> moving_;
@@ -109,6 +123,7 @@ class NodeLine {
   Time moved_at_;
   Time measured_at_;
   Triage triage_;
+  bool is_backed_up_ = false;
   bool has_changed_ = false;  // Since the last tick.
   Time due_ = kNever;
   std::map<Rank, Told> told_;

@@ -15,11 +15,20 @@ void BlockDownloads::turn_away(Reply&& reply) {
 }
 
 void BlockDownloads::take_turns() {
-  while (const std::optional<Id> id = line_.next_turn()) {
-    const auto gathering = gatherings_.find(*id);
-    gathering != gatherings_.end() ? take_turn(*id, gathering->second)
-                                   : take_turn(*id, pullings_.at(*id));
-  }
+  while (line_.give_turn()) due_ = context_.now;  // The receiver may have had its tick.
+}
+
+void BlockDownloads::take_turn(Id id) {
+  const auto gathering = gatherings_.find(id);
+  gathering != gatherings_.end() ? take_turn(id, gathering->second)
+                                 : take_turn(id, pullings_.at(id));
+}
+
+double BlockDownloads::share_moved(Id id) const {
+  const auto pulling = pullings_.find(id);
+  if (pulling == pullings_.end()) return gatherings_.at(id).gather->share_received();
+  const auto& [reply, received] = pulling->second;
+  return static_cast<double>(received) / reply.block.value_or(BlockHandle{}).size;
 }
 
 void BlockDownloads::gather(Reply&& reply) {
@@ -28,11 +37,11 @@ void BlockDownloads::gather(Reply&& reply) {
   const std::optional<Origin::Read> read = origin_.read_of(number);
   if (!head || !read || context_.now >= read->deadline) return;
   origin_.on_offered(number);
-  const auto [id, is_new] = ids_.try_emplace(head->name, last_id_ + 1);
+  const auto [id, is_new] = ids_.try_emplace(head->name, line_.draw_id());
   Gathering& gathering = gatherings_[id->second];
   if (is_new) {
     gathering.head = *head;
-    line_.join(++last_id_, {read->since, head->size, line_.destination_of(read->range)});
+    line_.join(id->second, *this, {read->since, head->size, line_.destination_of(read->range)});
   } else if (gathering.calls.empty()) {
     context_.count("gather_resumed");
   }
@@ -124,8 +133,9 @@ void BlockDownloads::pull(Reply&& reply) {
   const std::optional<Origin::Read> read = origin_.read_of(reply.path.number);
   if (!read || !needs_turn(block, *read)) return fetch(std::move(reply), 0);
   origin_.on_offered(reply.path.number);
-  pullings_[++last_id_] = {std::move(reply)};
-  line_.join(last_id_, {read->since, block.size, line_.destination_of(read->range)});
+  const Id id = line_.draw_id();
+  pullings_[id] = {std::move(reply)};
+  line_.join(id, *this, {read->since, block.size, line_.destination_of(read->range)});
   take_turns();
 }
 
@@ -194,7 +204,6 @@ void BlockDownloads::fetch(Reply reply, Id id) {
 }
 
 Time BlockDownloads::tick() {
-  if (gatherings_.empty() && pullings_.empty() && ended_.empty()) return line_.tick();
   due_ = kNever;
   idle_bytes_.set(0);
   for (auto each = gatherings_.begin(); each != gatherings_.end();) {
@@ -213,16 +222,8 @@ Time BlockDownloads::tick() {
     line_.leave(id);
     return true;
   });
-  line_.measure([&](Id id) {
-    const auto pulling = pullings_.find(id);
-    if (pulling == pullings_.end()) return gatherings_.at(id).gather->share_received();
-    const auto& [reply, received] = pulling->second;
-    return static_cast<double>(received) / reply.block.value_or(BlockHandle{}).size;
-  });
-  const size_t waiting = line_.waiting();
+  line_.measure();
   take_turns();
-  // The receiver has had its tick.
-  if (line_.waiting() < waiting) due_ = context_.now;
   due_ = std::min(due_, line_.tick());
   for (Reply& reply : std::exchange(ended_, {})) on_reply_(std::move(reply));
   return due_;

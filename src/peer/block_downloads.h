@@ -3,8 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "coding/gathers.h"
-#include "pacing/node_line.h"
+#include "coding/coding.h"
 #include "peer/origin.h"
 
 namespace holdfast::core {
@@ -16,15 +15,16 @@ namespace holdfast::core {
 // goes on with the gather only if that names the same stripe. So the answer is never older than the
 // call. The pull of a whole block ends with its call, and the receiver keeps its pieces for a
 // repeat.
-class BlockDownloads {
+class BlockDownloads : private NodeLine::User {
  public:
   using OnReply = std::function<void(Reply&&)>;
 
-  BlockDownloads(const Context& context, BlockReceiver& receiver, Gathers& gathers, Origin& origin,
+  BlockDownloads(const Context& context, BlockReceiver& receiver, Coding& coding, Origin& origin,
                  OnReply on_reply)
       : context_(context),
         receiver_(receiver),
-        gathers_(gathers),
+        gathers_(coding.gathers),
+        line_(coding.incoming_line),
         origin_(origin),
         on_reply_(std::move(on_reply)) {}
 
@@ -49,6 +49,8 @@ class BlockDownloads {
   [[nodiscard]] bool is_too_late(Id id, uint64_t number);
   void turn_away(Reply&& reply);
   void take_turns();
+  void take_turn(Id id) override;
+  [[nodiscard]] double share_moved(Id id) const override;
 
   void watch(const Gathering& gathering);
   [[nodiscard]] Reply ending_of(const Gathering& gathering, Reply&& reply) const;
@@ -63,10 +65,9 @@ class BlockDownloads {
   const Context& context_;
   BlockReceiver& receiver_;
   Gathers& gathers_;
+  NodeLine& line_;
   Origin& origin_;
   OnReply on_reply_;
-  NodeLine line_{context_, Board::Line::kIncoming};
-  Id last_id_ = 0;
   std::map<Id, Gathering> gatherings_;
   std::map<StripeName, Id> ids_;  // Of those.
   std::map<Id, Pulling> pullings_;

@@ -60,7 +60,7 @@ void BlockUploads::stop_idling(Id id, const Upload& upload) {
 BlockUploads::Id BlockUploads::add(Call& call, const Put& put) {
   const Caller caller(call.author ? call.author->id.origin : context_.self, call.thread);
   const std::optional<Id> earlier = find_earlier_try(call);
-  const Id id = earlier ? *earlier : ++last_id_;
+  const Id id = earlier ? *earlier : line_.draw_id();
   Upload& upload = uploads_[id];
   Time since = put.since;
   if (earlier) {
@@ -92,6 +92,7 @@ void BlockUploads::on_call_ended(Id id, bool was_committed) {
   upload.was_committed = was_committed;
   changed_.insert(id);
   if (was_committed) return;
+  if (upload.transfer != 0 && uploads_.size() > 1) line_.on_late();
   idle_.emplace(upload.call.key, id);
   if (upload.call.is_alone) idle_of_caller_[upload.caller] = id;
 }
@@ -156,18 +157,18 @@ void BlockUploads::charge(Id id, Upload& upload, Memory memory) {
 }
 
 // Returns when to look again, if before the call's deadline.
-Time BlockUploads::advance_wanted(Id id, Upload& upload, Owner& owner) {
+Time BlockUploads::advance_wanted(Id id, Upload& upload) {
   const Put& put = upload.put;
   if (context_.closed() || context_.now >= end_of(upload)) {
-    owner.on_waited_out(put.number);
+    owner_.on_waited_out(put.number);
   } else if (upload.is_uploaded) {
     upload.is_committing = true;
-    if (owner.commit(put.number, upload.transfer)) return kNever;
+    if (owner_.commit(put.number, upload.transfer)) return kNever;
     upload.is_committing = false;
-    if (!is_patient(upload.call.retry_for)) owner.on_too_late(put.number);
+    if (!is_patient(upload.call.retry_for)) owner_.on_too_late(put.number);
   } else if (upload.transfer != 0) {
     if (std::exchange(upload.must_renew, false)) {
-      owner.renew_transfer(upload.transfer, put.deadline + kResumeWithin);
+      owner_.renew_transfer(upload.transfer, put.deadline + kResumeWithin);
     }
   } else {
     // A block that waits for its own range leaves the line to the others, and keeps its age.
@@ -179,7 +180,7 @@ Time BlockUploads::advance_wanted(Id id, Upload& upload, Owner& owner) {
       return ready_at;
     }
     if (!line_.is_waiting(id)) {
-      line_.join(id, {put.since, upload.call.value.size(), line_.destination_of(put.range)});
+      line_.join(id, *this, {put.since, upload.call.value.size(), line_.destination_of(put.range)});
     }
   }
   return kNever;
@@ -187,15 +188,18 @@ Time BlockUploads::advance_wanted(Id id, Upload& upload, Owner& owner) {
 
 // Holders and keepers keep what a transfer has brought them for a while after its end. They find
 // it by the value's digest, so a late repeat still goes on from there if the value is here.
-void BlockUploads::advance_idle(Id id, Upload& upload, Owner& owner) {
+void BlockUploads::advance_idle(Id id, Upload& upload) {
   const bool is_over = upload.was_committed || upload.is_replaced || context_.closed();
-  const Time transfer_ends = upload.put.deadline + kResumeWithin;
+  // Most callers that repeat do so at once. In an overload the others' bytes only delay calls.
+  const bool is_in_vain = !upload.is_repeated && !upload.is_uploaded && line_.is_overloaded();
+  const Time transfer_ends = upload.put.deadline + (is_in_vain ? kHoldUp : kResumeWithin);
   if (upload.transfer != 0 && (is_over || context_.now >= transfer_ends)) {
-    owner.end_transfer(upload.transfer, upload.was_committed);
+    owner_.end_transfer(upload.transfer, upload.was_committed);
   }
   const bool is_cached = upload.transfer == 0;
-  const Time due =
-      is_cached && upload.has_begun ? upload.put.deadline + kExpectedBack : transfer_ends;
+  const Time due = is_cached
+                       ? upload.put.deadline + (upload.has_begun ? kExpectedBack : kResumeWithin)
+                       : transfer_ends;
   if (!is_over && context_.now < due) {
     charge(id, upload, is_cached ? Memory::kCached : Memory::kUnderWay);
     return set_due(id, upload, due);
@@ -207,14 +211,14 @@ void BlockUploads::advance_idle(Id id, Upload& upload, Owner& owner) {
   uploads_.erase(id);
 }
 
-void BlockUploads::advance(Id id, Owner& owner) {
+void BlockUploads::advance(Id id) {
   Upload& upload = uploads_.at(id);
-  if (!upload.is_wanted()) return advance_idle(id, upload, owner);
-  const Time ready_at = upload.is_committing ? kNever : advance_wanted(id, upload, owner);
+  if (!upload.is_wanted()) return advance_idle(id, upload);
+  const Time ready_at = upload.is_committing ? kNever : advance_wanted(id, upload);
   set_due(id, upload, upload.is_committing ? kNever : std::min(ready_at, upload.put.deadline));
 }
 
-void BlockUploads::take_turn(Id id, Owner& owner) {
+void BlockUploads::take_turn(Id id) {
   Upload& upload = uploads_.at(id);
   const Put& put = upload.put;
   if (context_.precedence.ready_at(traffic_of(upload), context_.now) > context_.now) {
@@ -224,13 +228,17 @@ void BlockUploads::take_turn(Id id, Owner& owner) {
   }
   // Most callers that repeat do so at once, and are then the oldest.
   const bool is_first_try = !upload.is_repeated && !is_patient(upload.call.retry_for);
-  if (is_first_try && line_.is_too_late(id, end_of(upload))) return owner.on_too_late(put.number);
+  if (is_first_try && line_.is_too_late(id, end_of(upload))) return owner_.on_too_late(put.number);
   line_.begin(id);
   context_.precedence.on_call(traffic_of(upload), context_.now);
   upload.has_begun = true;
   upload.must_renew = false;
   upload.transfer =
-      owner.begin_transfer(id, upload.call, put.range, put.since, put.deadline + kResumeWithin);
+      owner_.begin_transfer(id, upload.call, put.range, put.since, put.deadline + kResumeWithin);
+}
+
+double BlockUploads::share_moved(Id id) const {
+  return blocks_.share_moved(uploads_.at(id).call.value);
 }
 
 // A block that has never begun is kept only to save its repeat a copy, so those go first. One may
@@ -261,19 +269,17 @@ Time BlockUploads::look_at_due() {
   return next;
 }
 
-Time BlockUploads::tick(Duration margin, Owner& owner) {
+Time BlockUploads::tick(Duration margin) {
   if (uploads_.empty()) return kNever;
   margin_ = margin;
   if (context_.closed()) on_view();
-  line_.measure([&](Id id) { return blocks_.share_moved(uploads_.at(id).call.value); });
+  line_.measure();
   look_at_due();
   while (true) {
     if (!changed_.empty()) {
-      advance(changed_.extract(changed_.begin()).value(), owner);
+      advance(changed_.extract(changed_.begin()).value());
       if (changed_.empty()) trim();
-    } else if (const std::optional<Id> id = line_.next_turn()) {
-      take_turn(*id, owner);
-    } else {
+    } else if (!line_.give_turn()) {
       return std::min(look_at_due(), line_.tick());
     }
   }

@@ -18,7 +18,7 @@ namespace holdfast::core {
 //
 // An upload outlasts its call, and a repeat of the call goes on with it. It waits in the node's
 // line before it begins. See journal/uploads.md.
-class BlockUploads {
+class BlockUploads : private NodeLine::User {
  public:
   using Id = NodeLine::Id;  // Never 0.
 
@@ -47,8 +47,8 @@ class BlockUploads {
     virtual void on_waited_out(uint64_t number) = 0;
   };
 
-  BlockUploads(const Context& context, const BlockSender& blocks)
-      : context_(context), blocks_(blocks) {}
+  BlockUploads(const Context& context, const BlockSender& blocks, Owner& owner)
+      : context_(context), blocks_(blocks), owner_(owner) {}
 
   // Finds the upload that an earlier try of the call has left, or makes one. `call` then shares its
   // value.
@@ -61,9 +61,12 @@ class BlockUploads {
   void on_transfer_ended(Id id);
   void on_view();
   // Calls end `margin` before their deadlines, unless they have retry_for.
-  Time tick(Duration margin, Owner& owner);
+  Time tick(Duration margin);
 
-  [[nodiscard]] bool is_under_way(Id id) const { return uploads_.at(id).transfer != 0; }
+  [[nodiscard]] const NodeLine& line() const { return line_; }
+  [[nodiscard]] bool is_moving(Id id) const {
+    return uploads_.at(id).transfer != 0 && share_moved(id) > 0;
+  }
   [[nodiscard]] Value value_of_failed_put(std::string_view key) const;
 
  private:
@@ -96,17 +99,18 @@ class BlockUploads {
   void charge(Id id, Upload& upload, Memory memory);
   void stop_idling(Id id, const Upload& upload);
   Time look_at_due();
-  void advance(Id id, Owner& owner);
-  Time advance_wanted(Id id, Upload& upload, Owner& owner);
-  void advance_idle(Id id, Upload& upload, Owner& owner);
-  void take_turn(Id id, Owner& owner);
+  void advance(Id id);
+  Time advance_wanted(Id id, Upload& upload);
+  void advance_idle(Id id, Upload& upload);
+  void take_turn(Id id) override;
+  [[nodiscard]] double share_moved(Id id) const override;
   void trim();
 
   const Context& context_;
   const BlockSender& blocks_;
+  Owner& owner_;
   NodeLine line_{context_, Board::Line::kOutgoing};
   std::map<Id, Upload> uploads_;
-  Id last_id_ = 0;
   Duration margin_{};
   absl::btree_set<Id> changed_;
   absl::btree_set<std::pair<Time, Id>> due_;

@@ -9,6 +9,13 @@ constexpr int kRoundTripsOfCommit = 2;
 
 }  // namespace
 
+Intake Origin::intake() const {
+  Intake intake = gate_.intake();
+  intake.turns_blocks_away = uploads_.line().is_overloaded();
+  intake.has_waiting_block = uploads_.line().is_backed_up();
+  return intake;
+}
+
 void Origin::await_upload(uint64_t number, Pending&& pending) {
   pending.state = State::kUploading;
   pending.upload = uploads_.add(

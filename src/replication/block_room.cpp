@@ -18,6 +18,12 @@ constexpr Duration kTurnOfBlock = kCallDeadline / 2;
 constexpr int kRoundTripsOfBlock = 8;
 constexpr Duration kPlaceReviewPeriod = milliseconds(100);
 
+// Where this rank lacks processor time, a slow block is no sign of a slow writer.
+Duration length_of_turn(const Context& context) {
+  if (context.lateness.is_short_of_processors(context.now)) return kCallDeadline + kResumeWithin;
+  return kTurnOfBlock + slack_for(kRoundTripsOfBlock, context.slack());
+}
+
 constexpr auto kHasEnded = [](const auto& each) { return each.second.place.expired(); };
 
 }  // namespace
@@ -26,7 +32,11 @@ constexpr auto kHasEnded = [](const auto& each) { return each.second.place.expir
 class BlockRoom::Load {
  public:
   Load(const BlockRoom& room, const Entry& own)
-      : room_(room), own_(own), is_slow_(room.is_slow(own.node)), nodes_{own.node.value} {
+      : room_(room),
+        own_(own),
+        is_slow_(room.is_slow(own.node)),
+        turn_(length_of_turn(room.context_)),
+        nodes_{own.node.value} {
     add_to_all(own);
     alike_.add(own.bytes);
   }
@@ -39,9 +49,8 @@ class BlockRoom::Load {
     const bool is_alike = has_same_share(other);
     add_to_all(other);
     if (is_alike) alike_.add(other.bytes);
-    const Duration turn = kTurnOfBlock + slack_for(kRoundTripsOfBlock, room_.context_.slack());
     if (other.is_rewrite) return;
-    if (!room_.has_held(other, turn)) nodes_.insert(other.node.value);
+    if (!room_.has_held(other, turn_)) nodes_.insert(other.node.value);
     is_second_slow_node_ |=
         is_alike && other.node != own_.node && !room_.has_held(other, kPromisedBound);
   }
@@ -86,6 +95,7 @@ class BlockRoom::Load {
   const BlockRoom& room_;
   const Entry& own_;
   bool is_slow_;
+  Duration turn_;
   BesideLargest all_;
   BesideLargest alike_;
   uint64_t largest_lagging_ = 0;

@@ -7,21 +7,29 @@ namespace holdfast::core {
 namespace {
 
 // A gather at the primary costs one more crossing of the network, which two readers do not repay.
-constexpr uint32_t kReadsOfHotBlock = 3;
+constexpr uint32_t kReadsOfColdBlock = 2;
 constexpr size_t kMostCodedReads = size_t{1} << 16;
 
 }  // namespace
 
-bool CodedReads::is_hot_after_read(StripeName name, bool is_repeat) {
+// A block is hot if several read it at about the same time. But readers that gather a large one for
+// themselves share many links, where its primary has one. So that takes several on one node, which
+// can share a copy, or far more than it has data rows.
+bool CodedReads::is_hot_after_read(const Head& head, Rank reader, bool is_counted) {
   const Time now = services_.context.now;
   if (now >= forget_readers_at_) {
-    std::erase_if(readers_,
-                  [&](const auto& each) { return now >= each.second.last + kHotBlockLife; });
-    forget_readers_at_ = now + kHotBlockLife / 4;
+    std::erase_if(reads_, [&](const auto& each) { return each.second.at(now) == 0; });
+    forget_readers_at_ = now + kHalfLife;
   }
-  Readers& readers = readers_[name];
-  readers = {readers.count + (is_repeat ? 0 : 1), now};
-  return readers.count >= kReadsOfHotBlock;
+  const auto reads_by = [&](std::optional<NodeId> node) {
+    RecentBytes& read = reads_[{head.name, node}];
+    read.add(is_counted ? head.size : 0, now);
+    return (read.at(now) + head.size / 2) / head.size;
+  };
+  const uint64_t of_node = reads_by(services_.context.layout().node_of(reader));
+  const uint64_t of_all = reads_by(std::nullopt);
+  const uint64_t sources = head.fragment_bytes() > kMostLoggedBytes ? head.data_rows : 1;
+  return of_node > kReadsOfColdBlock || of_all > sources * kReadsOfColdBlock;
 }
 
 void CodedReads::say_unreadable(ReturnPath path, const std::optional<Head>& head) {
@@ -43,10 +51,11 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
         {std::move(path), Verdict::kOversize, {.number = head->size}});
   }
   const bool is_repeat = path.coder == Coder::kOriginAgain;
-  const bool is_hot = is_hot_after_read(head->name, is_repeat);
   Gathers& gathers = services_.coding.gathers;
-  const bool is_better_here = is_only_here || gathers.has(head->name) ||
-                              (is_hot && !is_repeat && gathers.has_room_for(head->size));
+  const bool is_here = gathers.has(head->name);
+  const bool is_hot = is_hot_after_read(*head, path.origin.rank, is_here || !is_repeat);
+  const bool is_better_here =
+      is_only_here || (is_hot && (is_here || (!is_repeat && gathers.has_room_for(head->size))));
   if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||
       !services_.coding.suits(path.origin, head->fragment_bytes())) {
     return gather(std::move(read), {outcome.value}, is_hot);

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "coding/pace.h"
 #include "replication/stripes.h"
 
 namespace holdfast::core {
@@ -37,12 +38,8 @@ class CodedReads {
     bool ends_call = false;  // When it expires.
     Time complain_at;
   };
-  struct Readers {
-    uint32_t count = 0;
-    Time last;
-  };
 
-  [[nodiscard]] bool is_hot_after_read(StripeName name, bool is_repeat);
+  [[nodiscard]] bool is_hot_after_read(const Head& head, Rank reader, bool is_counted);
   void say_unreadable(ReturnPath path, const std::optional<Head>& head);
   bool try_to_finish(Pending& pending);
   void complain_if_blocked(Pending& pending);
@@ -50,7 +47,7 @@ class CodedReads {
   const Services& services_;
   Stripes& stripes_;
   std::list<Pending> pending_;
-  std::map<StripeName, Readers> readers_;
+  std::map<std::pair<StripeName, std::optional<NodeId>>, RecentBytes> reads_;  // Of a node, or all.
   Time forget_readers_at_;
 };
 

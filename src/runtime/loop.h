@@ -124,6 +124,7 @@ class Loop {
                               bool is_last_chance) const;
   [[nodiscard]] bool ends_batch(const CallSource& source, size_t next, Time latest) const;
   [[nodiscard]] bool may_start(const CallSource& source) const;
+  bool await_line(const CallSource& source, size_t next, Time began, Time latest);
   bool is_repeat(const CallSource& source, size_t index);
   bool await_room(std::optional<Visit>& visit, const CallSource& source,
                   const PendingCalls::Group& group, size_t charge, Time latest);
@@ -185,6 +186,7 @@ class Loop {
   std::vector<Waiter*> followers_;
   std::atomic<Errand*> deserted_ = nullptr;  // A list. Their waiters still lead or follow.
   std::array<std::vector<Place*>, PendingCalls::kAccounts> lines_;  // For room.
+  size_t callers_copying_blocks_ = 0;
 
   bool parked_ = false;  // The background thread waits for the watchdog, not in epoll.
   Descriptor watchdog_;

@@ -2,7 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
-#include "flow/deadlines.h"
+#include <ranges>
+
+#include "flow/timing.h"
 #include "runtime/loop.h"
 
 namespace holdfast::core {
@@ -84,6 +86,10 @@ Time overdue_at(const CallSource& source, const Call& call, Time began) {
   return after(began, std::max(own_timeout(call), kCallDeadline + kWriteGrace));
 }
 
+bool is_of_block(size_t charge) {
+  return charge > charge_for(/*is_wait=*/false, kMaxKeyBytes, kMostLoggedBytes);
+}
+
 bool has_enough(CallSource::Pace pace, const PendingCalls::Group& group) {
   return pace == CallSource::Pace::kAsNeeded &&
          (group.charged_calls >= kEnoughCalls || group.charged_bytes >= kMaxValueBytes);
@@ -103,6 +109,10 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     const bool repeats = is_repeat(source, next) && may_start(source) &&
                          machine_.calls.charged(PendingCalls::kLarge) < 2 * machine_.room();
+    if (!repeats && !await_line(source, next, began, patient_until)) {
+      group->done(next++, {.status = Status::kUnavailable});
+      continue;
+    }
     if (!repeats && (!await_room(visit, source, *group, charge, std::min(latest, patient_until)) ||
                      ends_batch(source, next, latest))) {
       break;
@@ -114,10 +124,13 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
 
     const auto [end, bytes] =
         charge_turn(source, *group, next, next == 0 && reactor_.now() >= patient_until);
+    const size_t is_block = is_of_block(charge) && !repeats ? 1 : 0;
+    callers_copying_blocks_ += is_block;
     // Meanwhile other threads drive the machine, and their calls end on time.
     if (next > 0 || is_slow_to_copy(source.pace, charge, bytes)) visit.reset();
     Copies calls = copy(source, next, end);
     if (!visit) visit.emplace(*this);
+    callers_copying_blocks_ -= is_block;
     await({[&] { return !stalled_; }, std::min(latest, patient_until)});
 
     guarded([&] {
@@ -166,6 +179,24 @@ bool Loop::has_room(const CallSource& source, size_t charge, uint64_t room,
 
 bool Loop::may_start(const CallSource& source) const {
   return source.ending == CallSource::Ending::kNo ? !is_starved() : !stalled_;
+}
+
+// While the node's line turns blocks away, one waiting block keeps it fed. To copy more would only
+// take the processors from those that have their turns. A call with retry_for is copied only once,
+// and the smaller calls of a batch must not wait.
+bool Loop::await_line(const CallSource& source, size_t next, Time began, Time latest) {
+  if (source.pace == CallSource::Pace::kAtOnce || is_patient(source.retry_for)) return true;
+  const auto is_block = [&](size_t index) { return is_of_block(source.charge(index)); };
+  const auto is_open = [&] {
+    if (stopped_ || stalled_) return true;
+    const Intake intake = machine_.intake();
+    const bool has_ample_time = reactor_.now() + kAmpleTime <= began + kCallDeadline;
+    return !intake.turns_blocks_away ||
+           (has_ample_time && !intake.has_waiting_block && callers_copying_blocks_ == 0);
+  };
+  return !is_block(next) || is_open() ||
+         !std::ranges::all_of(std::views::iota(next, source.count), is_block) ||
+         await({is_open, std::min(began + kCallDeadline - kWayBack, latest)});
 }
 
 // The machine has such a block in memory already. Its upload goes on only while it is asked for, so

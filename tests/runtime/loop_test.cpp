@@ -367,6 +367,17 @@ TEST_F(Room, ALargeValueIsNotCopiedWhileTheRankWouldTurnItAway) {
   end_all();
 }
 
+TEST_F(Room, ABlockIsNotCopiedBeforeItsNodesTurn) {
+  patience = 10ms;
+  loop.locked([&] { machine.taken = {.turns_blocks_away = true, .has_waiting_block = true}; });
+  EXPECT_EQ(start(2, 256 << 10), 0);
+  EXPECT_EQ(ended[Status::kUnavailable], 2);
+  EXPECT_EQ(start(1, kMostLoggedBytes), 1);
+  retry_for = 30s;
+  EXPECT_EQ(start(1, 256 << 10), 1);
+  end_all();
+}
+
 TEST_F(Room, TheRepeatOfABlockDoesNotWaitForRoomWithinABound) {
   patience = 10ms;
   EXPECT_EQ(start(8, 256 << 10), 4);

@@ -83,18 +83,22 @@ TEST(BlockBursts, HoldersThatHadAllOfALatePutKeepIt) {
   EXPECT_TRUE(job.get(job.client()) == block);
 }
 
-// The first upload has ended by then. The repeat's origin says "unavailable" by itself, as it has
-// sent no commit.
+// The repeat's origin says "unavailable" by itself, as it has sent no commit. After the longer
+// pause the first upload has ended, and only the holders have kept its bytes.
 TEST(BlockBursts, KeptBytesAloneNeverCompleteARepeatedPut) {
-  Script job(burst_job(9, 1));
-  const std::string block(size_t{6} << 20, 'b');
-  lose_put_to_slow_follower(job, block);
-  job.pass(kResumeWithin + 100ms);
-  job.faults.obstruct(job.faults.all_but({job.client()}), {job.client()}, {}, 3s);
-  EXPECT_EQ(job.put(block).status, Status::kUnavailable);
-  EXPECT_GT(job.count("block_resumed"), 0);
-  job.pass(10s);
-  EXPECT_EQ(job.get(job.primary()), "old");
+  for (const Span pause : {Span(100ms), Span(kResumeWithin + 100ms)}) {
+    Script job(burst_job(9, 1));
+    const std::string block(size_t{6} << 20, 'b');
+    lose_put_to_slow_follower(job, block);
+    const bool outlasts_upload = pause > kResumeWithin;
+    if (outlasts_upload) job.pass(pause);
+    job.faults.obstruct(job.faults.all_but({job.client()}), {job.client()}, {}, 3s);
+    if (!outlasts_upload) job.pass(pause);  // The upload ends, unknown to its origin.
+    EXPECT_EQ(job.put(block).status, Status::kUnavailable);
+    EXPECT_GT(job.count(outlasts_upload ? "block_resumed" : "upload_resumed"), 0);
+    job.pass(10s);
+    EXPECT_EQ(job.get(job.primary()), "old");
+  }
 }
 
 TEST(BlockBursts, APutThatIsOfferedAgainDoesNotSendItsValueAgain) {

@@ -1,6 +1,7 @@
 // Blocks beside small calls, on ranks that are short of processor time.
 #include <fmt/format.h>
 
+#include "sim/network/hardware.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {
@@ -18,6 +19,8 @@ class BusyProcessors : public testing::Test {
     return job;
   }
 
+  explicit BusyProcessors(const Job& launched = plan()) : job(launched) {}
+
   // Until `is_crowded` ends, every rank has a processor only after each wait.
   void crowd(Span wait) {
     is_crowded = true;
@@ -34,7 +37,11 @@ class BusyProcessors : public testing::Test {
   void keep_calling(Rank rank) {
     if (!job.cluster.process(rank).live()) return;
     const std::string key = fmt::format("small/{}", dice.up_to(1ms).count() % 100);
-    job.cluster.process(rank).call({Op::kPut, key, Value::copy_of("x")}, [](const auto&) {});
+    job.cluster.process(rank).call(
+        {Op::kPut, key, Value::copy_of("x")}, [this, began = job.cluster.now()](const auto& ended) {
+          const bool is_done = ended && ended->status == Status::kOk;
+          small_waits.push_back(is_done ? job.cluster.now() - began : Span::max());
+        });
     job.cluster.agenda().after(100ms, [=, this] { keep_calling(rank); });
   }
 
@@ -52,9 +59,10 @@ class BusyProcessors : public testing::Test {
   }
 
   std::vector<Instant> stored_at;
+  std::vector<Span> small_waits;
   bool is_crowded = false;
   Dice dice{1};
-  CodedScript job{plan()};
+  CodedScript job;
 };
 
 TEST_F(BusyProcessors, ARankThatWaitsForOneIsSuspendedOnlyIfThatLasts) {
@@ -97,6 +105,31 @@ TEST_F(BusyProcessors, ABlockKeepsItsPlaceInTheNodesLineBetweenItsTries) {
   EXPECT_EQ(sent_by_mate(), sent_before);
   job.finish(attempt);
   EXPECT_EQ(job.finish(other).status, Status::kOk);
+}
+
+// Here each message takes processor time.
+class SlowProcessors : public BusyProcessors {
+ protected:
+  static Job slow_plan() {
+    Job job = plan();
+    job.settings = {};
+    job.model = servers_on({.packet_bytes = 60000}, /*processor_slowdown=*/100);
+    return job;
+  }
+  SlowProcessors() : BusyProcessors(slow_plan()) {}
+};
+
+TEST_F(SlowProcessors, StreamsOfBlocksLeaveSmallCallsQuick) {
+  for (const Rank rank : first_ranks(kRanks)) put_blocks(rank, 1000);
+  for (const Rank rank : first_ranks(kRanks)) keep_calling(rank);
+  job.pass(3s);
+  small_waits.clear();
+  stored_at.clear();
+  job.pass(10s);
+  std::ranges::sort(small_waits);
+  EXPECT_LT(small_waits[small_waits.size() / 2], 50ms);
+  EXPECT_LT(small_waits.back(), 200ms);
+  EXPECT_GT(stored_at.size(), 3500);
 }
 
 TEST_F(BusyProcessors, RewritesYieldToSmallCallsAndEndSoonAfterThem) {

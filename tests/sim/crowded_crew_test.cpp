@@ -65,6 +65,13 @@ TEST(CrowdedCrews, EveryBlockIsStored) {
   EXPECT_EQ(CrowdedCrew(CrowdedCrew::job(350)).run(), CrowdedCrew::kRanks);
 }
 
+TEST(CrowdedCrews, WritersThatWaitLeaveTheCrewInPeace) {
+  CrowdedCrew job(CrowdedCrew::job(250));
+  EXPECT_EQ(job.run(), CrowdedCrew::kRanks);
+  EXPECT_EQ(job.view().epoch().value, 0);
+  EXPECT_LT(job.count("way_raced"), CrowdedCrew::kRanks / 2);
+}
+
 TEST(CrowdedCrews, WritersOfOneRangeAreNotTakenForLoneOnes) {
   Job launched = CrowdedCrew::job(100);
   launched.settings.link_budget = 2 * CrowdedCrew::kRanks;

@@ -35,11 +35,12 @@ TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
   Script job(slow_job(0.05));
   ASSERT_EQ(job.put("old").status, Status::kOk);
   EXPECT_EQ(job.put(patterned_block(size_t{16} << 20)).status, Status::kUnavailable);
-  job.pass(kResumeWithin + 500ms);
-  const Instant quiet_since = job.cluster.network().last_bulk_arrival();
+  const Instant quiet_by = job.cluster.now() + 500ms + kResumeWithin;  // It awaits a repeat.
+  job.pass(500ms);
   EXPECT_EQ(job.get(job.client()), "old");
-  job.pass(5s);
-  EXPECT_EQ(job.cluster.network().last_bulk_arrival(), quiet_since);
+  job.pass(5s + kResumeWithin);
+  EXPECT_LE(job.cluster.network().last_bulk_arrival(), quiet_by);
+  EXPECT_EQ(job.get(job.client()), "old");
 }
 
 TEST(Transfer, ABrokenLinkAnywhereInTheChainCostsOnlyItsPieces) {

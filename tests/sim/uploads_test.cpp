@@ -269,6 +269,11 @@ TEST(NodeLine, AFloodOfGetsThatRepeatsNothingGetsMostOfWhatTheLinksCarry) {
   }
 }
 
+TEST(NodeLine, AFloodOfGetsOfFewKeysGetsMostOfWhatTheLinksCarry) {
+  EXPECT_GT(SharedLinks().flood_of_gets(400), 0.6);
+  EXPECT_GT(SharedLinks().flood_of_gets(100), 0.45);  // Some of these are hot.
+}
+
 TEST(NodeLine, ABurstCodesEachBlockOnce) {
   SharedLinks job;
   BlockBurst burst(job, {.blocks = 3, .block_bytes = 4 << 20});
