@@ -55,15 +55,19 @@ TEST(SlowGets, ALargeGetWorksTwoSecondsAfterADelayHasEnded) {
   GTEST_SKIP() << "Expected to fail: bug 3061.";
 }
 
-TEST(SlowGets, TheThirdGetOfABlockWorksAsTheFirstTwoDo) {
-  SlowJob job(8e6 / 8);
-  for (int get = 0; get < 2; ++get) {
-    ASSERT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kOk);
-    job.pass(5s);
-  }
+TEST(SlowGets, TheFirstGetOfABlockWorksOnASlowLink) {
+  SlowJob job(5e6 / 8);
   ASSERT_NE(job.finish(job.start(job.client(), Op::kGet)).status, Status::kOk)
       << "If bug 2563 is fixed, expect kOk.";
   GTEST_SKIP() << "Expected to fail: bug 2563.";
+}
+
+TEST(SlowGets, TheThirdGetOfABlockWorksAsTheFirstTwoDo) {
+  SlowJob job(8e6 / 8);
+  for (int get = 0; get < 3; ++get) {
+    EXPECT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kOk) << get;
+    job.pass(5s);
+  }
 }
 
 }  // namespace
