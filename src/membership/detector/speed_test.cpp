@@ -135,8 +135,10 @@ void SpeedTest::end_survey() {
     const bool only_froze = each.stalls > 0 && each.late_answers <= 2;
     const bool is_late = each.is_late() && !only_froze;
     if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : is_late)) {
+      // On a path that loses packets the stalls are TCP's timeouts, which LossyNodes judges.
+      const bool keeps_stalling = each.stalls >= 2 && loss_.share(each.who) < kNoticeableLoss;
       suspects_.push_back(
-          {each.who, each.while_late, std::max(each.mean_wait, Duration(1)), each.stalls >= 2});
+          {each.who, each.while_late, std::max(each.mean_wait, Duration(1)), keeps_stalling});
       Suspect& suspect = suspects_.back();
       if (context_.remoteness_of(each.who.rank) == Remoteness::kSameMachine) {
         suspect.effort.forget_link();
