@@ -2,10 +2,11 @@
 
 namespace holdfast::core {
 
+// The node's line lets few ranks send at once, so each starts with half of its port at least.
 FragmentSender::FragmentSender(const Context& context)
     : context_(context),
-      window_(context.ranks_per_node(), /*crossings=*/2, context.lateness, context.now,
-              std::make_shared<BaseDelays>(context.least_round_trip)) {
+      window_(std::min(context.ranks_per_node(), 2U), /*crossings=*/2, context.lateness,
+              context.now, std::make_shared<BaseDelays>(context.least_round_trip)) {
   window_.set_for_blocks();
 }
 

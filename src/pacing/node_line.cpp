@@ -8,6 +8,7 @@ namespace {
 // A node's blocks take about this long, unless they go one at a time. It is a quarter of a call's
 // time, so that a slow one is still in time.
 constexpr Duration kLineMemory = milliseconds(400);
+constexpr uint32_t kWeightOfPatient = kCallDeadline / kLineMemory;
 // A long path makes each block wait so many round trips, however few are under way.
 constexpr int kRoundTripsInLine = 8;
 // A node that has been idle starts with this. 10 Mbit/s carry it within a call's time.
@@ -42,7 +43,13 @@ void NodeLine::join(Id id, User& user, Block block) {
 void NodeLine::begin(Id id) {
   const auto [block, joined, user] = waiting_.at(id);
   leave(id);
-  moving_[id] = {block.bytes, block.bytes, block.destination, context_.now, context_.now, user};
+  const Time now = context_.now;
+  // On a full link more blocks at once would gain nothing, so only a long wait shows the need.
+  const bool has_delays =
+      context_.lateness.is_short_of_processors(now) || memory() >= kLineMemory + kMostQueueDelay;
+  const Duration wait = has_delays ? kLineMemory : 2 * kCallDeadline;
+  const uint32_t weight = block.may_be_late && now >= block.since + wait ? kWeightOfPatient : 1;
+  moving_[id] = {block.bytes, block.bytes, block.destination, now, now, user, weight};
 }
 
 void NodeLine::finish(Id id) {
@@ -68,7 +75,8 @@ void NodeLine::measure() {
 void NodeLine::note_left(Moving& block, uint64_t left) {
   if (left >= block.left) return;
   const Time now = context_.now;
-  moved_bytes_ = faded(moved_bytes_, now - moved_at_) + static_cast<double>(block.left - left);
+  moved_bytes_ = faded(moved_bytes_, now - moved_at_) +
+                 static_cast<double>(block.weight * (block.left - left));
   moved_at_ = block.moved_at = now;
   block.left = left;
   has_changed_ = true;

@@ -18,6 +18,8 @@ namespace holdfast::core {
 // - The oldest block goes first.
 // - A node may have as many bytes left to move as it has moved in about the last 0.4 s. That is its
 //   allowance.
+// - Blocks that have waited and may be late earn four times as much. Where delays set a block's
+//   time, and not its link, the allowance would otherwise shrink to one block.
 // - One block of any size fits, and leaves a third of the allowance for others.
 // - A block that has stopped moving does not count.
 // - A block that takes longer than a call holds up only blocks for the same destination.
@@ -31,6 +33,7 @@ class NodeLine {
     Time since;  // When its caller first asked for it.
     uint64_t bytes = 0;
     uint64_t destination = 0;  // As destination_of gives it.
+    bool may_be_late = false;  // Its caller will wait for it, or come back.
   };
 
   // Several may share a line. Each must outlive its blocks' places.
@@ -81,6 +84,7 @@ class NodeLine {
     Time began;
     Time moved_at;
     const User* user = nullptr;
+    uint32_t weight = 1;  // Of its bytes in the allowance.
   };
   struct Part : Board::LinePart {
     Rank rank;

@@ -41,7 +41,11 @@ void BlockDownloads::gather(Reply&& reply) {
   Gathering& gathering = gatherings_[id->second];
   if (is_new) {
     gathering.head = *head;
-    line_.join(id->second, *this, {read->since, head->size, line_.destination_of(read->range)});
+    // In a flood of gets of a few keys, most look like repeats.
+    const bool may_be_late =
+        !read->is_first_try && context_.lateness.is_short_of_processors(context_.now);
+    line_.join(id->second, *this,
+               {read->since, head->size, line_.destination_of(read->range), may_be_late});
   } else if (gathering.calls.empty()) {
     context_.count("gather_resumed");
   }

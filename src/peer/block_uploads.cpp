@@ -70,7 +70,7 @@ BlockUploads::Id BlockUploads::add(Call& call, const Put& put) {
     call.value = upload.call.value;
     stop_idling(id, upload);
     charge(id, upload, Memory::kOfCall);
-    upload.is_repeated = upload.must_renew = true;
+    upload.is_repeated = upload.must_renew = do_callers_repeat_ = true;
   } else {
     since = replace_earlier_puts(call, caller, since);
   }
@@ -180,7 +180,11 @@ Time BlockUploads::advance_wanted(Id id, Upload& upload) {
       return ready_at;
     }
     if (!line_.is_waiting(id)) {
-      line_.join(id, *this, {put.since, upload.call.value.size(), line_.destination_of(put.range)});
+      const bool may_be_late =
+          do_callers_repeat_ || upload.is_repeated || is_patient(upload.call.retry_for);
+      line_.join(
+          id, *this,
+          {put.since, upload.call.value.size(), line_.destination_of(put.range), may_be_late});
     }
   }
   return kNever;
@@ -196,6 +200,8 @@ void BlockUploads::advance_idle(Id id, Upload& upload) {
   if (upload.transfer != 0 && (is_over || context_.now >= transfer_ends)) {
     owner_.end_transfer(upload.transfer, upload.was_committed);
   }
+  if (!upload.was_committed && (is_over || context_.now >= transfer_ends))
+    do_callers_repeat_ = false;
   const bool is_cached = upload.transfer == 0;
   const Time due = is_cached
                        ? upload.put.deadline + (upload.has_begun ? kExpectedBack : kResumeWithin)

@@ -112,6 +112,7 @@ class BlockUploads : private NodeLine::User {
   NodeLine line_{context_, Board::Line::kOutgoing};
   std::map<Id, Upload> uploads_;
   Duration margin_{};
+  bool do_callers_repeat_ = false;  // As the last failed put has shown.
   absl::btree_set<Id> changed_;
   absl::btree_set<std::pair<Time, Id>> due_;
   // Those that no call waits for: by key, and by caller if that had no other call.

@@ -283,6 +283,19 @@ TEST(NodeLine, ABurstCodesEachBlockOnce) {
   EXPECT_EQ(burst.run(Op::kGet, 60s).left, 0);
 }
 
+TEST(NodeLine, ADelayDoesNotShrinkItToOneBlock) {
+  Job shape = SharedLinks::job();
+  shape.sites = uniform_sites(12, 8, 3);
+  shape.model.node_bytes_per_second = 250e6;
+  SharedLinks job(shape);
+  for (int step = 0; step < 5; ++step, job.pass(400ms)) {
+    job.faults.obstruct(first_ranks(96), first_ranks(96), 5ms, kForGood);
+  }
+  const double seconds =
+      BlockBurst(job, {.blocks = 6, .block_bytes = 2 << 20}).run(Op::kPut, 60s).seconds;
+  EXPECT_LT(seconds, 12);
+}
+
 TEST(NodeLine, TheOldestBlockOfAnyRankGoesFirst) {
   SharedLinks job;
   std::vector<Rank> order;
