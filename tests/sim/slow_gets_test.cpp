@@ -57,9 +57,7 @@ TEST(SlowGets, ALargeGetWorksTwoSecondsAfterADelayHasEnded) {
 
 TEST(SlowGets, TheFirstGetOfABlockWorksOnASlowLink) {
   SlowJob job(5e6 / 8);
-  ASSERT_NE(job.finish(job.start(job.client(), Op::kGet)).status, Status::kOk)
-      << "If bug 2563 is fixed, expect kOk.";
-  GTEST_SKIP() << "Expected to fail: bug 2563.";
+  EXPECT_EQ(job.finish(job.start(job.client(), Op::kGet)).status, Status::kOk);
 }
 
 TEST(SlowGets, TheThirdGetOfABlockWorksAsTheFirstTwoDo) {
