@@ -25,6 +25,8 @@ void Gather::want(Purpose purpose, Time deadline) {
     purpose_ = purpose;
     deadline_ = deadline;
     denied_ = {};
+    asked_at_ = kNever;
+    first_wait_ = Duration::max();
     has_failed_row_ = is_out_of_time_ = false;
     review_at_ = parts_.context.now + kGatherReviewPeriod;
   }
@@ -97,6 +99,7 @@ void Gather::fetch(uint32_t row) {
     return add(row, *own);
   }
   fetching_.add(row);
+  asked_at_ = std::min(asked_at_, parts_.context.now);
   rows_[row].deadline = deadline_;
   rows_[row].received = 0;
   rows_[row].has_bytes = false;
@@ -172,6 +175,7 @@ double Gather::share_received() const {
 
 void Gather::report(uint32_t row, const Value& bytes, uint32_t received) {
   rows_[row].received = received;
+  if (fetching_.has(row)) first_wait_ = std::min(first_wait_, parts_.context.now - asked_at_);
   if (!watcher_ || row >= head_.data_rows) return;
   watcher_({head_.size, head_.digest, row * head_.fragment_bytes(), bytes, received});
 }
@@ -190,11 +194,13 @@ void Gather::on_denied(Member from, uint32_t row) {
 void Gather::replace_late_rows() {
   const Context& context = parts_.context;
   const Duration margin = kLateKeeperMargin + context.lateness.at(context.now);
+  // After a rest the receiver knows no usual wait, and the pieces may only queue at its own port.
+  const Duration least_wait = std::min(first_wait_, 2 * kMostQueueDelay);
   for (uint32_t row = 0; row < rows_.size(); ++row) {
     if (!fetching_.has(row)) continue;
     const Duration waited = parts_.receiver.awaited_for(block_id(row)).value_or(Duration{});
-    const bool is_late =
-        is_far_later(waited - margin, parts_.receiver.usual_wait(head_.rows[row].keeper));
+    const bool is_late = is_far_later(
+        waited - margin, std::max(parts_.receiver.usual_wait(head_.rows[row].keeper), least_wait));
     if (is_late && waited > context.backstop()) {
       pass_over(row);
       cancel(row);

@@ -95,6 +95,8 @@ class Gather : public std::enable_shared_from_this<Gather> {
   Purpose purpose_ = Purpose::kReader;
   bool has_failed_row_ = false;
   bool is_out_of_time_ = false;
+  Time asked_at_ = kNever;                 // When it began to fetch.
+  Duration first_wait_ = Duration::max();  // From then until any keeper's bytes came.
   Time deadline_;
   Time due_;
   Time review_at_;
