@@ -12,3 +12,6 @@ A window that overload has closed doubles once a second, and starts afresh only 
 **Not tried.** A shorter rest. Callers that are turned away under a lasting overload pause for as long, so their windows would open again and again.
 
 Seed 4001213 of the mixed search is alike, also at 3d83c52e: after a flood of gets of 100 KB, three of the audit's gets leave a rank after 0, 0.1 and 0.9 s, and a fourth is never sent.
+
+**Since** a gather waits for its first bytes before it calls a keeper late ([bug 2563](2563-gather-wastes-slow-link.md)), the test shows the fault with about a third of the seeds.
+`sim.SlowGets.ALargeGetWorksFiveSecondsAfterADelayHasEnded` fails with as many. Its block needs 1.37 of the 1.6 s. In one trace nine of ten rows came at the link's speed, and the last was pulled too late.
