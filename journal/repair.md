@@ -49,7 +49,7 @@ It needs a node for each missing row, and a crew has none until a restart. Two w
 | | 4 | 4.9 | 2.2 | **430; 330** |
 
 So **the cabinet's target is missed**: it takes 3.2 keepers from the mean crew, and a rule that sends under 7 times breaks the odds. In the simulated job the real layout has every block rewritten.
-A cabinet of 256 of 2,500 nodes was not calculated apart. The rule holds the odds at any size, as it is applied to each block with the job's own figures. It assumes that small values have their copies back.
+On 2,500 nodes, taken as 100 crews of 16+9, four of 39 chassis cost 9.3 times and leave odds of 1 in 2,400 (worst draw 1,900). The rule holds the odds at any size, as it is applied to each block with the job's own figures. It assumes that small values have their copies back.
 `holdfast sim --scale` now waits for those odds, and reports them as `chance_of_loss_afterwards`.
 
 ## The rolling loss
@@ -62,7 +62,7 @@ Two things changed. Keepers that fall silent more than a second apart are not aw
 |---|---|---|
 | 3 | 66% | 43%, on an earlier form: **missed** |
 | 5 | Not run | 8% |
-| 7 | Not run | None |
+| 7, 10 | Not run | None |
 
 The arithmetic: 525 MB of blocks are gathered, and scattered as 10+4 or 9+4, which is about 1,200 MB. A link carries 11.9 MB/s.
 
@@ -95,7 +95,7 @@ The plan was tokens from a crew's first rank. Turns by the clock need no giver, 
 
 ### Wrong guesses
 
-- I expected inventories to be the flood. They were a twentieth of the messages, and the polls for disputes were over half.
+- I expected inventories to be the flood. They were under a twentieth of the messages, and the polls for disputes were over half.
 - One wheel for all work let every rank begin a rewrite in each 16 s, which is more than an uplink carries.
 - Round trips alone did not show busy processors, so rewrites no longer yielded there. The rank's own lateness now counts too.
 - With all copies in the budget, a single lost rank's copy waited 0.8 s in a job of 96. And a slow holder made the very queue that put off its replacement. Copies for up to two nodes now skip it.
@@ -103,8 +103,8 @@ The plan was tokens from a crew's first rank. Turns by the clock need no giver, 
 ## What is left
 
 - Rewrites do not stand in the node's line, and the pages of a copy that has begun keep to their own window. A copy's floor of 30 s a table, and its random start, remain.
-- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th. That includes blocks that would not survive a domain. Nobody measured how long those then stay unsafe.
+- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th. That includes unsafe blocks ([bug 4043](bugs/4043-lasting-queue-keeps-blocks-unsafe.md)).
 - A suspended keeper that says it is out of turn counts as present for 20 s, not 4. If it dies then, repair is that much later.
-- Critical rewrites keep to no pace, and there are more of them now. `sim-storm-blocks` and `freezes-48` were not run again.
+- Critical rewrites keep to no pace, and there are more of them now. A storm of suspensions rewrites more than just before this change ([bug 4042](bugs/4042-storm-of-suspensions-rewrites-blocks.md)). `freezes-48` does not: 48 MB extra, and 1 MB repaired.
 - A block that one fault has left at the promise's floor stays there until a restart or an overwrite.
 - Four simulated tests pass or fail by their seed, and now fail ([bug 4040](bugs/4040-four-tests-pass-by-their-seed.md)).

@@ -28,21 +28,21 @@ class BackgroundTurns : public testing::Test {
 };
 
 TEST_F(BackgroundTurns, BeginWithFewRanksAndDoubleWhileThereIsNoQueue) {
-  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 128, 2);
+  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 128.0, 2);
   now += seconds(7);
-  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 2, 4);
+  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 2.0, 4);
   now += seconds(1);
   EXPECT_EQ(admitted(kBlocks, false).size(), kRanks);
-  EXPECT_NEAR(admitted(kBlocks, true).size(), kRanks / 128, 2);
+  EXPECT_NEAR(admitted(kBlocks, true).size(), kRanks / 128.0, 2);
   now += seconds(2);
-  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 64, 2);
+  EXPECT_NEAR(admitted(kBlocks, false).size(), kRanks / 64.0, 2);
 }
 
 TEST_F(BackgroundTurns, ComeToEveryRankThoughAQueueNeverEnds) {
   std::set<uint32_t> all;
   for (; now < since + BackgroundBudget::kRound; now += kHeartbeatPeriod) {
     std::set<uint32_t> ranks = admitted(kMessages, true);
-    EXPECT_NEAR(ranks.size(), kRanks / 32, 3);
+    EXPECT_NEAR(ranks.size(), kRanks / 32.0, 3);
     all.merge(ranks);
   }
   EXPECT_EQ(all.size(), kRanks);
