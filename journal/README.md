@@ -48,6 +48,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [fast-blocks](fast-blocks.md) | Sending without a copy, and small calls beside blocks | |
 | [data-path-limits](data-path-limits.md) | What the data path cannot promise, and why | |
 | [bursts](bursts.md) | A repeated block or array goes on from what arrived, and pulls are spread over senders | |
+| [uploads](uploads.md) | A block's transfer outlasts its call, and each node has one line | |
 | [crowded-crews](crowded-crews.md) | A range of a large job takes blocks from two nodes at once | |
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
@@ -57,6 +58,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
 | [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
 | [one-instant](one-instant.md) | A snapshot as one instant | |
+| [cut-through-failovers](cut-through-failovers.md) | Taking a snapshot's cut while primaries change | |
 | [symbols](symbols.md) | Names that a program could replace | |
 | [identity-by-likeness](identity-by-likeness.md) | Knowing a repeat without trusting a hash | |
 
@@ -74,6 +76,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [starved-machines](starved-machines.md) | Telling a machine that other programs starve from one that the job fills | |
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets, and the last figures for bursts, slow nodes and overload | |
+| [short-freezes](short-freezes.md) | A short freeze starts no repair | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
 | [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |
@@ -95,6 +98,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [one-triage](one-triage.md) | One rule for turning work away, goodput under overload, and the count of estimators | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
 | [io-loop](io-loop.md) | Which thread does the I/O | [small-calls](small-calls.md): when polling rests |
+| [spare-cores](spare-cores.md) | The library's threads on cores of their own | |
+| [guests-hold-no-view](guests-hold-no-view.md) | What a guest knows of the job | |
 | [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds. [small-calls](small-calls.md): one leader, `erase_prefix` and the step |
 | [small-calls](small-calls.md) | What limits small calls on one machine | |
 | [chain](chain.md) | Rounds that pass from follower to follower | |
@@ -120,6 +125,7 @@ The last column names the entries that supersede a part of one. Read those first
 | Entry | Subject | Superseded in part by |
 |---|---|---|
 | [startup](startup.md) | How 16,000 ranks meet | [few-neighbours](few-neighbours.md): gathering |
+| [heir-of-rank-0](heir-of-rank-0.md) | How a job starts if rank 0 dies during `open` | |
 | [network-choice](network-choice.md) | Choosing the job's network | |
 | [one-job](one-job.md) | One job in a directory | |
 | [path-is-no-identity](path-is-no-identity.md) | Two jobs in one directory | |
@@ -132,6 +138,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [proof-of-loss](proof-of-loss.md) | A refusal never costs a last copy | [review](review.md): two seats |
 | [slurm](slurm.md) | What `srun` does when a node is lost | [launch](launch.md): the script |
 | [launch](launch.md) | One step, spares and requeues | |
+| [ranks-tell-their-launcher](ranks-tell-their-launcher.md) | How a launcher knows its stores | |
+| [sigterm-gate](sigterm-gate.md) | Why the library's handler of SIGTERM stands in front of the program's, and why the tracer stays | |
+| [watched-members](watched-members.md) | What counts as a hung member, and several programs in one launch | |
 | [limits-of-membership](limits-of-membership.md) | Which limits of membership, placement and start-up can be lifted | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 | [one-verdict-for-every-end](one-verdict-for-every-end.md) | One verdict for every end of a store | |
@@ -200,6 +209,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [scale](scale.md) | The first runs on several machines | [many-machines](many-machines.md) |
 | [many-machines](many-machines.md) | The stall on 2,048 to 16,000 real ranks | |
 | [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
+| [where-the-time-goes](where-the-time-goes.md) | Each stage of the main job beside its limit, and its tail | |
 | [two-hours](two-hours.md) | Two hours of faults and snapshots on one machine | |
 | [at-size](at-size.md) | The coded job at full size, and a whole weather machine: simulated and computed | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
