@@ -193,6 +193,13 @@ ViewPtr Startup::rejoin() {
   const JobRecord job = search_->job();
   const ChannelPtr gateway = std::move(gateway_);
   search_.reset();
+  if (job.is_of_other_release()) {
+    throw StartError(
+        fmt::format("a job of another version of Holdfast still runs in {:?}; use the same one to "
+                    "rejoin it, or "
+                    "choose another HOLDFAST_DIR",
+                    start_.directory.path()));
+  }
   const std::optional<Secret> rendezvous = rendezvous_of(job);
   if (start_.rendezvous && !rendezvous) {
     pass_by(job, *gateway);

@@ -69,9 +69,12 @@ struct EarlierRecord {
 };
 
 std::optional<JobRecord> from_earlier_release(const Value& sealed) {
+  // That of commit 3d83c52e lacks only the wire's version.
+  if (auto job = decode<JobRecord>(std::string(sealed.bytes()) + encode(uint32_t{0}))) return job;
   const std::optional<EarlierRecord> old = decode_value<EarlierRecord>(sealed);
   if (!old) return std::nullopt;
   JobRecord job{old->secret, old->host, {}, old->finished, old->identity, old->finished_before};
+  job.wire_version = 0;
   for (const EarlierContact& each : old->contacts) {
     job.contacts.push_back({each.rank, each.address, each.up, each.incarnation});
   }
@@ -190,8 +193,13 @@ JobRecord record_of(const Secret& secret, const View& view) {
 }
 
 std::optional<Meeting> Directory::read_meeting(Names names) const {
-  return unseal<Meeting>(read_file(kMeetingFile, names));
+  const std::optional<Value> sealed = contents_of(read_file(kMeetingFile, names));
+  std::optional<Meeting> meeting = sealed ? decode_value<Meeting>(*sealed) : std::nullopt;
+  if (!sealed || (meeting && meeting->wire_version == kWireVersion)) return meeting;
+  return Meeting{.failure =
+                     "its rank 0 runs another version of Holdfast; use the same one on every node"};
 }
+
 std::optional<JobRecord> Directory::read_job() const {
   const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
   std::optional<JobRecord> job = sealed ? decode_value<JobRecord>(*sealed) : std::nullopt;
@@ -201,11 +209,6 @@ std::optional<JobRecord> Directory::read_job() const {
       fmt::format("{:?} is of another version of Holdfast, whose job may still be running; if it "
                   "has ended, remove that file, and otherwise choose another HOLDFAST_DIR",
                   job_path()));
-}
-
-std::optional<JobRecord> Directory::read_job_of_earlier_release() const {
-  const std::optional<Value> sealed = contents_of(read_file(kJobFile, Names::kRefresh));
-  return sealed ? from_earlier_release(*sealed) : std::nullopt;
 }
 
 void Directory::create() const {

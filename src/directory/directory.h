@@ -13,6 +13,10 @@
 // The files in HOLDFAST_DIR. Each is replaced whole, and only its owner can read it.
 namespace holdfast::core {
 
+// Raise it once in each release that changes a message. The handshake does not have it, so that one
+// release can still find out whether a job of another runs.
+inline constexpr uint32_t kWireVersion = 1;
+
 // Where rank 0 waits for the ranks of a new job. Removed once the job runs.
 struct Meeting {
   Secret secret{};  // That of the launch is derived from it.
@@ -22,7 +26,8 @@ struct Meeting {
   std::vector<std::string> interfaces;  // The interface of each address.
   BatchJob batch_job;
   Rank root;  // Who waits there. Another rank than 0 has taken over from it.
-  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job, root)
+  uint32_t wire_version = kWireVersion;
+  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job, root, wire_version)
 };
 
 inline constexpr size_t kMaxContacts = 64;  // In the even sample of a JobRecord.
@@ -52,7 +57,10 @@ struct JobRecord {
   // those of `finished_before` that did not record theirs as whole.
   std::optional<SaveState> saving;
   std::vector<Secret> unsaved_before;
+  uint32_t wire_version = kWireVersion;
 
+  // Its job cannot be asked anything.
+  [[nodiscard]] bool is_of_other_release() const { return wire_version != kWireVersion; }
   [[nodiscard]] LaunchId launch() const { return launch_of(secret); }
   [[nodiscard]] bool has_finished(const Secret& job) const {
     return job == secret ? finished : std::ranges::count(finished_before, job) > 0;
@@ -75,7 +83,7 @@ struct JobRecord {
   }
   bool operator==(const JobRecord&) const = default;
   HOLDFAST_FIELDS(secret, host, contacts, finished, identity, finished_before, saving,
-                  unsaved_before)
+                  unsaved_before, wire_version)
 };
 
 Contact contact_of(const View& view, Rank rank);
@@ -93,10 +101,9 @@ class Directory {
   // another can spare the file system that.
   enum class Names : uint8_t { kRefresh, kAreFresh };
 
+  // One of another release reads as a start that has failed for that reason.
   [[nodiscard]] std::optional<Meeting> read_meeting(Names names = Names::kRefresh) const;
   [[nodiscard]] std::optional<JobRecord> read_job() const;
-  // Its job speaks another protocol, and so cannot be asked anything.
-  [[nodiscard]] std::optional<JobRecord> read_job_of_earlier_release() const;
   void create() const;  // A failure shows at the next write.
   void write(const Meeting& meeting) const;
   void write(const JobRecord& job) const;

@@ -25,6 +25,8 @@ bool have_all_exited(const JobRecord& job) {
   });
 }
 
+bool takes_guests(const JobRecord& job) { return !job.finished && !job.is_of_other_release(); }
+
 // A path that is missing would prove nothing, as its file system may only be away.
 bool has_been_removed(const Descriptor& directory) {
   struct stat state {};
@@ -78,6 +80,11 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
                         config.dir));
       }
       if (job->finished) throw StartError(fmt::format("the job in {:?} has finished", config.dir));
+      if (job->is_of_other_release()) {
+        throw StartError(
+            fmt::format("the job in {:?} is of another version of Holdfast; use the same one here",
+                        config.dir));
+      }
       job_ = std::move(*job);
       return find_first_gateway(config, deadline);
     } catch (const StartError&) {
@@ -87,7 +94,7 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
       // The meeting goes once the record is there.
       const auto job = directory_.read_job();
       const bool is_starting = (meeting && meeting->failure.empty()) ||
-                               (job && !job->finished && job->secret != job_.secret);
+                               (job && takes_guests(*job) && job->secret != job_.secret);
       if (reactor_.tick() >= deadline || !(config.awaits_start || is_starting)) throw;
     }
     wait_interruptibly(
@@ -183,8 +190,8 @@ std::shared_ptr<Guest::RecordNews> Guest::take_news() {
 // Returns whether they have changed. Until a rank has answered, the guest is for whichever job runs
 // in the directory.
 bool Guest::take_contacts(const RecordNews& news) {
-  const bool is_wanted =
-      news.job && (news.job->secret == job_.secret || (!has_chosen_job_ && !news.job->finished));
+  const bool is_wanted = news.job && (news.job->secret == job_.secret ||
+                                      (!has_chosen_job_ && takes_guests(*news.job)));
   if (!is_wanted || pinned_ || *news.job == job_) return false;
   job_ = *news.job;
   return true;
@@ -435,6 +442,8 @@ bool has_job_died_here(const std::string& dir) {
 
 bool job_answers(const std::string& dir) {
   try {
+    const std::optional<JobRecord> job = Directory(dir).read_job();
+    if (job && job->is_of_other_release()) return !job->finished && !is_proved_dead(*job);
     return attach(dir) != nullptr;
   } catch (const StartError&) {
     return false;

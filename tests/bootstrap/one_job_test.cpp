@@ -12,6 +12,7 @@
 #include "config/options.h"
 #include "directory/directory.h"
 #include "directory/file_claim.h"
+#include "guest/attach.h"
 #include "runtime/address.h"
 #include "runtime/socket.h"
 #include "tests/support/test_job.h"
@@ -387,6 +388,33 @@ TEST(OneJob, AJobStartsOverTheFinishedRecordOfTheLastRelease) {
       "09af02766d010000000000000000000000ffff7f0000019bb802010001010000002430353661656135322d636330"
       "342d346334382d623039312d31643661303266386131623200");
   EXPECT_TRUE(Directory(job.dir()).read_job().value().finished);
+  EXPECT_NO_THROW(job.start(0).get());
+}
+
+TEST(OneJob, ARunningJobOfAnotherReleaseIsRefusedByName) {
+  const TestJob job(1);
+  const auto first = job.start(0).get();
+  const Directory directory(job.dir());
+  JobRecord record = directory.read_job().value();
+  std::string bytes = encode(record);  // Commit 3d83c52e wrote all but the wire's version.
+  bytes.resize(bytes.size() - encode(kWireVersion).size());
+  const TestJob other(1);
+  std::filesystem::create_directory(other.dir());
+  std::ofstream(Directory(other.dir()).job_path()) << "holdfast 2\n"
+                                                   << encode(Value::copy_of(bytes));
+  EXPECT_TRUE(Directory(other.dir()).read_job().value().is_of_other_release());
+  EXPECT_THAT([&] { attach(other.dir()); },
+              testing::ThrowsMessage<StartError>(HasSubstr("another version")));
+  EXPECT_TRUE(job_answers(other.dir()));
+  EXPECT_THAT(error_of(other.start(0)), HasSubstr("another version"));
+}
+
+TEST(OneJob, AMeetingOfAnotherReleaseReadsAsAFailedStart) {
+  const TestJob job(1);
+  const Directory directory(job.dir());
+  directory.create();
+  directory.write(Meeting{.wire_version = kWireVersion + 1});
+  EXPECT_THAT(directory.read_meeting().value().failure, HasSubstr("another version"));
   EXPECT_NO_THROW(job.start(0).get());
 }
 
