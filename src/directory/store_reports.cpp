@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kReportFolders = "holdfast.marks/launchers";
+constexpr const char* kFolderOfUnheard = "holdfast.marks/unheard";
 constexpr const char* kWholeMark = "whole";
 constexpr const char* kReportExtension = ".report";
 
@@ -52,6 +53,14 @@ std::vector<ReportFolder> ReportFolder::all_in(const fs::path& directory) {
   return folders;
 }
 
+ReportFolder ReportFolder::of_unheard(const fs::path& directory) {
+  return ReportFolder(directory / kFolderOfUnheard);
+}
+
+fs::path ReportFolder::place_of(uint64_t launch, StoreReport::Stage stage) const {
+  return path_ / fmt::format("{:x}-{}{}", launch, fmt::underlying(stage), kReportExtension);
+}
+
 void ReportFolder::create() const {
   std::error_code ignored;
   create_directories(path_, ignored);
@@ -71,8 +80,7 @@ bool ReportFolder::is_whole() const {
 }
 
 bool ReportFolder::add(const StoreReport& report) const {
-  const fs::path place = path_ / fmt::format("{:x}-{}{}", report.launch,
-                                             fmt::underlying(report.stage), kReportExtension);
+  const fs::path place = place_of(report.launch, report.stage);
   std::error_code error;
   if (report.is_direct) {
     create_directories(path_, error);
@@ -88,6 +96,18 @@ bool ReportFolder::add(const StoreReport& report) const {
   // This works on a full disk too.
   if (!report.is_direct) fs::remove(path_ / kWholeMark, error);
   return false;
+}
+
+void ReportFolder::keep_while_unsaved(const StoreReport& report) const {
+  if (report.saving.series.empty() || report.stage == StoreReport::Stage::kProposed) return;
+  std::error_code ignored;
+  const LastSave& last = report.saving.last;
+  if (last.stage == LastSave::Stage::kSettled && last.failure.empty() && report.replaces == 0) {
+    fs::remove(place_of(report.launch, StoreReport::Stage::kOpen), ignored);
+  } else {
+    create_directories(path_, ignored);
+    add(report);
+  }
 }
 
 std::vector<StoreReport> ReportFolder::reports() const {

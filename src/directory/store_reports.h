@@ -42,17 +42,22 @@ class ReportFolder {
  public:
   ReportFolder(const std::filesystem::path& directory, const std::string& name);
   static std::vector<ReportFolder> all_in(const std::filesystem::path& directory);
+  // For stores that have found no launcher's folder, which may have been removed.
+  static ReportFolder of_unheard(const std::filesystem::path& directory);
 
   void create() const;  // By the launcher, before it starts a rank.
   void remove() const;
   [[nodiscard]] bool exists() const;
   // Whether it has kept all that was added since create().
   [[nodiscard]] bool is_whole() const;
-  bool add(const StoreReport& report) const;               // NOLINT(modernize-use-nodiscard)
+  bool add(const StoreReport& report) const;  // NOLINT(modernize-use-nodiscard)
+  // Creates the folder, and forgets a store that has ended well, as most have no launcher.
+  void keep_while_unsaved(const StoreReport& report) const;
   [[nodiscard]] std::vector<StoreReport> reports() const;  // Oldest first.
 
  private:
   explicit ReportFolder(std::filesystem::path path) : path_(std::move(path)) {}
+  [[nodiscard]] std::filesystem::path place_of(uint64_t launch, StoreReport::Stage stage) const;
 
   std::filesystem::path path_;
 };

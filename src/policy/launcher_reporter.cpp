@@ -48,6 +48,7 @@ bool LauncherReporter::leave_in_folders(StoreReport report) const {
     for (const ReportFolder& folder : ReportFolder::all_in(directory)) {
       has_left |= folder.add(report);
     }
+    if (!has_left && is_first_rank_) ReportFolder::of_unheard(directory).keep_while_unsaved(report);
   };
   leave_in(launchers_directory_);
   report.size_of_job = 0;

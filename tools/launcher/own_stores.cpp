@@ -69,6 +69,14 @@ OwnStores::Whose OwnStores::whose(uint64_t launch) const {
              : Whose::kAnothers;
 }
 
+// Another launcher answers for what has begun in the directory since it did.
+bool OwnStores::may_be_own(uint64_t launch) const {
+  const Whose found = whose(launch);
+  if (found != Whose::kAnothers) return found == Whose::kOwn;
+  return std::ranges::none_of(core::ReportFolder::all_in(directory_),
+                              &core::ReportFolder::is_whole);
+}
+
 std::vector<StoreReport> OwnStores::stores(uint32_t size) const {
   std::vector<StoreReport> told = all_told();
   std::erase_if(told, [&](const StoreReport& store) {
@@ -94,11 +102,17 @@ std::optional<core::JobRecord> OwnStores::last_record(uint32_t size) const {
 }
 
 std::string OwnStores::why_any_unsaved(uint32_t size) const {
-  // Ranks of an earlier release tell nothing.
-  if (const auto record = record_at_home()) {
+  // Ranks of an earlier release tell nothing, and others may have had no folder to tell it in.
+  if (const auto record = core::Directory(directory_).read_job();
+      record && may_be_own(record->launch().value)) {
     inbox_->add({.launch = record->launch().value,
                  .directory = directory_,
                  .saving = record->saving.value_or(core::SaveState{})});
+  }
+  if (!folder_.is_whole()) {
+    for (const StoreReport& report : core::ReportFolder::of_unheard(directory_).reports()) {
+      if (report.launch != earlier_launch_) inbox_->add(report);
+    }
   }
   const std::vector<StoreReport> all = stores(size);
   std::string failed_restore;  // It counts only if no other try has opened a store.

@@ -37,6 +37,7 @@ class OwnStores {
 
  private:
   [[nodiscard]] std::vector<core::StoreReport> all_told() const;
+  [[nodiscard]] bool may_be_own(uint64_t launch) const;
   [[nodiscard]] std::vector<core::StoreReport> stores(uint32_t size) const;
 
   std::filesystem::path directory_;
