@@ -28,7 +28,7 @@ namespace holdfast::core {
 inline holdfast_result told_safely(const holdfast_result& result) {
   if (result.status == HOLDFAST_UNAVAILABLE || result.status == HOLDFAST_UNKNOWN ||
       result.status == HOLDFAST_CANCELLED || result.status == HOLDFAST_TIMEOUT) {
-    outlast_unguarded_hold();
+    outlast_unguarded_save();
   }
   return result;
 }

@@ -69,7 +69,8 @@ struct RankConfig {
 
   // Runs on whichever thread drives the rank, and must neither block nor call the rank.
   std::function<Outcome(const Peer& peer, RangeId range, std::string_view description)> snapshot;
-  std::function<SaveStats()> save_stats;  // Likewise.
+  std::function<SaveStats()> save_stats;     // Likewise.
+  std::function<void()> on_sealed_for_good;  // Likewise.
   // Runs on a thread of its own, perhaps even after shutdown, so it must own what it uses.
   std::function<void(std::string_view line)> log;
   // Likewise, once a view has let this rank go, whether it has left or was drained.

@@ -9,12 +9,14 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <csignal>
 #include <ctime>
 #include <mutex>
-#include <optional>
+#include <thread>
 #include <utility>
 
+#include "runtime/caller_state.h"
 #include "runtime/thread.h"
 
 namespace holdfast::core {
@@ -23,6 +25,8 @@ namespace {
 constexpr int64_t kNanosecondsBetweenLooks = 100'000'000;
 constexpr int64_t kNanosecondsInSecond = 1'000'000'000;
 constexpr int kMillisecondsOfNap = 5;
+constexpr int kGlances = 16;
+constexpr std::chrono::microseconds kTimeBetweenGlances{50};
 constexpr size_t kMostHandlers = 32;
 constexpr int kFlagsOfHandler = SA_SIGINFO | static_cast<int>(SA_RESETHAND);
 
@@ -69,7 +73,11 @@ bool has_woken_thread([[maybe_unused]] const void* context) {
 #endif
 }
 
-// A thread that slept waits here. One that ran may hold a lock which the save needs, so it goes on.
+// A thread that ran may hold a lock which the save needs. One in a call may be driving the rank.
+bool may_thread_wait(const void* context) {
+  return has_woken_thread(context) && !CallerState::is_callers_thread();
+}
+
 // Returns whether the signal may now pass. Like pending signals, two that wait become one.
 bool stop_at_gate(const siginfo_t& info, bool may_wait) {
   Arrival none = Arrival::kNone;
@@ -101,7 +109,7 @@ void on_sigterm(Function gate, const Handler& handler, siginfo_t* info, void* co
   if (own.si_pid == getpid() || gated_process != getpid()) {
     if (is_sent_again.exchange(false)) own = origin;
   } else if ((is_fatal || own.si_pid != trusted_sender) &&
-             !stop_at_gate(own, !is_fatal && has_info && has_woken_thread(context))) {
+             !stop_at_gate(own, !is_fatal && has_info && may_thread_wait(context))) {
     errno = saved_errno;
     return;
   }
@@ -147,10 +155,21 @@ bool is_same(const Action& one, const Action& other) {
          (one.sa_flags & kFlagsOfHandler) == (other.sa_flags & kFlagsOfHandler);
 }
 
-// The program may install a handler meanwhile, which the exchange then returns.
+bool stays(const Action& action) {
+  for (int glance = 0; glance < kGlances; ++glance) {
+    std::this_thread::sleep_for(kTimeBetweenGlances);
+    if (!is_same(installed(), action)) return false;
+  }
+  return true;
+}
+
+// The program may install a handler meanwhile, which the exchange then returns. If it swaps again
+// before that is put right, it takes the wrong one for its own. So one that is swapped often is
+// left.
 void stand_in_front() {
   const std::scoped_lock lock(installing);
   Action expected = installed();
+  if (is_same(behind_gate(expected), expected) || !stays(expected)) return;
   for (Action wanted = behind_gate(expected), found{}; !is_same(wanted, expected);) {
     sigaction(SIGTERM, &wanted, &found);
     if (is_same(found, expected)) return;
@@ -178,15 +197,25 @@ bool await_arrival() {
   return sem_timedwait(&arrived, &until) == 0;
 }
 
-void keep_gate(const SigtermWait& wait) {
+bool is_on_its_way() {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, SIGTERM) == 1 || is_sigterm_at_gate();
+}
+
+void keep_gate(const Gatekeeper& keeper) {
   while (true) {
     const bool has_arrival = await_arrival();
     stand_in_front();
-    if (!has_arrival) continue;
     try {
-      wait(origin.si_pid, index_of_gate(installed()) == 0);
+      if (has_arrival) {
+        keeper.wait(origin.si_pid, index_of_gate(installed()) == 0);
+      } else if (!is_on_its_way()) {
+        keeper.note_quiet();
+      }
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the signal must not be lost.
     }
+    if (!has_arrival) continue;
     if (arrival == Arrival::kToSendAgain) {
       stand_in_front();
       is_sent_again = true;
@@ -204,7 +233,7 @@ bool is_blocked() {
 
 }  // namespace
 
-void gate_sigterm(pid_t trusted, SigtermWait wait) {
+void gate_sigterm(pid_t trusted, Gatekeeper keeper) {
   static std::once_flag follows_forks;
   std::call_once(follows_forks, [] {
     pthread_atfork([] { installing.lock(); }, [] { installing.unlock(); },
@@ -214,7 +243,7 @@ void gate_sigterm(pid_t trusted, SigtermWait wait) {
     sem_init(&arrived, 0, 0);
     trusted_sender = trusted;
     // It outlives the store, and a thread named holdfast* shows that one is open.
-    Thread("hf-sigterm", [wait = std::move(wait)] { keep_gate(wait); }).detach();
+    Thread("hf-sigterm", [keeper = std::move(keeper)] { keep_gate(keeper); }).detach();
     gated_process = getpid();
   }
   // A program that blocks it with no handler takes it by sigwait or a signalfd.

@@ -2,8 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "config/launch_variables.h"
 #include "policy/sigterm_gate.h"
@@ -23,6 +25,7 @@ struct HoldingTask {
   std::string key;
 
   [[nodiscard]] size_t holds_begun() const { return (SecretSwitch::turns_of(key) + 1) / 2; }
+  [[nodiscard]] size_t holds_ended() const { return SecretSwitch::turns_of(key) / 2; }
   [[nodiscard]] bool holds() const { return SecretSwitch::is_on(key); }
   [[nodiscard]] bool guards() const { return SecretSwitch::is_on(key + kGuardKeySuffix); }
 };
@@ -31,6 +34,7 @@ struct HoldingTask {
 std::atomic<const HoldingTask*> task_of_rank = nullptr;
 // Those of earlier signals. A rank that is slow to look may never see its signal's hold on.
 std::atomic<size_t> past_holds = 0;
+std::atomic<bool> is_sealed_for_good = false;
 
 std::optional<HoldingTask> task_of_launch() {
   const Environment environment = of_own_job(process_environment);
@@ -75,12 +79,15 @@ void defer_sigterm_under_launch() noexcept {
     const std::optional<HoldingTask> task = task_of_launch();
     if (!task) return;
     if (task_of_rank == nullptr) {
-      past_holds = SecretSwitch::turns_of(task->key) / 2;
+      past_holds = task->holds_ended();
       task_of_rank = new HoldingTask(*task);
     }
-    gate_sigterm(task->id, [task = *task](pid_t sender, bool is_fatal) {
-      delay_signal(task, sender, is_fatal);
-    });
+    // A hold's signal need not have stopped at the gate. But the task may send it as the hold ends,
+    // so that counts from the next look.
+    const auto count_holds = [task = *task, ended = size_t{0}]() mutable {
+      past_holds = std::max(past_holds.load(), std::exchange(ended, task.holds_ended()));
+    };
+    gate_sigterm(task->id, {std::bind_front(delay_signal, *task), count_holds});
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the task still holds its own.
   }
 }
@@ -91,6 +98,11 @@ void await_end_of_hold(pid_t sender) {
 
 void outlast_hold() noexcept { outlast(/*needs_end=*/true); }
 
-void outlast_unguarded_hold() noexcept { outlast(/*needs_end=*/false); }
+void note_seal_for_good() noexcept { is_sealed_for_good = true; }
+
+// Any other failure could come in any run, and a hold may be for a mere warning.
+void outlast_unguarded_save() noexcept {
+  if (is_sealed_for_good) outlast(/*needs_end=*/false);
+}
 
 }  // namespace holdfast::core

@@ -6,8 +6,8 @@
 // must outlive SIGTERM. Their task shows by two SecretSwitches that it holds that signal, and that
 // it guards them, so that they cannot end themselves.
 //
-// The rule: in a hold, a program learns of the job's end, by the signal or by a failed call, only
-// if its rank is guarded. It does not matter who sends the signal.
+// The rule: in a hold, a program learns of the job's end, by the signal or by the seal's refusals,
+// only if its rank is guarded. It does not matter who sends the signal.
 namespace holdfast::core {
 
 // Under `launch`, makes SIGTERM wait by that rule. One that would kill waits for the whole hold.
@@ -20,6 +20,8 @@ void await_end_of_hold(pid_t sender);
 // Both return at once in any process but a rank of `launch`. The first is for a rank that is about
 // to end, and the second for one whose program is about to hear of a failure.
 void outlast_hold() noexcept;
-void outlast_unguarded_hold() noexcept;
+void outlast_unguarded_save() noexcept;
+
+void note_seal_for_good() noexcept;  // Of any store of this process. The second waits only then.
 
 }  // namespace holdfast::core

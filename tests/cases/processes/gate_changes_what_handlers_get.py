@@ -4,12 +4,8 @@ The program chains handlers, puts one back, has one that runs only once, sleeps 
 of its own sends the signals. The control does not pass for a rank of `launch`.
 """
 
-import os
-import subprocess
-import tempfile
-
 import compiled
-from place import CONTROL, environment, verdict
+from place import CONTROL, verdict
 
 PROGRAM = r"""
 #include <holdfast/holdfast.h>
@@ -66,15 +62,7 @@ int main(void) {
   for (send_soon();;) pause();
 }
 """
-with tempfile.TemporaryDirectory() as folder:
-    settings = {"rank": 0, "size": 1, "dir": folder + "/job"}
-    done = subprocess.run(
-        [compiled.build(folder, "rank.c", PROGRAM)],
-        env=environment(**settings, **({} if CONTROL else {"launch_task": os.getpid()})),
-        capture_output=True,
-        text=True,
-        timeout=60,
-    )
+done = compiled.run_as_rank(PROGRAM, is_of_launch=not CONTROL)
 print(done.stdout, done.stderr)
 verdict(
     ("ALL WENT WELL" not in done.stdout and "a handler or a child was surprised")

@@ -62,6 +62,16 @@ while True:
     except holdfast.Error: os.path.exists("slow") and os.kill(os.getpid(), signal.SIGKILL)
     time.sleep(0.005)
 """
+SLOW_TO_TAKE_SIGTERM = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+int sigtimedwait(void* signals, void* info, void* time) {
+  int number = ((int (*)())dlsym(RTLD_NEXT, "sigtimedwait"))(signals, info, time);
+  if (number == 15) sleep(3);
+  return number;
+}
+"""
+NO_PTRACE = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
 RAISES_AGAIN = "signal.signal(signal.SIGTERM, signal.SIG_DFL), signal.raise_signal(signal.SIGTERM)"
 
 
@@ -128,7 +138,13 @@ def set_down_untraced(handler, allows_ptrace, **options):
 
 def set_down_at_site(program, allows_ptrace, **options):
     """For six writers. A preloaded library refuses `ptrace`, as some sites do."""
-    source = "#include <errno.h>\nlong ptrace(int request, ...) { return errno = EPERM, -1; }"
     with tempfile.TemporaryDirectory() as folder:
-        preload = "" if allows_ptrace else compiled.library(folder + "/no_ptrace.so", source)
+        preload = "" if allows_ptrace else compiled.library(folder + "/no_ptrace.so", NO_PTRACE)
         set_down_under(program, 6, preload=preload, **options)
+
+
+def set_down_with_tasks(program, are_slow):
+    """For five writers, whom Slurm signals itself. Slow tasks take each SIGTERM 3 s late."""
+    with tempfile.TemporaryDirectory() as folder:
+        preload = compiled.library(folder + "/slow.so", SLOW_TO_TAKE_SIGTERM) if are_slow else ""
+        set_down_under(program, 5, settings=["ProctrackType=proctrack/linuxproc"], preload=preload)
