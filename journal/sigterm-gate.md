@@ -42,5 +42,5 @@ And a handler's 3 s would begin only when its task had read a flag from the file
 ## Costs
 
 - A SIGTERM from anyone but Slurm or the program itself reaches a rank's handler 1 s late, as it may be a wrapper's copy of Slurm's.
-- Where `ptrace` is forbidden, a call that fails in a hold returns only after it.
+- Where `ptrace` is forbidden, a call that fails in an emergency save returns only after it.
 - `sigaction` shows the gate in place of the program's handler, and each rank of `launch` has a thread that wakes ten times a second.

@@ -9,7 +9,7 @@ Where `ptrace` is forbidden, ranks that abort at a refused write were lost in th
 
 **Cause.** The program could learn of the job's end before anything kept it from ending its rank.
 
-**Fix.** In a hold, a program learns of the job's end, by the signal or by a failed call, only if its rank is guarded. Otherwise it learns after the save. See [the gate](../sigterm-gate.md).
+**Fix.** In a hold, a program learns of the job's end, by the signal or by a call that fails under the seal, only if its rank is guarded. Otherwise it learns after the save. See [the gate](../sigterm-gate.md).
 
 **Closed by proof:** a program can still take Slurm's own signal past the library, and end all its ranks at once. It may take it by `sigwait` or a `signalfd`, or by a handler that it has installed since the gate last looked, which is at most 0.1 s ago.
 It may also be a wrapper that answers the signal with SIGKILL. No store in the program's processes could prevent that:

@@ -12,7 +12,7 @@ And the emergency save's `replace_lost_council` reads the view by its path, so i
 **Cause.** A store without a mark counts as the launcher's own, since a job that restores its lost record does not restore the mark. And no record at all means that no store is owed, since programs may tidy up.
 
 **Fix.** [Ranks tell their launcher](../ranks-tell-their-launcher.md) of each store by a socket. A store that it has heard of needs proof of its last snapshot, and a record that it has not heard of is another job's.
-A launcher that has heard nothing fails unless its directory has lost nothing. `replace_lost_council` asks the same rule, which is tested by itself, and not through an emergency save.
+A launcher that has heard nothing fails unless its directory has lost nothing. `replace_lost_council` asks the same rule, and `cases.snapshots.two_nodes_are_not_sealed_when_batch_node_is_set_down` takes it through an emergency save.
 
-**What no launcher could see.** One store's ranks reach the launcher, and save. The program then opens another behind a wrapper that cuts every way to the launcher but the directory, and the directory is emptied.
+**What no launcher could see.** One store's ranks reach the launcher, and save. The program then opens another behind a wrapper that cuts every way to the launcher but the directory, and the directory is emptied after that store has last written there ([bug 4174](4174-launcher-ignores-unsaved-store-in-its-directory.md) had the other orders).
 The launcher has the same evidence as for a program that closes one store and tidies up, which must succeed. The manual says so.
