@@ -1,6 +1,6 @@
-# A node that died during `open` failed the whole start
+#A node that died during `open` failed the whole start
 
-Rank: 2. Status: partly fixed. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`, `cases.startup.lost_node_of_rank_0_fails_start`, `bootstrap.Start.GoesOnWithoutRankZeroOnceItHasAnHeir`, `bootstrap.Start.AnHeirThatHasTooFewRanksGivesWayToARestartedRankZero`.
+Rank: 2. Status: partly fixed. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`, `cases.startup.lost_node_of_rank_0_fails_start`, `cases.startup.launcher_does_not_wait_for_heir`, `bootstrap.Start.GoesOnWithoutRankZeroOnceItHasAnHeir`, `bootstrap.Start.AnHeirThatHasTooFewRanksGivesWayToARestartedRankZero`.
 
 It was a known limit. No write has been acknowledged yet, so only the start is lost.
 
@@ -22,7 +22,7 @@ in 13 s where it was timed, or 24 s with the restore, and all keys took writes a
 Otherwise rank 0 goes on trying, until `HOLDFAST_TIMEOUT`. Starting without it was rejected: a healthy rank that is busy with the last roster looks the same.
 
 **Under `run` and `launch`** any exit called the start off, as the launcher does not know who has registered. While rank 0 gathers, the launcher now lists the exits in `holdfast.marks`, and rank 0
-fails the start only for a rank that had not arrived. With no rank 0 to ask, the launcher calls it off as before.
+fails the start only for a rank that had not arrived. With no rank 0 or heir to ask, the launcher calls it off as before.
 
 **If rank 0 dies,** [its heir](../heir-of-rank-0.md) gathers the ranks again.
 

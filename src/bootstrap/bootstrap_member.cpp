@@ -42,7 +42,7 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
       .process = start.process,
       .budget = config.fixed_budget(),
       .has_series = config.has_series,
-      .is_first_life = config.restarts == 0,
+      .restarts = config.restarts,
       .shares_directory =
           !start.rendezvous && (!config.all_gather || holds_meeting(start.directory, meeting_))};
   if (meeting_.host == host_name()) {

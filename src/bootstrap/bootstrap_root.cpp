@@ -61,6 +61,7 @@ BootstrapRoot::BootstrapRoot(StartContext& start)
                           .process = start.process,
                           .budget = config_.fixed_budget(),
                           .has_series = config_.has_series,
+                          .restarts = config_.restarts,
                           .shares_directory = !start.rendezvous && !config_.dir.empty()};
   machines_[config_.rank] = start.machine_facts();
 }
@@ -84,7 +85,7 @@ bool BootstrapRoot::inherit(const std::vector<Registration>& estate) {
 
 ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
   try {
-    return gather(called_off) ? launch(is_over) : nullptr;
+    return gather(called_off) ? launch(called_off, is_over) : nullptr;
   } catch (const Displaced&) {
     start_.net.identity.meeting.reset();
     return nullptr;
@@ -116,21 +117,21 @@ bool BootstrapRoot::gather(absl::FunctionRef<bool()> called_off) {
   return true;
 }
 
-// The heir is the first rank that may be one, from another node if there is any. It finds the
-// others through the directory, so a rendezvous and an all-gather have none.
+// The heir is the first rank that may be one, from another node if there is any.
 std::vector<Registration> BootstrapRoot::estate_for(const Registration& rank) {
-  if (is_heir() || start_.rendezvous || config_.all_gather) return {};
+  if (!may_have_heir()) return {};
   Registration& zero = ranks_.front();
+  Rank& heir = meeting_.heir;
   const auto shares_node = [&](const Registration& each) {
     return each.process != 0 && each.site.node == zero.site.node;
   };
-  if (rank.rank != heir_ &&
-      (heir_ != Rank{0} && (shares_node(rank) || !shares_node(ranks_[heir_.value])))) {
+  if (rank.rank != heir &&
+      (heir != Rank{0} && (shares_node(rank) || !shares_node(ranks_[heir.value])))) {
     return {};
   }
   if (!zero.extents && config_.look_at_series) zero.extents = config_.look_at_series();
   if (!may_choose_for(zero, rank)) return {};
-  heir_ = rank.rank;
+  heir = rank.rank;
   std::vector<Registration> estate;
   for (const Registration& each : ranks_) {
     if (shares_node(each)) estate.emplace_back(each).machine = machines_[each.rank.value];
@@ -258,7 +259,8 @@ std::string BootstrapRoot::exit_before_arrival() const {
 void BootstrapRoot::check_meeting_is_ours() {
   const auto published = start_.directory.read_meeting();
   if (!published || meeting_.batch_job.supersedes(published->batch_job) ||
-      (!is_heir() && published->root != Rank{0})) {
+      (!is_heir() && published->root != Rank{0}) ||
+      (published->secret == meeting_.secret && published->heir != meeting_.heir)) {
     start_.directory.write(meeting_);
   } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
     if (is_heir()) throw Displaced();
@@ -326,17 +328,22 @@ Network BootstrapRoot::network_of(const Interface& leader, size_t index) const {
 }
 
 // If half of the ranks are in their first life, the launcher has had no store yet, so the record is
-// older. Fewer may be those that a job has started without.
+// older. Fewer may be those that a job has started without, and rank 0 or its heir may be one.
 std::optional<DeadJob> BootstrapRoot::dead_job() const {
-  const auto first_lives = std::ranges::count_if(ranks_, &Registration::is_first_life);
-  if (config_.restarts.value_or(0) == 0 || !may_be_absent(first_lives, config_.size)) {
+  const uint32_t restarts = ranks_.front().restarts.value_or(0);
+  const auto is_first_life = [&](const Registration& rank) {
+    return rank.restarts.value_or(restarts) == 0;
+  };
+  if (!may_be_absent(std::ranges::count_if(ranks_, is_first_life), config_.size)) {
     return std::nullopt;
   }
   const std::optional<JobRecord> job = start_.directory.read_job();
-  if (!job) return DeadJob{};
+  // A rank 0 in its first life may itself have closed the last store.
+  if (restarts == 0 && (!job || job->finished)) return std::nullopt;
+  if (!job) return DeadJob{.restarts = restarts};
   const JobIdentity identity = job->identity.value_or(JobIdentity{meeting_.batch_job});
   if (identity.batch_job != meeting_.batch_job) return std::nullopt;
-  return DeadJob{job->launch().value, identity.snapshot_id, job->finished};
+  return DeadJob{job->launch().value, identity.snapshot_id, job->finished, restarts};
 }
 
 // Nothing if the deputy has not come for the question, as it may have died since it arrived.
@@ -363,8 +370,10 @@ Outset BootstrapRoot::choose_outset() {
   }
   ranks_[config_.rank].extents = config_.look_at_series();
   question.furthest = furthest_extents(ranks_);
+  if (may_have_heir()) question.meeting = launch_of(meeting_.secret).value;
   const OutsetAnswer own = answer_outset_question(start_, question);
   if (own.failure.empty()) return own.outset;
+  if (may_have_heir() && !meeting_is_ours()) throw Displaced();
   for (std::vector asked{meeting_.root};
        own.could_not_read && asked.size() <= kMostDeputies && !start_.expired();) {
     const std::optional<Rank> deputy = next_deputy(ranks_, asked);
@@ -470,7 +479,7 @@ void BootstrapRoot::refuse_if_too_few(const std::vector<Rank>& absent) {
   fail(meeting_.failure.empty() ? start_.obstacle : meeting_.failure);
 }
 
-void BootstrapRoot::prepare(const Outset& outset) {
+void BootstrapRoot::prepare(const Outset& outset, absl::FunctionRef<bool()> called_off) {
   std::vector<Rank> absent(inherited_.begin(), inherited_.end());
   std::set<std::string> faults;  // Of the tries since the ranks last changed.
   // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
@@ -480,6 +489,7 @@ void BootstrapRoot::prepare(const Outset& outset) {
     if (!fault) break;
     if (!tree_ || start_.expired()) fail(*fault);
     const std::vector<Rank> before = std::exchange(absent, find_absent());
+    if (may_have_heir() && !meeting_is_ours() && called_off()) throw Displaced();
     check_meeting_is_ours();
     if (!meeting_.failure.empty()) fail(meeting_.failure);
     refuse_if_too_few(absent);
@@ -521,7 +531,7 @@ void BootstrapRoot::refuse_unrecorded_job() {
       config_.dir, process, meeting_.host));
 }
 
-ViewPtr BootstrapRoot::launch(IsOver is_over) {
+ViewPtr BootstrapRoot::launch(absl::FunctionRef<bool()> called_off, IsOver is_over) {
   refuse_unrecorded_job();
   start_.obstacle =
       "every rank arrived, but rank 0 had yet to learn whether another store still saves in "
@@ -529,7 +539,7 @@ ViewPtr BootstrapRoot::launch(IsOver is_over) {
   const Outset outset = choose_outset();
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
-  prepare(outset);
+  prepare(outset, called_off);
   if (config_.on_proposed) config_.on_proposed(*tree_->view());
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.

@@ -29,7 +29,7 @@ class BootstrapRoot {
   using IsOver = absl::FunctionRef<bool(const JobRecord&)>;
 
   // Publishes the meeting and returns view 0. Returns null, having withdrawn, once `called_off()`,
-  // or if this is an heir that has given way.
+  // or if it has given way to another meeting.
   // Throws StartError, which the other ranks get too.
   ViewPtr run(absl::FunctionRef<bool()> called_off, IsOver is_over);
 
@@ -37,6 +37,10 @@ class BootstrapRoot {
   struct Displaced : std::exception {};
 
   [[nodiscard]] bool is_heir() const { return meeting_.root != Rank{0}; }
+  // An heir finds the others through the directory, so a rendezvous and an all-gather have none.
+  [[nodiscard]] bool may_have_heir() const {
+    return !is_heir() && !start_.rendezvous && !config_.all_gather;
+  }
   bool gather(absl::FunctionRef<bool()> called_off);
   std::vector<Registration> estate_for(const Registration& rank);
   void refuse_if_too_few(const std::vector<Rank>& absent);
@@ -56,9 +60,9 @@ class BootstrapRoot {
   std::optional<std::string> prepare_on_a_network(const Outset& outset, uint64_t launch_id,
                                                   const std::vector<Rank>& absent);
   std::vector<Rank> find_absent();
-  void prepare(const Outset& outset);
+  void prepare(const Outset& outset, absl::FunctionRef<bool()> called_off);
   void refuse_unrecorded_job();
-  ViewPtr launch(IsOver is_over);
+  ViewPtr launch(absl::FunctionRef<bool()> called_off, IsOver is_over);
   [[noreturn]] void fail(std::string reason);
 
   StartContext& start_;
@@ -72,7 +76,6 @@ class BootstrapRoot {
   std::vector<Registration> ranks_;     // Each has a process once it has arrived.
   std::vector<MachineFacts> machines_;  // Moved out of ranks_.
   uint32_t arrived_ = 1;
-  Rank heir_;                 // Rank 0 if there is none.
   std::set<Rank> inherited_;  // They have registered only with rank 0, and were found dead.
   std::set<Rank> unheard_;    // Since find_absent or ask_deputy began.
   bool has_run_ = false;

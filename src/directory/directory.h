@@ -26,8 +26,9 @@ struct Meeting {
   std::vector<std::string> interfaces;  // The interface of each address.
   BatchJob batch_job;
   Rank root;  // Who waits there. Another rank than 0 has taken over from it.
+  Rank heir;  // Who would take over, or rank 0 if nobody would.
   uint32_t wire_version = kWireVersion;
-  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job, root, wire_version)
+  HOLDFAST_FIELDS(secret, host, addresses, failure, interfaces, batch_job, root, heir, wire_version)
 };
 
 inline constexpr size_t kMaxContacts = 64;  // In the even sample of a JobRecord.

@@ -56,12 +56,12 @@ bool LauncherReporter::leave_in_folders(StoreReport report) const {
   return has_left;
 }
 
-void LauncherReporter::tell(StoreReport report) const {
+void LauncherReporter::tell(StoreReport report, bool has_launched) const {
   const bool has_reached = send(report);
   const bool has_closed = report.stage == StoreReport::Stage::kClosed;
   if (has_reached) {
-    const bool speaks_for_all =
-        report.stage == StoreReport::Stage::kProposed || (is_first_rank_ && !has_closed);
+    const bool speaks_for_all = report.stage == StoreReport::Stage::kProposed || has_launched ||
+                                (is_first_rank_ && !has_closed);
     if (!speaks_for_all || turn_of_launch_.empty() || directory_.empty()) return;
     // The other nodes of `launch` must know whose record this is before any rank there can end.
     report.is_direct = true;

@@ -15,7 +15,7 @@ class LauncherReporter {
 
   [[nodiscard]] StoreReport report_on(const View& view, StoreReport::Stage stage) const;
   // Throws StartError if its launcher runs on this host, and cannot be told of a new store.
-  void tell(StoreReport report) const;
+  void tell(StoreReport report, bool has_launched = false) const;
 
  private:
   [[nodiscard]] bool send(StoreReport report) const;

@@ -40,7 +40,8 @@ struct DeadJob {
   uint64_t launch = 0;       // 0 if there is no record, and so perhaps was no such store.
   uint64_t snapshot_id = 0;  // That it was launched from.
   bool has_finished = false;
-  HOLDFAST_FIELDS(launch, snapshot_id, has_finished)
+  uint32_t restarts = 0;  // Of the present rank 0, whoever chooses.
+  HOLDFAST_FIELDS(launch, snapshot_id, has_finished, restarts)
 };
 
 // How far a series goes, as one rank's node sees it.
@@ -67,7 +68,8 @@ struct Outset {
 struct OutsetQuestion {
   std::optional<DeadJob> dead;
   SeriesExtents furthest;  // Of rank 0's directories, by any rank.
-  HOLDFAST_FIELDS(dead, furthest)
+  uint64_t meeting = 0;    // The ID of rank 0's, if an heir could put another in its place.
+  HOLDFAST_FIELDS(dead, furthest, meeting)
 };
 struct OutsetAnswer {
   Outset outset;
@@ -89,16 +91,16 @@ struct Registration {
   Address address;                      // At which rank 0 can reach it now.
   bool fixed = false;                   // HOLDFAST_ADDRESS gave the address.
   std::vector<Attachment> attachments;  // One for each address of the meeting.
-  uint64_t process = 0;           // A random number, which tells two claimants of a rank apart.
-  uint64_t replaces = 0;          // An earlier claimant that was found dead.
-  uint64_t budget = 0;            // HOLDFAST_MEMORY, if that is set.
-  bool has_series = false;        // HOLDFAST_SNAPSHOT_DIR is set.
-  bool is_first_life = false;     // Its launcher says that it is no restart.
-  bool shares_directory = false;  // It has seen rank 0's meeting in its own HOLDFAST_DIR.
+  uint64_t process = 0;              // A random number, which tells two claimants of a rank apart.
+  uint64_t replaces = 0;             // An earlier claimant that was found dead.
+  uint64_t budget = 0;               // HOLDFAST_MEMORY, if that is set.
+  bool has_series = false;           // HOLDFAST_SNAPSHOT_DIR is set.
+  std::optional<uint32_t> restarts;  // If its launcher counts them.
+  bool shares_directory = false;     // It has seen rank 0's meeting in its own HOLDFAST_DIR.
   std::optional<SeriesExtents> extents;
   std::optional<OutsetAnswer> answer;  // Once rank 0 has asked.
   HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
-                  address, fixed, attachments, process, replaces, budget, has_series, is_first_life,
+                  address, fixed, attachments, process, replaces, budget, has_series, restarts,
                   shares_directory, extents, answer)
 };
 

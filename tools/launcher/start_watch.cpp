@@ -31,8 +31,13 @@ void StartWatch::review(const std::filesystem::path& directory) {
     has_started_ = true;
     return;
   }
-  // Only the rank that gathers knows who has arrived, and the job may start without those.
-  if (meeting && meeting->failure.empty() && !exited_.contains(meeting->root)) {
+  // Only the rank that gathers knows who has arrived, and the job may start without those. In a
+  // large job its heir takes seconds to notice that it is needed.
+  const auto is_gathered = [&] {
+    return !exited_.contains(meeting->root) ||
+           (meeting->heir != core::Rank{0} && !exited_.contains(meeting->heir));
+  };
+  if (meeting && meeting->failure.empty() && is_gathered()) {
     core::LauncherMarks(directory).note_exits(exits_);
   } else {
     files.write(core::Meeting{.secret = core::random_secret(), .failure = exits_.front().second});
