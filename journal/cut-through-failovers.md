@@ -57,3 +57,15 @@ The seeds from 4×10^15 now note a range's rows when it is cut, read the cut fro
 In 2,400 seeds, 939 had a former primary read a cut, and 78 had a successor check one. None differed. Those seeds were not run with [bug 4020](bugs/4020-former-primary-loses-row-of-its-cut.md) put back.
 
 `EmergencySave.HasThemThoughItsCutsOutliveTheirPrimaries` freezes the owners of a sealed store's cuts. In 400 simulated jobs every acknowledged write was saved.
+
+## Second reading
+
+A model testing cuts found no fault in them. By reading:
+
+- A successor's check proves that nothing was committed since the cut, as only a reset or `recover` takes commits back. A reset changes `born`, which the check compares. `recover` goes back only once the holders are dead, and the owner's cut with them.
+- A held write cannot outlive the seal. That raises every generation, which drops the primary and its queues.
+- A held block keeps its ticket for room and its hold on its fragments, so a burst waits at its origins.
+
+On 16 real processes, twelve writers counted through values of 10 bytes to 1.5 MB and read each back, while two commands saved over and over for 50 s. About three times a second a node froze for 50 to 900 ms.
+In three runs each snapshot was one instant, and no answer was wrong. Only the third's figures were kept: 42 saves took 0.3 to 20 s, 3 of 14,621 puts failed, and the longest took 1.67 s.
+Another 401 seeds from 4×10^15 passed. `SlowSnapshots` has its old pace and limits, and checks more.

@@ -36,3 +36,20 @@ On real processes, rank 0 of six was killed; and the node of ranks 0 and 1, of t
 - A rendezvous and an all-gather have no heir, and an heir has none. So the loss of a chassis that has both still fails the start.
 - As after any start without some rank, keys that the absent hold take no writes for 10 s. Their watchers allow them that long to leave the launch, though the roster says that they never will.
 - A rank that has not arrived cannot be told from a slow one.
+
+## Second reading
+
+"Safety needs no new rule" was wrong. It holds for the launch itself, but other code relied on rank 0 having had a part in every store. A model testing the heir found four faults, each on real processes.
+
+| Fault | What had relied on rank 0 |
+|---|---|
+| Restarts started empty ([4160](bugs/4160-absent-rank-0-makes-restarts-start-empty.md)) | Its first life proved that there had been no store |
+| A requeue started empty ([4161](bugs/4161-requeue-misses-series-of-heirs-store.md)) | Only it told the launcher of the series |
+| It woke and took the series from the running store ([4162](bugs/4162-woken-rank-0-ousts-its-heirs-store.md)) | Its proof that the directory was free could not expire |
+| A launcher called the start off 1 s after rank 0's exit. From about 2,000 ranks on, an heir polls less often than that | The launcher knew of no heir. The meeting now names it |
+
+It found no way to two stores. In 24 starts from a snapshot under `run --respawn`, rank 0 was killed or paused within 0.6 s of the last arrival, and a killed one came back within 1.5 s.
+The heir launched five of them, and each start had the last one's data. That was before these fixes.
+
+By reading, a rank 0 that is cut off but still reaches the directory keeps displacing its heir. The start then waits for the cut to end, as it did before.
+A rendezvous still has no heir: its hosts share no record, so nothing would decide between two launches.

@@ -10,3 +10,5 @@ from which no restart resumes by itself. Rank 0 then stayed in `open`.
 **Cause.** A claim with the start's own directory counted as dead, as the start had proved that directory free. The proof was older than the heir's launch.
 
 **Fix.** Rank 0 lists the claims, and ousts them only if its meeting is still in place afterwards. An heir replaces the meeting before it claims. A rank 0 that finds itself replaced begins again, and so joins as a restart.
+
+**Left,** by reading. A rank 0 that hung just before its last look at the meeting publishes that again. If it wakes between the heir's claim and the heir's record, it still ousts the claim. The job then says that it saves apart.
