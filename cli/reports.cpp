@@ -10,6 +10,7 @@
 #include "cli/guest.h"
 #include "directory/event_log.h"
 #include "guest/attach.h"
+#include "membership/view/crew_image.h"
 #include "snapshot/retrier.h"
 #include "snapshot/saved_store.h"
 #include "tools/system/shown.h"
@@ -58,7 +59,7 @@ void add_by_user_name(const core::UsagePage& page, std::map<std::string, core::U
 std::vector<core::Usage> measure(core::Endpoint& job, const std::string& prefix) {
   constexpr size_t kRangesAtOnce = 256;
   std::vector<core::Call> open;
-  const size_t ranges = ask_for<core::ViewImage>(job, {.op = core::Op::kView}).ranks.size();
+  const size_t ranges = ask_for<core::CrewNews>(job, {.op = core::Op::kCrew}).crew.size;
   for (uint32_t range = 0; range < ranges; ++range) {
     open.push_back({.op = core::Op::kUsage, .key = prefix, .target = range});
   }
