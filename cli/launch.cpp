@@ -49,10 +49,13 @@ void declare_program(CLI::App& app, tools::Program& program) {
   app.positionals_at_end();
 }
 
-// A colon that `--members` does not follow is an argument.
+// A colon that no option of a program follows is an argument.
 std::vector<tools::Program> split_programs(tools::Program first) {
-  const auto begins_program = [](const std::string& word, const std::string& next) {
-    return word == ":" && (next == "--members" || next.starts_with("--members="));
+  const bool is_ensemble = first.members > 0;
+  const auto begins_program = [=](const std::string& word, std::string_view next) {
+    const std::string_view option = next.substr(0, next.find('='));
+    const bool is_shape = option == "--nodes" || option == "--tasks-per-node";
+    return word == ":" && (option == "--members" || (is_shape && is_ensemble));
   };
   std::vector<tools::Program> programs{std::move(first)};
   while (true) {

@@ -30,9 +30,10 @@ A member is hung if for S seconds it has neither made progress nor waited in the
 |---|---|
 | Each process must progress or wait | One process waits for the analysis, and the others sit in `MPI_Bcast` |
 | Any process that waits excuses the member | One is stopped, and the others wait for a key that needs its work |
-| **Any that waits excuses it, unless another sends no pulses** | Chosen. It still misses a process that loops for ever while another of its member waits. That looks just like the broadcast, so `status` only shows the key |
+| Any that waits excuses it, unless another sends no pulses | It misses a process that loops for ever while another of its member waits, as that looks just like the broadcast |
+| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. It still misses that process if the others wait before they save |
 
-A wait is noted whenever a blocking call has passed a slice of 0.1 s or has timed out. So barriers, logs, ledgers and failovers need no code of their own, and a loop of short waits counts too.
+A wait is noted whenever a blocking call has passed a slice of 0.1 s or has timed out. So logs, ledgers and failovers need no code of their own, and a loop of short waits counts too.
 A wait sets the clock back, and does not just stop it. Otherwise a program that sleeps between its waits would be restarted in the end.
 
 Time is counted in the supervisor's rounds, and only while the store and the member's nodes answer. So a suspension or a fault elsewhere accuses nobody.
@@ -52,7 +53,7 @@ A store that does not save itself is then saved once, as the others' work would 
 
 ## Several programs
 
-`mpiexec` separates programs by a colon, but `launch` has always passed a lone colon on to the program. So only `: --members` begins another.
+`mpiexec` separates programs by a colon, but `launch` has always passed a lone colon on to the program. So only a colon before a program's option begins another.
 A placeholder for the member's number would have changed users' text, so the guide's script passes `$HOLDFAST_MEMBER` through `sh -c`. That number starts at 0 in each program, so a program need not know what runs beside it.
 
 ## What the tests found
@@ -76,3 +77,20 @@ The guide's seven members ran on eight nodes with `--hung-after 20`, once for ea
 | Member 1 always fails from step 3 | The job ended with its code, 21 s after it was given up. The snapshot had another member's step 3 |
 
 The members here are not MPI jobs. `cases.members.members_are_misjudged` has members of two processes, one of them on two nodes. Nothing was run on more than eight nodes.
+
+## A second reading
+
+A model testing this work from the manual found these on real processes:
+
+| Fault | Cause | Now |
+|---|---|---|
+| A member that finished two tasks or waits a second was restarted as hung | A wait was progress only if it had blocked, and the slowest member's never do. A ledger's task was none | A wait that finds a new key or version is progress, and so is a finished task |
+| One process looped while another waited, and the job never ended | See the rules above | The process is named, and its member restarts |
+| [Members that waited for one whose node was lost were ended unsaved](bugs/4190-waiting-members-are-ended-unsaved.md) | Only a member's own failures led to the save | Ending them does too |
+| `: --nodes 2 --members 1 filter` became arguments of the program before it | Only `: --members` began a program | Each of the three options does |
+
+To count every wait that ends well would have been simpler. But a loop that looks at all its keys again and again, while one never comes, would then advance for ever.
+
+Other ways to find the looping process were only reasoned. To restart members once all of them wait would punish an ensemble that waits for observations.
+To demand a wait of each process that has waited before would accuse models whose processes take turns.
+A resume counts as a process's place, or a loop that recurs in the first step after a restart would be found only once.

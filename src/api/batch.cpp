@@ -25,7 +25,7 @@ void note_waits(MemberPulse& pulse, const Scope& scope, std::span<const holdfast
       pulse.note_waiting(key);
       ++unanswered;
     } else if (result.status == HOLDFAST_OK) {
-      pulse.note_arrival(key);
+      pulse.note_arrival(key, result.version);
     }
   }
 }

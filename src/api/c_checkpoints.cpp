@@ -18,6 +18,7 @@ holdfast_result found_step(std::optional<int64_t> step) {
 
 holdfast_result resumed_from(holdfast_checkpoints* checkpoints, StepId base) {
   const std::optional<int64_t> step = base.save != 0 ? std::optional(base.number) : std::nullopt;
+  checkpoints->session->note_checkpoint(checkpoints->checkpoints.series().name(), step);
   checkpoints->session->client().note_progress(step);
   return found_step(step);
 }

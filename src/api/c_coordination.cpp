@@ -89,6 +89,7 @@ holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* 
       const bool has_won = usable(ledger).ledger.finish({claim->index, id | kUnmarked},
                                                         {bytes.data(), bytes.size()}, &is_untold);
       __atomic_store_n(&claim->id, 0, __ATOMIC_RELAXED);
+      ledger->session->note_progress();
       return numbered(has_won ? 1 : 0);
     } catch (const std::exception&) {
       if (is_untold) __atomic_fetch_and(&claim->id, ~kUnmarked, __ATOMIC_RELAXED);

@@ -25,7 +25,7 @@ holdfast_member member_in(const HealthReport& row) {
 holdfast_result holdfast_alive(holdfast_store* store) {
   return guarded([&] {
     session_of(store)->check_not_forked();
-    store->session->client().note_progress({});
+    store->session->note_progress();
   });
 }
 

@@ -16,6 +16,7 @@ void OpenCheckpoints::await_turn(PutQueue::Place place) {
   };
   while (!session_.block_cancellably(std::chrono::hours(1), is_turn)) continue;
   tell_failure();
+  session_.note_checkpoint(saved_.series().name(), place.step);
 }
 
 void OpenCheckpoints::tell_failure() {

@@ -71,6 +71,12 @@ class Session {
   void start_tidying();
   void set_pulse(std::unique_ptr<MemberPulse> pulse) { pulse_ = std::move(pulse); }
   [[nodiscard]] MemberPulse* pulse() const { return pulse_.get(); }  // Only a member has one.
+  void note_progress() const {
+    if (pulse_) pulse_->note_progress();
+  }
+  void note_checkpoint(std::string_view series, std::optional<int64_t> step) const {
+    if (pulse_) pulse_->note_checkpoint(series, step);
+  }
   void note_waiting(std::string_view key = {}) const {
     if (pulse_) pulse_->note_waiting(key);
   }

@@ -72,8 +72,7 @@ class SessionFlight final : public Client::Flight {
     };
     if (session_.endpoint().drive(take, std::min(timeout, Session::kSlice))) {
       uncollected_ -= taken.size();
-      if (session_.pulse() != nullptr && taken.front().second.status == Status::kOk)
-        session_.pulse()->note_arrival(awaited_);
+      if (MemberPulse* pulse = session_.pulse()) note_answer(*pulse, taken.front().second);
       return taken;
     }
     session_.note_waiting(awaited_);
@@ -99,10 +98,17 @@ class SessionFlight final : public Client::Flight {
   }
 
  private:
+  // A large array or checkpoint blocks its caller too, however quickly each of its calls ends.
+  void note_answer(MemberPulse& pulse, const Outcome& outcome) const {
+    if (has_waits_ && outcome.status == Status::kOk) pulse.note_arrival(awaited_, outcome.version);
+    if (Clock::now() > began_ + Session::kSlice) pulse.note_waiting();
+  }
+
   Session& session_;
   Caller caller_;
   Duration retry_for_;
   Clock::time_point hurries_from_;
+  Clock::time_point began_ = session_.pulse() != nullptr ? Clock::now() : Clock::time_point();
   // Touched only under the endpoint's lock. Calls may end after this flight has.
   std::shared_ptr<Arrivals> arrived_ = std::make_shared<Arrivals>();
   std::string awaited_;  // The key of the last wait, in a member.
@@ -176,7 +182,7 @@ void SessionClient::inspect_view(absl::FunctionRef<void(const View&)> look) {
 }
 
 void SessionClient::note_progress(std::optional<int64_t> whole_step) {
-  if (MemberPulse* pulse = session_.pulse()) pulse->note_progress(whole_step);
+  if (MemberPulse* pulse = session_.pulse()) pulse->note_stored(whole_step);
 }
 
 // A seat is out of date once the guest has moved. A crash then goes uncounted, which is safe.

@@ -17,6 +17,7 @@ namespace {
 constexpr std::chrono::milliseconds kPulsePeriod{250};
 // A program may do a little between its waits for one key.
 constexpr std::chrono::seconds kWaitEndsAfter{1};
+constexpr size_t kMostArrivals = 1 << 16;
 
 }  // namespace
 
@@ -42,11 +43,24 @@ MemberPulse::~MemberPulse() {
   ended_.notify_one();
 }
 
-// A new step is sent at once, as the process may be about to crash.
-void MemberPulse::note_progress(std::optional<int64_t> step) noexcept {
+void MemberPulse::note_progress() noexcept {
   const std::scoped_lock lock(mutex_);
   next_.has_progressed = true;
-  if (step && std::exchange(next_.step, step) != step) send();
+}
+
+void MemberPulse::note_checkpoint(std::string_view series, std::optional<int64_t> step) noexcept {
+  const uint64_t name = hash_of(series);
+  const std::scoped_lock lock(mutex_);
+  if (!next_.point || next_.point->series != name) next_.point = {name};
+  next_.point->begun = step.value_or(SavePoint::kNone);
+}
+
+// A new step is sent at once, as the process may be about to crash.
+void MemberPulse::note_stored(std::optional<int64_t> whole_step) noexcept {
+  const std::scoped_lock lock(mutex_);
+  next_.has_progressed = true;
+  if (next_.point) next_.point->stored = next_.point->begun;
+  if (whole_step && std::exchange(next_.step, whole_step) != whole_step) send();
 }
 
 void MemberPulse::note_waiting(std::string_view key) noexcept {
@@ -64,12 +78,16 @@ void MemberPulse::note_waiting(std::string_view key) noexcept {
   }
 }
 
-void MemberPulse::note_arrival(std::string_view key) noexcept {
+// The slowest member finds all its keys there already, and has to be seen to advance too.
+void MemberPulse::note_arrival(std::string_view key, uint64_t version) noexcept {
   const std::scoped_lock lock(mutex_);
-  const auto wait = waits_.find(user_name_of(key));
-  if (wait == waits_.end()) return;
-  waits_.erase(wait);
-  next_.has_progressed = true;
+  if (const auto wait = waits_.find(user_name_of(key)); wait != waits_.end()) waits_.erase(wait);
+  if (arrivals_.size() >= kMostArrivals) arrivals_.clear();
+  try {
+    next_.has_progressed |= arrivals_.insert(hash_of(key) + version).second;
+  } catch (const std::bad_alloc&) {
+    next_.has_progressed = true;
+  }
 }
 
 // What cannot be sent goes with the next pulse.

@@ -2,10 +2,12 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 #include "base/types.h"
@@ -24,6 +26,16 @@ struct AwaitedKey {
 
 inline constexpr size_t kMostAwaitedKeys = 4;  // Of one process, and of a member on one node.
 
+// How far a process has come in the checkpoints that it last put or resumed.
+struct SavePoint {
+  static constexpr int64_t kNone = std::numeric_limits<int64_t>::min();
+  uint64_t series = 0;    // The hash of their name.
+  int64_t begun = kNone;  // The step of its last put, or the one that it has resumed from.
+  int64_t stored = kNone;
+  bool operator==(const SavePoint&) const = default;
+  HOLDFAST_FIELDS(series, begun, stored)
+};
+
 // What has happened since the last one. On the socket, its size goes first, as a PulseSize.
 struct Pulse {
   GuestLife life;
@@ -31,7 +43,8 @@ struct Pulse {
   bool has_waited = false;      // In the library.
   std::optional<int64_t> step;  // The last that the process has resumed from, or seen whole.
   std::vector<AwaitedKey> awaited;
-  HOLDFAST_FIELDS(life, has_progressed, has_waited, step, awaited)
+  std::optional<SavePoint> point;
+  HOLDFAST_FIELDS(life, has_progressed, has_waited, step, awaited, point)
 };
 using PulseSize = uint16_t;
 
@@ -45,10 +58,13 @@ class MemberPulse {
   MemberPulse(const MemberPulse&) = delete;
   ~MemberPulse();
 
-  void note_progress(std::optional<int64_t> step = {}) noexcept;
+  void note_progress() noexcept;
+  void note_checkpoint(std::string_view series, std::optional<int64_t> step) noexcept;  // Begun.
+  void note_stored(std::optional<int64_t> whole_step) noexcept;  // That has succeeded.
   // Call it again and again while the wait lasts. `key` may be empty.
   void note_waiting(std::string_view key = {}) noexcept;
-  void note_arrival(std::string_view key) noexcept;  // Progress, if it had to be waited for.
+  // Progress, unless it is one more look at what had arrived before.
+  void note_arrival(std::string_view key, uint64_t version) noexcept;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -65,6 +81,7 @@ class MemberPulse {
   bool has_ended_ = false;
   Pulse next_;
   std::map<std::string, Wait, std::less<>> waits_;
+  std::unordered_set<uint64_t> arrivals_;  // Hashes of recent keys with their versions.
   ExposedSocket link_;
   Thread thread_;
 };

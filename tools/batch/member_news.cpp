@@ -57,7 +57,34 @@ HealthReport longest_awaited(const std::map<uint32_t, MemberNews>& waiting) {
   return rows;
 }
 
+// A process that sits in a broadcast looks like one that is stuck, but for the checkpoints: if all
+// that wait have stored their parts of a step that is not whole, they cannot be what holds it up.
+std::string process_behind(const std::vector<std::pair<std::string, ProcessSigns>>& processes,
+                           std::optional<int64_t> whole_step) {
+  std::optional<core::SavePoint> least;  // Of those that wait.
+  for (const auto& [node, signs] : processes) {
+    if (!signs.is_waiting) continue;
+    if (!signs.point || (least && least->series != signs.point->series)) return {};
+    if (!least || signs.point->stored < least->stored) least = signs.point;
+  }
+  if (!least || least->stored <= whole_step) return {};
+  for (const auto& [node, signs] : processes) {
+    if (signs.point && signs.point->series == least->series && signs.point->begun < least->stored) {
+      return fmt::format("process {} on {} has not reached step {}", signs.process, node,
+                         least->stored);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+std::map<uint32_t, MemberNews> MemberReader::end_round() {
+  for (const auto& [member, processes] : std::exchange(processes_, {})) {
+    news_[member].behind = process_behind(processes, news_[member].step);
+  }
+  return std::exchange(news_, {});
+}
 
 void MemberReader::read(const Roster& roster, const std::string& node, const NodeReport& report) {
   for (const MemberSigns& signs : report.members) {
@@ -75,6 +102,8 @@ void MemberReader::read(const Roster& roster, const std::string& node, const Nod
       news.stopped = fmt::format("process {} on {}", *signs.stopped_process, node);
     }
     for (const core::AwaitedKey& key : signs.awaited) add_awaited(news.awaited, key);
+    for (const ProcessSigns& each : signs.processes)
+      processes_[signs.member].emplace_back(node, each);
   }
 }
 

@@ -11,11 +11,12 @@ namespace holdfast::tools {
 class MemberReader {
  public:
   void read(const Roster& roster, const std::string& node, const NodeReport& report);
-  std::map<uint32_t, MemberNews> end_round() { return std::exchange(news_, {}); }
+  std::map<uint32_t, MemberNews> end_round();
 
  private:
   std::map<std::pair<std::string, uint32_t>, MemberSigns> last_;  // By node and member.
   std::map<uint32_t, MemberNews> news_;
+  std::map<uint32_t, std::vector<std::pair<std::string, ProcessSigns>>> processes_;  // With nodes.
 };
 
 // The contents of core::kEnsembleReportFile, for a roster that dispatch() has had with `evidence`.

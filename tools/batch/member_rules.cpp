@@ -72,8 +72,10 @@ std::optional<std::string> fail_if_hung(Roster& roster, uint32_t member, const E
   MemberRun& run = roster.members[member];
   if (!is_too_long(run.idle_rounds, evidence)) return std::nullopt;
   std::string fault = "is hung, as it has made no progress for " + in_seconds(evidence.hung_after);
-  if (const std::string stopped = news_of(member, evidence).stopped; !stopped.empty()) {
-    fault += fmt::format(", and its {} does not run", stopped);
+  if (const MemberNews news = news_of(member, evidence); !news.stopped.empty()) {
+    fault += fmt::format(", and its {} does not run", news.stopped);
+  } else if (!news.behind.empty()) {
+    fault += ", and its " + news.behind;
   } else if (!evidence.members.contains(member)) {
     fault += ", and has not attached";
   }
@@ -120,6 +122,7 @@ std::optional<std::string> end_vain_waits(Roster& roster, const Evidence& eviden
     roster.members[member].exit_code = 1;
     roster.members[member].must_be_killed = true;
   }
+  roster.has_failing_member = true;  // So their work is saved, whatever became of the first.
   return fmt::format("ending the {} {}, which {} only waited for {} since a member was given up{}",
                      left.size() == 1 ? "member" : "members", fmt::join(left, ", "),
                      left.size() == 1 ? "has" : "have", in_seconds(evidence.hung_after),

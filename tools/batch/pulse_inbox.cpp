@@ -13,6 +13,7 @@ namespace holdfast::tools {
 namespace {
 
 constexpr core::Duration kStoppedAfter = std::chrono::seconds(2);
+constexpr core::Duration kWaitEndsAfter = std::chrono::seconds(2);
 // In a longer gap between two looks this process did not run either, as in a suspended job.
 constexpr core::Duration kLongestGap = std::chrono::milliseconds(250);
 
@@ -47,6 +48,7 @@ bool PulseInbox::read(Sender& sender) {
     if (!sender.last) return false;
     sender.bytes.erase(0, sizeof size + size);
     sender.silence = {};
+    if (sender.last->has_waited) sender.since_wait = {};
     count(*sender.last);
   }
   return is_open;
@@ -62,7 +64,10 @@ void PulseInbox::take_mail() {
   }
   const Clock::time_point before = std::exchange(taken_, Clock::now());
   const auto gap = std::chrono::duration_cast<core::Duration>(taken_ - before);
-  for (Sender& sender : senders_) sender.silence += std::min(gap, kLongestGap);
+  for (Sender& sender : senders_) {
+    sender.silence += std::min(gap, kLongestGap);
+    sender.since_wait += std::min(gap, kLongestGap);
+  }
   senders_.remove_if([&](Sender& sender) { return !read(sender); });
 }
 
@@ -74,9 +79,15 @@ std::vector<MemberSigns> PulseInbox::signs() const {
     if (attempt_of(sender.last->life) != signs.attempt) continue;
     if (sender.silence >= kStoppedAfter) {
       signs.stopped_process = sender.process;
-    } else {
-      for (const core::AwaitedKey& key : sender.last->awaited) add_awaited(signs.awaited, key);
+      continue;
     }
+    for (const core::AwaitedKey& key : sender.last->awaited) add_awaited(signs.awaited, key);
+    const ProcessSigns own{sender.last->point, sender.since_wait < kWaitEndsAfter,
+                           static_cast<uint32_t>(sender.process)};
+    const auto is_alike = [&](const ProcessSigns& other) {
+      return other.point == own.point && other.is_waiting == own.is_waiting;
+    };
+    if (std::ranges::none_of(signs.processes, is_alike)) signs.processes.push_back(own);
   }
   std::vector<MemberSigns> listed;
   listed.reserve(all.size());

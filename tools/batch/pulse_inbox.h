@@ -23,6 +23,7 @@ class PulseInbox {
     std::string bytes;
     std::optional<core::Pulse> last;
     core::Duration silence{};
+    core::Duration since_wait = std::chrono::hours(1);
   };
 
   bool read(Sender& sender);  // False once the process has gone.

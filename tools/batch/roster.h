@@ -134,6 +134,14 @@ inline void add_awaited(std::vector<core::AwaitedKey>& keys, core::AwaitedKey ad
   keys.resize(std::min(keys.size(), core::kMostAwaitedKeys));
 }
 
+// One process stands for all on its node that are at the same point, and wait or do not.
+struct ProcessSigns {
+  std::optional<core::SavePoint> point;
+  bool is_waiting = false;
+  uint32_t process = 0;
+  HOLDFAST_FIELDS(point, is_waiting, process)
+};
+
 // The pulses that one node has had from one attempt of a member.
 struct MemberSigns {
   uint32_t member = 0;
@@ -143,7 +151,8 @@ struct MemberSigns {
   std::optional<int64_t> step;
   std::optional<uint32_t> stopped_process;  // It is attached, and sends none.
   std::vector<core::AwaitedKey> awaited;
-  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited)
+  std::vector<ProcessSigns> processes;
+  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited, processes)
 };
 
 // The processes on a node whose ranks have moved to a spare.
@@ -173,7 +182,7 @@ struct Roster {
   std::vector<OldRanks> old_ranks;
   std::vector<uint32_t> first_slots;  // Of each member, and then the number of slots.
   uint32_t vain_rounds = 0;           // See end_vain_waits.
-  bool has_failing_member = false;    // One has been given up for its own failures.
+  bool has_failing_member = false;    // One has kept failing, or has waited in vain.
   HOLDFAST_FIELDS(term, round, slots, spares, members, exit_code, needs_nodes, cut_off, launch,
                   evicted, reserves, awaited, has_stranded_ranks, old_ranks, first_slots,
                   vain_rounds, has_failing_member)
