@@ -31,7 +31,7 @@ A member is hung if for S seconds it has neither made progress nor waited in the
 | Each process must progress or wait | One process waits for the analysis, and the others sit in `MPI_Bcast` |
 | Any process that waits excuses the member | One is stopped, and the others wait for a key that needs its work |
 | Any that waits excuses it, unless another sends no pulses | It misses a process that loops for ever while another of its member waits, as that looks just like the broadcast |
-| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. It still misses that process if the others wait before they save |
+| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. It [still misses](bugs/4191-looping-process-hides-before-the-save.md) that process if the others wait before they save |
 
 A wait is noted whenever a blocking call has passed a slice of 0.1 s or has timed out. So logs, ledgers and failovers need no code of their own, and a loop of short waits counts too.
 A wait sets the clock back, and does not just stop it. Otherwise a program that sleeps between its waits would be restarted in the end.
