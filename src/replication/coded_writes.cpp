@@ -313,6 +313,20 @@ bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& 
   return true;
 }
 
+// Begins it once there is room, and notes its result.
+void CodedWrites::follow_scatter(WriteId id, Pending& pending) {
+  const Time now = services_.context.now;
+  if (pending.began == kNever && !pending.result && pending.room->is_granted) begin(id, pending);
+  if (pending.scatter && pending.scatter->result()) {
+    pending.result = pending.scatter->result();
+    pending.stripe.head = pending.scatter->head();
+  }
+  const bool awaits_origin = !pending.result && pending.offer && pending.began != kNever;
+  const Time silent_at = awaits_origin ? pending.began + kOriginSilence : kNever;
+  if (now >= silent_at) pending.result = ScatterResult::kFailed;
+  due_ = std::min(due_, silent_at);
+}
+
 bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& ready) {
   const Time now = services_.context.now;
   Request& request = pending.request;
@@ -326,15 +340,7 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
     services_.replier.pass_back({std::move(request.path), Verdict::kRefused});
     return true;
   } else {
-    if (pending.began == kNever && !pending.result && pending.room->is_granted) begin(id, pending);
-    if (pending.scatter && pending.scatter->result()) {
-      pending.result = pending.scatter->result();
-      pending.stripe.head = pending.scatter->head();
-    }
-    const bool awaits_origin = !pending.result && pending.offer && pending.began != kNever;
-    const Time silent_at = awaits_origin ? pending.began + kOriginSilence : kNever;
-    if (now >= silent_at) pending.result = ScatterResult::kFailed;
-    due_ = std::min(due_, silent_at);
+    follow_scatter(id, pending);
     if (!pending.result && is_better_whole(pending)) {
       turn_to_copies(pending, ready);
       return true;

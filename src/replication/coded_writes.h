@@ -93,6 +93,7 @@ class CodedWrites {
   [[nodiscard]] bool is_better_whole(const Pending& pending) const;
   void turn_to_copies(Pending& pending, std::vector<Request>& ready);
   [[nodiscard]] bool has_lost_its_origin(const Pending& pending) const;
+  void follow_scatter(WriteId id, Pending& pending);
   bool advance(WriteId id, Pending& pending, std::vector<Request>& ready);
   bool on_failed(WriteId id, Pending& pending, std::vector<Request>& ready);
 
