@@ -30,3 +30,12 @@ An answer grows with the ranks that are down or restarted, by a few bytes for ea
 | Find the codes in every `Crew` | Ranks make one for each view, under their lock, and few ask for a price. They keep the layout, which they have anyway, and find the codes when asked |
 
 `Session::fetch_view` was meant to go. It stays for `holdfast_status_json`, which reports on every rank.
+
+## A second reading
+
+A model testing guests kept eight attached while ranks were killed, restarted and paused. `down_ranks` followed each change.
+Three more cut their own connections 1,111 times, during batches of `add` and just after others, and settled 104,109 writes, at least 0.15 s later. Every answer and every final count was right.
+
+**Mixed releases.** The new question shifts the numbers of later ones. A guest of 3d83c52e was told that no rank had answered, and so was a new guest of an old job.
+The job's record and its meeting now carry `kWireVersion`, and both sides name the cause. Only an old rank under a new rank 0 still says that rank 0 never arrived.
+Raising the handshake's number was rejected: a job that refuses the handshake passes for dead, and its directory and series would be taken.

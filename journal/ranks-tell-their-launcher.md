@@ -41,3 +41,18 @@ The other 3 are on "another machine", and lose the whole directory. They now fai
 
 It costs each rank a read of `/proc` and a `connect` for each ancestor, at `open` and at a `close` that saves.
 It removed the marks of turns, of unsaved stores and of stores elsewhere.
+
+## A second reading
+
+A model testing this refuted part of the proof ([bug 4174](bugs/4174-launcher-ignores-unsaved-store-in-its-directory.md)). If the directory is emptied before a wrapped store's last word, evidence is left, and the launcher now uses it.
+
+It ran 19 small programs under `run --respawn`, before this work and after: with no store, tidying up, in network and user namespaces, and dying whole with the record or directory lost. Three differ:
+
+| Program | Before | Now |
+|---|---|---|
+| Opens no store, and removes the directory | 0 | Fails, as the manual says |
+| Dies before its first snapshot and loses its record, so the restart is empty | 0 | Fails, rightly |
+| Dies twice with no snapshot in between, and loses its record both times | 0 | Fails, though it is saved: the last store can name only the one whose snapshot it resumed |
+
+The last is a false alarm, and was left. Reports from several nodes have no order, so nothing shows that the middle store came before the saved one.
+On a full disk, `launch` ends once there is room, as it did before, with code 0 for a saved job. Other users' reports are refused by the socket's credentials; that was read, not tried.

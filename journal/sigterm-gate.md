@@ -44,3 +44,24 @@ And a handler's 3 s would begin only when its task had read a flag from the file
 - A SIGTERM from anyone but Slurm or the program itself reaches a rank's handler 1 s late, as it may be a wrapper's copy of Slurm's.
 - Where `ptrace` is forbidden, a call that fails in an emergency save returns only after it.
 - `sigaction` shows the gate in place of the program's handler, and each rank of `launch` has a thread that wakes ten times a second.
+
+## A second reading
+
+A model testing the gate found four faults, each now with a case that failed before:
+
+| Bug | What happened | Now |
+|---|---|---|
+| [4170](bugs/4170-gate-stops-rank-in-a-call.md) | A thread that waited in the gate was driving the rank, so the save was lost | A thread in a call goes on |
+| [4171](bugs/4171-earlier-hold-passes-for-this-signals.md) | A warning's hold passed for that of Slurm's later signal, so the save was lost | Holds are counted at each quiet look |
+| [4172](bugs/4172-warning-blocks-failed-calls.md) | Without `ptrace`, a wait of 0.1 s took 4.6 s after a mere warning | Calls wait only under the seal |
+| [4173](bugs/4173-gate-loses-swapped-handler.md) | A handler that was swapped in a tight loop was lost 21 times in 20 s | None in six runs of 20 s |
+
+The third has a price. If Slurm is slow to answer, a call may fail before the seal, as in a job of three nodes, and untraced ranks that all abort for it are not saved.
+Until Slurm answers, that run looks like one with a warning and a dead node, in which the call must return. A switch of the task's for "a save is due" would come no sooner than the seal, and later on NFS.
+
+For the fourth, a fresh gate for each exchange, which then stands for whatever it displaced, would keep every handler. But it would use up the gates in seconds, and could stand in for an ignored signal. It was not built.
+
+What held: `faulthandler` with `chain=True`, `asyncio`'s handlers, `multiprocessing`'s `terminate`, and a program under AddressSanitizer. No signal was lost or came twice. The library cannot be unloaded.
+Of 40 different handlers each got its signal. But only the first 31 get a gate, so a later one is like a handler that has just been installed.
+A plug-in that removes its handler only if `sigaction` still shows it would leave it behind; that was reasoned, not tried. Neither were Fortran's or MPI's own handlers.
+The proof stands, for `sigwait` and for new handlers.

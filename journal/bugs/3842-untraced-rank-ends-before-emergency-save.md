@@ -11,7 +11,7 @@ Where `ptrace` is forbidden, ranks that abort at a refused write were lost in th
 
 **Fix.** In a hold, a program learns of the job's end, by the signal or by a call that fails under the seal, only if its rank is guarded. Otherwise it learns after the save. See [the gate](../sigterm-gate.md).
 
-**Closed by proof:** a program can still take Slurm's own signal past the library, and end all its ranks at once. It may take it by `sigwait` or a `signalfd`, or by a handler that it has installed since the gate last looked, which is at most 0.1 s ago.
+**Closed by proof:** a program can still take Slurm's own signal past the library, and end all its ranks at once. It may take it by `sigwait` or a `signalfd`, or by a handler that it has installed since the gate last looked, which is at most 0.1 s ago. A handler that is swapped every millisecond, or comes after 31 different ones, always counts as new.
 It may also be a wrapper that answers the signal with SIGKILL. No store in the program's processes could prevent that:
 
 1. A site can have Slurm signal every process of a job, with no earlier notice. With cgroups and `SignalChildrenProcesses`, no process can leave that set.
