@@ -67,5 +67,6 @@ A model testing cuts found no fault in them. By reading:
 - A held block keeps its ticket for room and its hold on its fragments, so a burst waits at its origins.
 
 On 16 real processes, twelve writers counted through values of 10 bytes to 1.5 MB and read each back, while two commands saved over and over for 50 s. About three times a second a node froze for 50 to 900 ms.
-In three runs each snapshot was one instant, and no answer was wrong. Only the third's figures were kept: 42 saves took 0.3 to 20 s, 3 of 14,621 puts failed, and the longest took 1.67 s.
+In four runs each snapshot was one instant, and no answer was wrong. Figures were kept of two, in both of which the longest put took 1.67 s.
+In one, 42 saves took 0.3 to 20 s, and 3 of 14,621 puts failed. The other shared its cores with tests: 28 saves took 0.5 to 14 s, and 58 of 6,223 puts failed.
 Another 401 seeds from 4×10^15 passed. `SlowSnapshots` has its old pace and limits, and checks more.

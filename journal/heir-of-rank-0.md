@@ -49,7 +49,7 @@ On real processes, rank 0 of six was killed; and the node of ranks 0 and 1, of t
 | A launcher called the start off 1 s after rank 0's exit. From about 2,000 ranks on, an heir polls less often than that | The launcher knew of no heir. The meeting now names it |
 
 It found no way to two stores. In 24 starts from a snapshot under `run --respawn`, rank 0 was killed or paused within 0.6 s of the last arrival, and a killed one came back within 1.5 s.
-The heir launched five of them, and each start had the last one's data. That was before these fixes.
+The heir launched five of them, and each start had the last one's data. That was before these fixes. After them, 36 more did too, 7 of them by the heir.
 
 With 132 ranks on 12 hosts, the others opened within 7 s of losing rank 0 or its host, whether the heir was a collector or behind one (three runs).
 A rank 0 that is cut off but still reaches the directory keeps displacing its heir. The start then waits for the cut to end, as it did before: 15.7 s for a cut of 15.

@@ -129,7 +129,8 @@ The target of 500 MB is met. That of no repair at all is not: a returning holder
 
 **Goals that are missed**
 
-1. A node that was out as slow still costs a trial that fills a link for 0.1 s, and more if its examiner has not measured it before. While it is slow it is tried every 1.5 s. Pacing the trial at the rate that would pass could end that.
+1. A node that was out as slow still costs a trial that fills a link for 0.1 s, and more if its examiner has not measured it before. While it is slow it is tried every 1.5 s. Pacing the trial at the rate that would pass could end that on a mended link.
+   On paper it saves at most 60% of one trial, as a node passes at 40% of its peers' rate, and nothing while the link is slow. It was not built.
 2. Finding a slow node costs two trials of healthy links for each rank that suspects it. That is probably most of a stuttering node's 228 MB. A node that stalls on an idle link needs no control.
    But a survey counts a stall only from 200 ms on, so one of 170 ms looks like a queue, and telling them apart would be one more rule.
 3. The detector has not become one table of paths. The excuse for two freezes is one more special case.
