@@ -20,13 +20,23 @@ class FairMutex {
   // Waits until `deadline`, but at least for `least`.
   bool try_lock_until(Time deadline, Duration least) {
     if (try_lock()) return true;
-    const auto until = std::chrono::steady_clock::now() + std::max(deadline - read_clock(), least);
-    const std::unique_lock turn(turnstile_, until);
-    return turn && inner_.try_lock_until(until);
+    const Time until = std::max(deadline, read_clock() + least);
+    if (!take(turnstile_, until)) return false;
+    const std::lock_guard turn(turnstile_, std::adopt_lock);
+    return take(inner_, until);
   }
   void unlock() { inner_.unlock(); }
 
  private:
+  // GCC 12's ThreadSanitizer misses locks that are taken by any clock but the wall's, which may
+  // jump.
+  static bool take(std::timed_mutex& mutex, Time until) {
+    while (!mutex.try_lock_until(std::chrono::system_clock::now() + (until - read_clock()))) {
+      if (read_clock() >= until) return false;
+    }
+    return true;
+  }
+
   std::timed_mutex turnstile_;
   std::timed_mutex inner_;
 };

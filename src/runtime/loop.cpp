@@ -129,6 +129,7 @@ bool Loop::abandon_own_wait() {
     std::this_thread::sleep_for(100us);
   }
   const std::lock_guard lock(mutex_, std::adopt_lock);
+  clean_up_after_deserters();  // This thread's last call may be among them.
   const auto is_own = [](const Waiter* waiter) {
     return waiter != nullptr && waiter->thread == std::this_thread::get_id();
   };
@@ -188,9 +189,8 @@ void Loop::follow(Waiter& waiter) {
   if (stopped_) return;
   waiter.is_asleep = true;
   const uint32_t seen = waiter.woken.count();
-  const Duration left = waiter.deadline - reactor_.now();
   mutex_.unlock();
-  waiter.woken.sleep(seen, left);
+  waiter.woken.sleep(seen, std::max(waiter.deadline - read_clock(), Duration::zero()));
   if (!relock(waiter)) return;
   std::erase(followers_, &waiter);
   reactor_.tick();
@@ -277,7 +277,9 @@ void Loop::turn(Waiter* caller, bool block) {
   mutex_.unlock();
   if (is_bulk_turn) yield_between_slices();
   if (spin) poller_.spin(reactor_, events);
-  if (events.count == 0) reactor_.wait(events, block);
+  // A holder that polls may take the alarm's event, and then wait for a processor.
+  const Time leaves_at = caller != nullptr && caller->can_desert ? caller->deadline : kNever;
+  if (events.count == 0) reactor_.wait(events, block, leaves_at);
   if (caller == nullptr) {
     mutex_.lock();
   } else if (!relock(*caller)) {

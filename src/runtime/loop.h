@@ -119,7 +119,15 @@ class Loop {
   struct Place {
     bool is_away = false;  // Its caller runs the user's code, which may make calls of its own.
   };
+  struct Times {
+    Time began;
+    Time patient_until;  // For room.
+    Time latest;         // For a call to start.
+  };
+  enum class Admission : uint8_t { kStarts, kRefused, kEndsBatch };
   void submit(std::optional<Visit>& visit, const CallSource& source, const GroupPtr& group);
+  Admission admit(std::optional<Visit>& visit, const CallSource& source,
+                  const PendingCalls::Group& group, size_t next, const Times& times);
   [[nodiscard]] bool has_room(const CallSource& source, size_t charge, uint64_t room,
                               bool is_last_chance) const;
   [[nodiscard]] bool ends_batch(const CallSource& source, size_t next, Time latest) const;

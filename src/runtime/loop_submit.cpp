@@ -109,15 +109,11 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
     const size_t charge = source.charge(next);
     const bool repeats = is_repeat(source, next) && may_start(source) &&
                          machine_.calls.charged(PendingCalls::kLarge) < 2 * machine_.room();
-    if (!repeats && !await_line(source, next, began, patient_until)) {
-      group->done(next++, {.status = Status::kUnavailable});
-      continue;
-    }
-    if (!repeats && (!await_room(visit, source, *group, charge, std::min(latest, patient_until)) ||
-                     ends_batch(source, next, latest))) {
-      break;
-    }
-    if (!repeats && would_be_turned_away(machine_, source, charge, reactor_.now() - began)) {
+    const Admission admission =
+        repeats ? Admission::kStarts
+                : admit(visit, source, *group, next, {began, patient_until, latest});
+    if (admission == Admission::kEndsBatch) break;
+    if (admission == Admission::kRefused) {
       group->done(next++, {.status = Status::kUnavailable});
       continue;
     }
@@ -151,6 +147,19 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
   }
   const Status refusal = stopped_ ? Status::kClosed : Status::kUnavailable;
   for (; next < source.count; ++next) group->done(next, {.status = refusal});
+}
+
+Loop::Admission Loop::admit(std::optional<Visit>& visit, const CallSource& source,
+                            const PendingCalls::Group& group, size_t next, const Times& times) {
+  const size_t charge = source.charge(next);
+  if (!await_line(source, next, times.began, times.patient_until)) return Admission::kRefused;
+  if (!await_room(visit, source, group, charge, std::min(times.latest, times.patient_until)) ||
+      ends_batch(source, next, times.latest)) {
+    return Admission::kEndsBatch;
+  }
+  return would_be_turned_away(machine_, source, charge, reactor_.now() - times.began)
+             ? Admission::kRefused
+             : Admission::kStarts;
 }
 
 // Only a batch's first call goes to the rank late or with no room.

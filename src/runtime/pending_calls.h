@@ -114,9 +114,9 @@ class PendingCalls {
     return has_ticket(op) ? Outcome{.status = Status::kUnknown, .ticket = late_.ticket_of(id)}
                           : given_up(op, Status::kUnavailable);
   }
-  // The outcome that such a caller has missed.
+  // The outcome that such a caller has missed. A write that was only given up has none yet.
   void keep_for_settle(Op op, CallId id, Outcome&& outcome) {
-    if (has_ticket(op)) late_.keep(id, std::move(outcome));
+    if (has_ticket(op) && !calls_.contains(id)) late_.keep(id, std::move(outcome));
   }
 
   // The answer to a settle of a write that was given up here. Otherwise the machine is to answer,

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <cerrno>
+#include <climits>
 
 #include "base/errors.h"
 
@@ -53,9 +54,14 @@ Watcher* Reactor::watcher_of(int socket) const {
   return static_cast<size_t>(socket) < watchers_.size() ? watchers_[socket] : nullptr;
 }
 
-void Reactor::wait(Events& events, bool block) const {
+void Reactor::wait(Events& events, bool block, Time until) const {
+  int timeout_ms = block ? -1 : 0;
+  if (block && until != kNever) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(until - read_clock());
+    timeout_ms = static_cast<int>(std::clamp<int64_t>(left.count(), 0, INT_MAX));
+  }
   const int count = epoll_wait(epoll_.get(), events.list.data(),
-                               static_cast<int>(events.list.size()), block ? -1 : 0);
+                               static_cast<int>(events.list.size()), timeout_ms);
   events.count = std::max(count, 0);
 }
 

@@ -70,7 +70,7 @@ class Reactor {
   void retire(std::unique_ptr<Watcher> watcher) { retired_.push_back(std::move(watcher)); }
 
   // The steps of a turn, in order.
-  void wait(Events& events, bool block) const;
+  void wait(Events& events, bool block, Time until = kNever) const;
   void dispatch(const Events& events);
   void run_timers();
   void send_all();

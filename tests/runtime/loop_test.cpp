@@ -122,18 +122,20 @@ TEST(Loop, AWriteThatItsCallerGaveUpIsSettledByItsLateOutcome) {
   EXPECT_EQ(machine.calls.charged(PendingCalls::kSmall), 0);
 }
 
+Outcome call_alone(Loop& loop, Op op, uint64_t ticket = 0) {
+  Call one{.op = op, .argument = ticket};
+  one.is_alone = true;
+  Outcome outcome;
+  loop.run({&one, 1}, {&outcome, 1});
+  return outcome;
+}
+
 // A holder that sleeps stands for one that waits for a processor.
 TEST(Loop, SingleCallsEndInTimeBehindAHolderOfTheLockThatDoesNotRun) {
   Reactor reactor;
   SettlingMachine machine;
   Loop loop(reactor, machine);
-  const auto call = [&](Op op, uint64_t ticket = 0) {
-    Call one{.op = op, .argument = ticket};
-    one.is_alone = true;
-    Outcome outcome;
-    loop.run({&one, 1}, {&outcome, 1});
-    return outcome;
-  };
+  const auto call = [&](Op op, uint64_t ticket = 0) { return call_alone(loop, op, ticket); };
   const auto start = [&](Op op) { return std::async(std::launch::async, call, op, 0); };
   std::vector<std::future<Outcome>> inside;  // A leader, and its followers.
   for (const Op op : {Op::kPut, Op::kPut, Op::kGet}) {
@@ -158,6 +160,24 @@ TEST(Loop, SingleCallsEndInTimeBehindAHolderOfTheLockThatDoesNotRun) {
   loop.locked([&] { machine.calls.complete(machine.writes[1], {Status::kUnavailable}); });
   EXPECT_EQ(call(Op::kSettle, second.ticket).status, Status::kCancelled);
   EXPECT_EQ(machine.writes.size(), 3);
+}
+
+// The holder has polled, and so taken the alarm's only event, but has yet to set the next.
+TEST(Loop, ALeaderThatMissedItsAlarmLeavesAndItsWriteIsSettledThoughGivenUpAgain) {
+  Reactor reactor;
+  SettlingMachine machine;
+  Loop loop(reactor, machine);
+  auto put = std::async(std::launch::async, [&] { return call_alone(loop, Op::kPut); });
+  for (bool has_begun = false; !has_begun;)
+    loop.locked([&] { has_begun = !machine.writes.empty(); });
+  std::this_thread::sleep_for(100ms);
+  loop.locked([&] {
+    reactor.postpone(reactor.tick() + 6s);
+    ASSERT_EQ(put.wait_for(5s), std::future_status::ready);
+    machine.calls.give_up_overdue(kNever);
+    machine.calls.complete(machine.writes[0], {.version = 7});
+  });
+  EXPECT_EQ(call_alone(loop, Op::kSettle, put.get().ticket).version, Version{7});
 }
 
 TEST(Loop, ACallThatIsMovedFromIsRefundedWhatItWasCharged) {
