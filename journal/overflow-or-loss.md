@@ -54,3 +54,19 @@ it stayed in for over 5 s in 2 of 24 seeds, and in none without that rule.
 - In the job of 1060, the false suspensions had ended the overload. It served 858 calls a second in the eighth second with them, and now serves about 20. That is [bug 1060](bugs/1060-overload-collapses-with-weak-machines.md).
 - Where half of the nodes have a quarter of the others' speed, one may go. Telling that from one slow node needs a trial of most peers, not of two.
 - On real TCP, later traffic repairs a lost probe within a round trip. A path of over a thousand messages a second could so be cleared though it loses packets.
+
+## What a model testing noise found
+
+These are real processes: 12 nodes on links of 1 Gbit/s with an MTU of 60,000, under recorded small calls. No answer was wrong. Cells are the seconds until the node was suspended, in one run each.
+
+| One node's fault | Calls a second, of most ranks | Before | Now |
+|---|---|---|---|
+| It loses 25% on the way in | 60; 400 | 2.5; 2.2 | 2.4; 2.2 |
+| 40% | 60 | 2.3 | 2.4 |
+| 25% on the way out | 60; 400 | 2.7; 2.6 | 2.1; 2.7 |
+| 3 Mbit/s, and 15% on the way in | 60 | 3.9 | 2.5 |
+| 3 Mbit/s, with a long queue; a short one | 400 | 4.4; 2.8 | 2.4; 2.5 |
+| 1 Mbit/s, with a long queue | 60 | 8.4 | 8.3 |
+| With a short one | 60 | 5.0 | **Not in 12.** The others' longest stall was 0.12 s |
+
+A witness's early word that it hears the suspect does not slow the failover of a paused rank. The median of ten was 0.267 s before and 0.265 now, and with two ranks a node 0.265 and 0.256.

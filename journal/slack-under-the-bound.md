@@ -31,3 +31,24 @@ The call itself goes on in the rank, and its outcome settles the ticket, as for 
 Followers now sleep on a futex. `condition_variable_any` has a lock of its own, which the waking thread holds just when the kernel is likeliest to preempt it.
 
 Batches, queues, waits and values of 32 KiB or more still take the lock without a deadline. Their results would have to be made up outside it, each with its ticket.
+
+## What a model testing noise found
+
+On real processes, five threads of a rank and of two guests each added to a counter. Three of them at a time slept 2.2 s in a signal's handler, wherever they were. Every `Unknown` was settled, and every sum checked.
+
+| | Calls | Over 2 s, less their own sleep | The longest, s | `Unknown` | Wrong sums |
+|---|---|---|---|---|---|
+| Before | 325,000 | 30 | 2.23 | 5 | 0 |
+| Now | 327,000 | 0 | 1.87 | 29 | 0 |
+
+Reading found three faults, which are fixed.
+
+| Fault | Fix |
+|---|---|
+| A holder that polls can take the alarm's only event. If it then has no processor, the leader sleeps in epoll until a packet comes | The leader of a single call gives epoll its deadline |
+| A deserted write that was given up again, for want of memory, lost its real outcome | Only the machine's outcome is kept |
+| GCC 12's ThreadSanitizer does not know `pthread_mutex_clocklock`, and so missed the timed lock | It waits by the wall clock, and again if that has jumped ahead |
+
+**The margin's cost,** for puts of 8 MiB that take 1.2 s on links of 100 Mbit/s, in one run. After one pause of 1 s, the first put failed, and no later one.
+After four pauses of 0.25 s, 10 of a rank's 11 puts failed in the next 13 s, and 3 of a guest's first 8. Each repeat succeeded within 0.5 s.
+The guest's ended `Unknown`, as it gives up before a gateway that was not paused.

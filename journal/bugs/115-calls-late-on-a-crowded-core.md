@@ -4,7 +4,7 @@ Rank: 3. Status: partly fixed. Tests: `runtime.Loop.SingleCallsEndInTimeBehindAH
 
 The promises' checks found it (F22 and F28 in [promises.md](../promises.md)). Six ranks share a core with 90 busy processes, and three of them also flood a queue from another Python thread.
 
-The case also times each put inside the library, less the kernel's count of that thread's wait for a processor (`schedstat`). Its verdict went by the whole time, and now goes by that figure.
+The case also times each put inside the library, less the kernel's count of that thread's wait for a processor (`schedstat`). Its verdict goes by the whole time in Python, less only that wait.
 
 | The longest put of each rank, in three runs | In all | In the library, less its wait for a processor |
 |---|---|---|
@@ -41,5 +41,5 @@ for want of memory and from a signal handler. Large values, batches, queues and 
 Lending the holder the caller's priority was not tried: these threads have the same priority, and the holder waits for other processes.
 
 **Fix for single small calls.** They now [leave without the lock](../slack-under-the-bound.md#leaving-without-the-lock). Batches, queues, waits and large values do not.
-The first case's longest put, less its own wait, was 1.81, 1.85, 1.79 and 1.87 s in four runs, and 2.37 and 1.95 s in two before. It is no longer expected to fail.
-With that wait and Python's lock it still reaches 1.9 to 2.2 s. The other three cases count the whole time, and were not run again.
+The first case's longest put, less its own wait, was 1.81, 1.85, 1.79 and 1.87 s in four runs, and 2.37 and 1.95 s in two before. That is the time in the library.
+With the wait for Python's lock, which the manual exempts and the case does not, it was 1.87, 2.01 and 1.72 s. So the case still fails in some runs. The other three cases count the whole time, and were not run again.

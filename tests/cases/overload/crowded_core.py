@@ -1,6 +1,7 @@
 """Calls take over 2 s on a crowded core, beyond their own threads' waits for it."""
 
 # Needs: cores.
+# Expected to fail in some runs: bug 115.
 
 import ctypes
 import os
@@ -36,7 +37,7 @@ static double starved(void) {
 }
 
 /* The time less the wait for a processor, read again if such a wait came in between. */
-static double unstarved(void) {
+double unstarved(void) {
   for (;;) {
     const double before = starved(), time = now();
     if (starved() == before) return time - before;
@@ -67,12 +68,15 @@ def flood(store, seconds):
 
 def plain_calls(store, seconds, floods):
     took, end = [], time.monotonic() + seconds
-    last_call_took = ctypes.PyDLL(None).last_call_took
-    last_call_took.restype = ctypes.c_double
+    stopwatch = ctypes.PyDLL(None)
+    last_call_took, unstarved = stopwatch.last_call_took, stopwatch.unstarved
+    last_call_took.restype = unstarved.restype = ctypes.c_double
 
     def work(n):
         while time.monotonic() < end:
-            whole = put(store, f"own/{store.rank}/{n}", 8)[1]
+            began = unstarved()
+            put(store, f"own/{store.rank}/{n}", 8)
+            whole = round(unstarved() - began, 3)
             took.append((round(last_call_took(), 3), whole))
             time.sleep(0.05)
 
@@ -101,10 +105,10 @@ def scenario(job):
     for r, rank in enumerate(ranks[:6]):
         rank.start(plain_calls, 20, r < 3 and not CONTROL)
     longest, whole = zip(*(rank.answer() for rank in ranks[:6]))
-    say("the longest put of each rank:", whole, "; in the library, with a processor:", longest)
+    say("each rank's longest put, with a processor:", whole, "; in the library:", longest)
     assert min(longest) > 0, "no call was timed"
-    if max(longest) > 2:
-        return f"a put took {max(longest)} s, less its own wait for a processor"
+    if max(whole) > 2:
+        return f"a put took {max(whole)} s, less its own wait for a processor"
 
 
 if __name__ == "__main__":
