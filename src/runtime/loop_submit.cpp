@@ -39,9 +39,10 @@ void hand_to(Machine& machine, CallId id, Call&& call, Duration waited) {
 
 // `began` is set back by time that has yet to pass, and that must not shorten a wait. One that is
 // due within the bound stays so.
-Duration extended_wait(Duration timeout, Duration set_back) {
-  const Duration longest = timeout > kPromisedBound ? std::chrono::years(100) : kPromisedBound;
-  return std::min(timeout, longest - set_back) + set_back;
+void extend_if_wait(Call& call, Duration set_back) {
+  if (call.op != Op::kWait) return;
+  const Duration longest = call.timeout > kPromisedBound ? std::chrono::years(100) : kPromisedBound;
+  call.timeout = std::min(call.timeout, longest - set_back) + set_back;
 }
 
 using Copies = absl::InlinedVector<Call, 1>;
@@ -135,7 +136,7 @@ void Loop::submit(std::optional<Visit>& visit, const CallSource& source, const G
         const CallId id = machine_.calls.add(call.op, group, next, source.charge(next),
                                              overdue_at(source, call, began));
         ++next;
-        if (call.op == Op::kWait) call.timeout = extended_wait(call.timeout, source.spent);
+        extend_if_wait(call, source.spent);
         hand_to(machine_, id, std::move(call), reactor_.now() - began);
       }
       settle();
