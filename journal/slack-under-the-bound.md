@@ -47,7 +47,7 @@ Reading found three faults, which are fixed.
 |---|---|
 | A holder that polls can take the alarm's only event. If it then has no processor, the leader sleeps in epoll until a packet comes | The leader of a single call gives epoll its deadline |
 | A deserted write that was given up again, for want of memory, lost its real outcome | Only the machine's outcome is kept |
-| GCC 12's ThreadSanitizer does not know `pthread_mutex_clocklock`, and so missed the timed lock | It waits by the wall clock, and again if that has jumped ahead |
+| GCC 12's ThreadSanitizer does not know `pthread_mutex_clocklock`, and so missed the timed lock, and reported hundreds of races | It waits by the wall clock, and again if that has jumped ahead |
 
 **The margin's cost,** for puts of 8 MiB that take 1.2 s on links of 100 Mbit/s, in one run. After one pause of 1 s, the first put failed, and no later one.
 After four pauses of 0.25 s, 10 of a rank's 11 puts failed in the next 13 s, and 3 of a guest's first 8. Each repeat succeeded within 0.5 s.
