@@ -1,6 +1,6 @@
 # Two seconds after an overload, a rank lets large gets out too slowly
 
-Rank: 3. Status: open. Tests: `sim.SlowGets.ALargeGetWorksTwoSecondsAfterADelayHasEnded`.
+Rank: 3. Status: partly fixed. Tests: `sim.SlowGets.ALargeGetWorksTwoSecondsAfterAnyDelay`.
 
 **Found by** a search of seeds, in the simulator only: `holdfast sim --overload-alone --seed 36557`, at 20cf70d3. The test closes the window by a delay.
 
@@ -13,5 +13,8 @@ A window that overload has closed doubles once a second, and starts afresh only 
 
 Seed 4001213 of the mixed search is alike, also at 3d83c52e: after a flood of gets of 100 KB, three of the audit's gets leave a rank after 0, 0.1 and 0.9 s, and a fourth is never sent.
 
-**Since** a gather waits for its first bytes before it calls a keeper late ([bug 2563](2563-gather-wastes-slow-link.md)), the test shows the fault with about a third of the seeds.
-`sim.SlowGets.ALargeGetWorksFiveSecondsAfterADelayHasEnded` fails with as many. Its block needs 1.37 of the 1.6 s. In one trace nine of ten rows came at the link's speed, and the last was pulled too late.
+**Fix, in part.** The wait after a message was its delay times its share of the *present* window. But that window had just shrunk for the same delay, so the delay counted twice, and a slow link stood idle for 0.5 s.
+The share is now of the window under which the message was sent. The tests of gets five and two seconds after a delay failed with 9 and 8 of 24 seeds, and now with 4 each (simulated).
+No wait at all after a message that had fitted its window gave 16 and 4, as one that was just too large still waited as before.
+
+**What is left.** At 5 Mbit/s a lone piece takes 53 to 88 ms to cross the link. The window takes that for a queue, and keeps the link partly idle. The block needs 1.37 of the call's 1.6 s.

@@ -1,6 +1,6 @@
 # Four simulated tests of blocks fail with a quarter to half of all seeds
 
-Rank: 3. Status: open. Tests: `sim.CutKeepers`, `sim.SlowPair`, `sim.SlowGets`.
+Rank: 3. Status: fixed. Tests: `sim.CutKeepers`, `sim.SlowPair`, `sim.SlowGets`.
 
 **Found by** a change of [repair](../repair.md), after which a rank draws fewer random numbers. All figures are simulated.
 
@@ -15,3 +15,5 @@ Rank: 3. Status: open. Tests: `sim.CutKeepers`, `sim.SlowPair`, `sim.SlowGets`.
 
 **Cause.** In the first, each try of the get takes the same hop, which is cut from the primary too. Choosing the hop by the call's number, for calls that seem repeated, changed no seed's result and was not kept.
 The second has [an older lead](../paced-returns.md#what-is-left). The last two are probably bug 3061. Those three were not traced.
+
+**Fix.** The first is [bug 4000](4000-repeated-read-keeps-its-cut-hop.md). The second now fails with 2 of 30 seeds, as [uploads](../uploads.md) describes, and is among the [leads](../leads.md). What is left of the last two is [bug 3061](3061-large-gets-wait-after-overload.md).

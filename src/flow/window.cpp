@@ -120,8 +120,10 @@ Time Window::room_at(Track track, uint64_t bytes) {
   // grow. An overdue flight among prompt answers was lost, and shows no queue.
   const std::chrono::duration<double> queueing = std::min(queueing_, queueing_of_answers_);
   const double strain = std::min(queueing / target_, 1.0);
+  // The delay arose under the window that the last message had. A smaller one would count it twice.
+  const uint64_t window = std::max(size_, last_window_[index]);
   const auto gap =
-      std::chrono::duration_cast<Duration>(delay() * last_bytes_[index] / size_ * strain * strain);
+      std::chrono::duration_cast<Duration>(delay() * last_bytes_[index] / window * strain * strain);
   return last_sent_[index] + std::min(gap, kLongestGap);
 }
 
@@ -149,6 +151,7 @@ Window::Ticket Window::take(Cost cost, Destination destination, Time now, BaseDe
     if (bytes > 0) {
       last_sent_[index] = now;
       last_bytes_[index] = bytes;
+      last_window_[index] = size_;
     }
     ++index;
   }

@@ -148,9 +148,10 @@ class Window {
   Time needed_at_;                  // When the size was last put to use.
   Time now_;
   Time answered_at_;                // Before being overdue.
-  std::array<uint64_t, 2> used_{};  // By track, like the next two.
+  std::array<uint64_t, 2> used_{};  // By track, like the next three.
   std::array<Time, 2> last_sent_{};
   std::array<uint64_t, 2> last_bytes_{};
+  std::array<uint64_t, 2> last_window_{};
   std::deque<Flight> flights_;  // Oldest first. The first is open.
   Ticket first_ticket_ = 1;
   Round round_;

@@ -50,9 +50,17 @@ TEST(SlowGets, ALargeGetWorksFiveSecondsAfterADelayHasEnded) {
 }
 
 TEST(SlowGets, ALargeGetWorksTwoSecondsAfterADelayHasEnded) {
-  const auto works = [](Span delay) { return get_after_delay(delay, 12s, 2s) == Status::kOk; };
-  const bool has_shown = !(works(180ms) && works(360ms) && works(600ms));
-  GTEST_SKIP() << "Expected to fail with some seeds: bug 3061. It has shown: " << has_shown;
+  for (const Span delay : {180ms, 360ms, 600ms}) {
+    EXPECT_EQ(get_after_delay(delay, 12s, 2s), Status::kOk) << seconds_of(delay);
+  }
+}
+
+TEST(SlowGets, ALargeGetWorksTwoSecondsAfterAnyDelay) {
+  for (Span delay = 720ms; delay >= 120ms; delay -= 6ms) {
+    if (get_after_delay(delay, 12s, 2s) != Status::kOk)
+      GTEST_SKIP() << "Expected to fail: bug 3061.";
+  }
+  FAIL() << "If bug 3061 is fixed, expect every get to work.";
 }
 
 TEST(SlowGets, TheFirstGetOfABlockWorksOnASlowLink) {
