@@ -42,6 +42,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [coding](coding.md) | A small head in the log, and fragments that the caller or the primary scatters and gathers | |
 | [crews](crews.md) | Fragments live on fixed crews of the closest ranks, in a code chosen for the odds | |
 | [keepers-leave](keepers-leave.md) | A keeper asks the primaries whether their blocks can spare it | |
+| [repair](repair.md) | When blocks are rewritten, sending only missing rows, and one budget for background work | |
 | [fills-checked](fills-checked.md) | Fills, checked from outside | |
 | [large-values](large-values.md) | Fan-out or a chain | [moving-blocks](moving-blocks.md) |
 | [moving-blocks](moving-blocks.md) | One way to move a block, and readers that pull from each other | [fast-blocks](fast-blocks.md): the order of blocks |
@@ -77,6 +78,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets, and the last figures for bursts, slow nodes and overload | |
 | [short-freezes](short-freezes.md) | A short freeze starts no repair | |
+| [overflow-or-loss](overflow-or-loss.md) | Telling a queue that overflows from a port that loses packets | |
 | [congestion](congestion.md) | A failure on a network that is nearly full | [quiet-failures](quiet-failures.md), [slow-or-silent](slow-or-silent.md), [flow-control](flow-control.md) |
 | [quiet-failures](quiet-failures.md) | A failure makes the store send less | |
 | [link-policy](link-policy.md) | Dials, queues and the renewal of links | [quiet-failures](quiet-failures.md): dials that expire |
@@ -97,6 +99,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [certain-refusals](certain-refusals.md) | A certain refusal with no round trip, and which values are pulled | |
 | [one-triage](one-triage.md) | One rule for turning work away, goodput under overload, and the count of estimators | |
 | [callers-under-load](callers-under-load.md) | Calls before the origin sees them | [moving-blocks](moving-blocks.md): guests' windows. [who-is-refused](who-is-refused.md): margins |
+| [slack-under-the-bound](slack-under-the-bound.md) | The margin under the 2 s, and leaving without the lock | |
 | [io-loop](io-loop.md) | Which thread does the I/O | [small-calls](small-calls.md): when polling rests |
 | [spare-cores](spare-cores.md) | The library's threads on cores of their own | |
 | [guests-hold-no-view](guests-hold-no-view.md) | What a guest knows of the job | |

@@ -58,3 +58,7 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 - `launch` traces ranks after a SIGTERM. That was not tried under Yama, on processors other than x86-64, or with MPI ranks that exchange messages meanwhile.
 - `cases.links.detour_keeps_its_slow_hop` showed bug 2724 in 2 of 9 runs, and in 0 of 8 at 3d83c52e.
 - The scoreboard's `flood-768` had calls of 2.2 to 4.2 s at 3d83c52e, on shared cores.
+
+## From the work on blocks and noise
+
+- Some simulated tests pass only with most seeds, so any change in the random numbers can fail them. `SlowPair.LeavesAPlaceForAHealthyWriter` fails with 2 of 30, and `BadLinks.AMachineThatCannotCarryItsLoadLeavesOnce` with 1 or 2 of 15. Neither has been traced.
