@@ -1,4 +1,4 @@
-#A node that died during `open` failed the whole start
+# A node that died during `open` failed the whole start
 
 Rank: 2. Status: partly fixed. Tests: `cases.startup.death_during_open_fails_start`, `bootstrap.Start.GoesOnWithoutAParentThatHasDiedWhileWaiting`, `bootstrap.Start.FailsIfTooFewAreLeftToStoreAnything`, `bootstrap.Networks.ARankThatIsCutOffWithTheRosterOfAnEarlierTryJoinsAsARestart`, `cases.startup.paused_rank_fails_start`, `cases.startup.launcher_fails_start_for_arrived_rank`, `cases.startup.death_of_rank_0_during_open_fails_start`, `cases.startup.lost_node_of_rank_0_fails_start`, `cases.startup.launcher_does_not_wait_for_heir`, `bootstrap.Start.GoesOnWithoutRankZeroOnceItHasAnHeir`, `bootstrap.Start.AnHeirThatHasTooFewRanksGivesWayToARestartedRankZero`.
 
