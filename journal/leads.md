@@ -61,4 +61,4 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 
 ## From the work on blocks and noise
 
-- Some simulated tests pass only with most seeds, so any change in the random numbers can fail them. `SlowPair.LeavesAPlaceForAHealthyWriter` fails with 2 of 30, and `BadLinks.AMachineThatCannotCarryItsLoadLeavesOnce` with 1 or 2 of 15. Neither has been traced.
+- Some simulated tests pass only with most seeds, so any change in the random numbers can fail them. `SlowPair.LeavesAPlaceForAHealthyWriter` fails with 2 of 30, and `BadLinks.AMachineThatCannotCarryItsLoadLeavesOnce` with [1 of 15](short-freezes.md#a-slow-machine-that-came-back-unmended).

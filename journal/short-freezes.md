@@ -142,3 +142,9 @@ The target of 500 MB is met. That of no repair at all is not: a returning holder
 6. A release reaches only the primary. A former one keeps its cut, and its table, for 30 s after the last poll, unless memory is short.
 7. `status` counts only keepers that are up, so it shows blocks as unsafe while rewrites wait. That is left: `SAFE` should not rest on a node that the job has put out.
 8. Widening looks only at the primary's room, and every 30 s. Nearly full stores were tried in the simulator only.
+
+## A slow machine that came back unmended
+
+`BadLinks.AMachineThatCannotCarryItsLoadLeavesOnce` failed with 2 of 15 seeds. In one, the examiner let a node return because its trial carried three times the bytes with which it had failed.
+But that port was short of packets, and had failed under small calls, so any trial carried far more bytes. Both rates now count a packet at its most cost.
+In the other seed, one noisy trial read 132 MB/s on a port that carries 90, and the best of several trials counts. That is left.

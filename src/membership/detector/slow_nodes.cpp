@@ -249,7 +249,7 @@ void SlowNodes::end_inquiry() {
     const bool held_blocks =
         slow.wait == Duration::zero() || (cause != inquired_.end() && cause->blocks_us > 0);
     complain(slow.who, fault_of(slow, held_blocks));
-    failing_rates_[node_of(slow.who)] = slow.effort.busier_way(0);
+    failing_rates_[node_of(slow.who)] = slow.effort.busier_way(slow.effort.most_cost_of_packet());
     if (!shares_verdicts()) continue;
     HoldUp verdict{slow.who, kVerdictUs};
     if (held_blocks) {

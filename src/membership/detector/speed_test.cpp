@@ -40,6 +40,11 @@ bool is_slower(const SpeedTest::Suspect& suspect, const Effort& peer,
   return factor * own.busier_way(packet) < peer.quieter_way(packet);
 }
 
+// A link that failed for its packets carries more bytes in a trial, and is no better for that.
+bool is_better(const Effort& effort, double rate) {
+  return effort.busier_way(effort.most_cost_of_packet()) >= rate;
+}
+
 }  // namespace
 
 SpeedTest::SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed,
@@ -218,7 +223,7 @@ void SpeedTest::on_control_tried(const Effort& effort) {
     // against it already.
     const Suspect& suspect = suspects_.front();
     const bool is_unmended =
-        suspect.wait > Duration::zero() || suspect.effort.busier_way(0) < 2 * plan_.failing_rate;
+        suspect.wait > Duration::zero() || !is_better(suspect.effort, 2 * plan_.failing_rate);
     const size_t enough = is_unmended ? 1 : kControlsToSuspend;
     if (faster_controls_ < enough && !controls_.empty()) return;
     if (faster_controls_ < enough && faster_controls_ < other_controls_) {
@@ -289,7 +294,7 @@ void SpeedTest::on_trial_over(const Effort& effort) {
     return;
   }
   // The rank that found it slow knows what mended means, and need try nobody else.
-  if (plan_.failing_rate > 0 && effort.busier_way(0) > kSlowByFactor * plan_.failing_rate &&
+  if (plan_.failing_rate > 0 && is_better(effort, kSlowByFactor * plan_.failing_rate) &&
       !is_slower({plan_.tried->by, effort}, peer_speed_.effort, kSlowByFactorToReturn)) {
     suspects_.clear();
     step_ = Step::kOver;
