@@ -87,6 +87,7 @@ A model testing this work from the manual found these on real processes:
 | A member that finished two tasks or waits a second was restarted as hung | A wait was progress only if it had blocked, and the slowest member's never do. A ledger's task was none | A wait that finds a new key or version is progress, and so is a finished task |
 | One process looped while another waited, and the job never ended | See the rules above | The process is named, and its member restarts |
 | [Members that waited for one whose node was lost were ended unsaved](bugs/4190-waiting-members-are-ended-unsaved.md) | Only a member's own failures led to the save | Ending them does too |
+| After the first node's loss, its member was taken for hung three times before it could start | `scancel` of its old step took about 10 s, which counted as start-up, and each restart began that anew | That time does not count |
 | `: --nodes 2 --members 1 filter` became arguments of the program before it | Only `: --members` began a program | Each of the three options does |
 
 To count every wait that ends well would have been simpler. But a loop that looks at all its keys again and again, while one never comes, would then advance for ever.

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import textwrap
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -52,6 +53,15 @@ SUBMIT_MODEL, RUN_ENSEMBLE = blocks("slurm.md", "sh")
 SUBMIT_MODEL = SUBMIT_MODEL.replace("=66", "=5").replace("=8", "=2")
 RUN_ENSEMBLE = OVER_TCP + re.sub(r"\$\(pkg-config.*\)", FORTRAN, RUN_ENSEMBLE)
 RUN_ENSEMBLE = RUN_ENSEMBLE.replace("mpif90", "mpif90.openmpi").strip()
+(GOES_ON,) = blocks("members.md", "python")
+WAITS_FOR_LOST_MEMBER = f"""
+import os, holdfast
+member = 1
+with holdfast.attach() as store:
+    assert os.environ["HOLDFAST_MEMBER"] != str(member)
+{textwrap.indent(GOES_ON, "    ")}
+    print("GOES ON WITHOUT", member)
+"""
 
 FOLLOW_ENSEMBLE = f"""{RUN_ENSEMBLE.replace("./member", "--lost-after 5 ./member")}
 starts() {{ (($(cat holdfast-1/member-*.out 2>/dev/null | grep -c starts) >= $1)); }}
@@ -76,6 +86,9 @@ def slurm_is_from(release):
 
 # Each is the arguments of slurm_cluster.
 SCENARIOS = {
+    "lost_member": [
+        """sbatch --nodes=2 --wrap 'exec holdfast launch --members 2 "$PYTHON" waits.py'"""
+    ],
     "nodes": [
         f"""power_off n3; {SUBMIT.format("--ntasks=12")}
         power_off n6; reboot n1; await nodes_are down 'n[3,6]'; touch go""",
@@ -226,6 +239,7 @@ def play(arguments):
         shutil.copytree(SOURCE / "examples/slurm", scratch, dirs_exist_ok=True)
         Path(scratch, "program.py").write_text(PROGRAM)
         Path(scratch, "counter.py").write_text(COUNTER)
+        Path(scratch, "waits.py").write_text(WAITS_FOR_LOST_MEMBER)
         cluster = SOURCE / "tests/users/slurm_cluster"
         env = {"PYTHON": sys.executable, "PATH": f"{BUILD}/bin:{os.environ['PATH']}"}
         return shell(*PRIVATE, cluster, *arguments, cwd=scratch, env=env, timeout=300)
@@ -377,6 +391,11 @@ class Slurm(unittest.TestCase):
         self.assertIn(moves, [{"3": "n6", "0": "n7"}, {"3": "n7", "0": "n6"}], output)
         self.assertIn("no spare is left", output)
         self.assert_calm_results(output)
+
+    def test_a_member_goes_on_without_one_that_is_given_up(self):
+        output = self.played["lost_member"].result()
+        self.assertIn("GOES ON WITHOUT 1", output)
+        self.assertIn("the job fails, as member 1 kept failing", output)
 
     def test_mpi_ranks_share_one_step_and_so_show_what_a_reboot_does_to_it(self):
         output = self.played["mpi"].result()

@@ -59,6 +59,7 @@ struct Evidence {
   bool can_start_steps = true;             // Not once a batch node that manages them is lost.
   bool may_delay_steps = false;            // The scheduler does not answer.
   std::map<uint32_t, MemberNews> members;  // Those whose attempt has attached.
+  std::set<uint32_t> held_back;            // Members whose last step Slurm has yet to end.
   core::Duration now{};                    // Since 1970. It is only shown, and decides nothing.
   core::Duration period{};                 // These two are as in Orders.
   core::Duration hung_after{};

@@ -116,8 +116,12 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
     const core::GuestLife start{member, life >> 24};
     if (restarts > 0) {
       core::LauncherMarks(board.job_directory()).mark_restarted(roster->launch, start);
+      // This can take Slurm long after a node's loss, which is no hang of the member's.
+      const std::string flag = Noticeboard::clearing_flag(member, attempt);
+      std::ignore = board.raise(flag);
       await_controller(*orders);
       cancel_steps_named(name, *orders);
+      board.lower(flag);
     }
     launch.environment["HOLDFAST_RESTARTS"] = std::to_string(restarts);
     launch.environment[core::kLaunchLifeVariable] = fmt::format(

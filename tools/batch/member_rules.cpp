@@ -22,6 +22,7 @@ bool can_be_judged(const Roster& roster, uint32_t member, const Evidence& eviden
   };
   return store.is_running && !store.is_unreachable && !store.is_loading &&
          (evidence.members.contains(member) || !evidence.may_delay_steps) &&
+         !evidence.held_back.contains(member) &&
          !evidence.exit_codes.contains({true, member, roster.members[member].attempt}) &&
          std::ranges::all_of(roster.slots_of(member), answers);
 }

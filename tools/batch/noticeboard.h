@@ -57,6 +57,10 @@ class Noticeboard {
   static constexpr const char* kRequeued = "requeued";
   static constexpr const char* kSaveEnded = "save-ended";      // The one that goes with kRequeued.
   static constexpr const char* kAskingSlurm = "asking-slurm";  // Slowly, what a SIGTERM means.
+  // While Slurm is ending the member's last step, before this attempt.
+  static std::string clearing_flag(uint32_t member, uint32_t attempt) {
+    return "clearing-" + std::to_string(member) + "-" + std::to_string(attempt);
+  }
   void lower(const std::string& flag) const;
   [[nodiscard]] bool raise(const std::string& flag) const;
   [[nodiscard]] bool is_raised(const std::string& flag) const;

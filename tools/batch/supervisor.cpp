@@ -241,6 +241,20 @@ bool Supervisor::has_been_drained(const Slot& slot, const StoreNews& store) cons
          (was_granted && notes.is_undecided(slot.resident()));
 }
 
+void Supervisor::add_members(Evidence& evidence) {
+  evidence.members = member_reader_.end_round();
+  for (uint32_t member = 0; member < roster_.members.size(); ++member) {
+    const MemberRun& run = roster_.members[member];
+    const Ending ending{true, member, run.attempt};
+    if (evidence.exit_codes.contains(ending)) {
+      evidence.rounds_since_failure[member] = ++rounds_since_ending_[ending];
+    } else if (!run.exit_code && run.attempt > 0 && !evidence.members.contains(member) &&
+               board_.is_raised(Noticeboard::clearing_flag(member, run.attempt))) {
+      evidence.held_back.insert(member);
+    }
+  }
+}
+
 Evidence Supervisor::gather() {
   Evidence evidence{.exit_codes = board_.exit_codes()};
   evidence.store = ask_store();
@@ -264,12 +278,7 @@ Evidence Supervisor::gather() {
   }
   // A node takes over from the script when that is lost, and the step manager is lost with it.
   evidence.can_start_steps = roster_.term == 0 || !orders_.batch_node_manages_steps;
-  for (uint32_t member = 0; member < roster_.members.size(); ++member) {
-    const Ending ending{true, member, roster_.members[member].attempt};
-    if (!evidence.exit_codes.contains(ending)) continue;
-    evidence.rounds_since_failure[member] = ++rounds_since_ending_[ending];
-  }
-  evidence.members = member_reader_.end_round();
+  add_members(evidence);
   evidence.may_delay_steps = has_status_problem_;
   evidence.now = std::chrono::duration_cast<core::Duration>(
       std::chrono::system_clock::now().time_since_epoch());

@@ -36,6 +36,7 @@ class Supervisor {
 
   NodeHealth examine(const std::string& node);
   Evidence gather();
+  void add_members(Evidence& evidence);
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
