@@ -95,3 +95,6 @@ To count every wait that ends well would have been simpler. But a loop that look
 Other ways to find the looping process were only reasoned. To restart members once all of them wait would punish an ensemble that waits for observations.
 To demand a wait of each process that has waited before would accuse models whose processes take turns.
 A resume counts as a process's place, or a loop that recurs in the first step after a restart would be found only once.
+
+Seven members, four of which put, checked and saved 2 MiB about six times a second, went through a suspension of 15 s, stopped servers, the first node's loss and a requeue with `--hung-after 10`.
+No value was wrong, and `members()` followed each change. That run found the slow `scancel`. A requeue after a member was given up resumed from that save with `launch --requeue`, and without it failed and named the snapshot.
