@@ -8,6 +8,7 @@
 #include "sim/checks/memory_rules.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
+#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -251,10 +252,10 @@ class ScarceTrial {
 
   // Makes the calls that a saver and its writer make. Returns whether they all succeeded.
   bool save(RangeId id) {
-    const auto ask = [&](Op op, uint64_t argument, std::string_view from = "") {
+    const auto ask = [&](Op op, uint64_t argument, const Value& from = {}) {
       return clients_.call_and_wait(reader(), {.op = op,
                                                .key = kSeriesDirectory,
-                                               .value = Value::copy_of(from),
+                                               .value = from,
                                                .argument = argument,
                                                .target = id.value});
     };
@@ -264,7 +265,7 @@ class ScarceTrial {
     std::map<std::string, Version> saved;
     for (Page page; !page.last;) {
       std::optional<Page> next =
-          decode_value<Page>(ask(Op::kExport, page.next, page.next_key).value);
+          decode_value<Page>(read_whole_page(ask, page).value);
       if (!next) return false;
       page = *std::move(next);
       for (const Item& item : page.items) saved[item.key] = item.version;

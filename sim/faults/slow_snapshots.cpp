@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "replication/replica.h"
-#include "wire/codec.h"
 #include "wire/cut_terms.h"
+#include "wire/listed_block.h"
 
 namespace holdfast::sim {
 
@@ -19,7 +19,7 @@ SlowSnapshots::SlowSnapshots(Cluster& cluster, Span time_per_page, Duration pati
 // failure ends the cut.
 void SlowSnapshots::ask(const Save& save, Call call, std::function<void(const Outcome&)> then) {
   const std::optional<Member> asker =
-      call.op == Op::kExport ? save.owner : cluster_.view().primary(save.range);
+      is_export(call.op) ? save.owner : cluster_.view().primary(save.range);
   Process* process = asker ? cluster_.find(*asker) : nullptr;
   if (process == nullptr || is_stopped_) return release(save);
   call.key = "/slow";
@@ -73,12 +73,29 @@ void SlowSnapshots::read(const Save& save, uint64_t position, const std::string&
   const Call next{.op = Op::kExport, .value = Value::copy_of(key), .argument = position};
   cluster_.agenda().after(time_per_page_, [this, save, next] {
     ask(save, next, [this, save](const Outcome& outcome) {
-      const std::optional<Page> page = decode_value<Page>(outcome.value);
-      if (outcome.version != save.cut) return release(save);
-      if (page && save.unread) check(save, *page);
-      if (page && !page->last) return read(save, page->next, page->next_key);
-      if (page) ++saved_;
-      release(save);
+      std::optional<Page> page = decode_value<Page>(outcome.value);
+      if (!page || outcome.version != save.cut) return release(save);
+      if (save.unread) check(save, *page);
+      read_blocks(save, std::make_shared<const Page>(*std::move(page)), 0, 0);
+    });
+  });
+}
+
+void SlowSnapshots::read_blocks(const Save& save, const std::shared_ptr<const Page>& page,
+                                size_t next, size_t bytes) {
+  constexpr size_t kBytesOfPage = size_t{1} << 20;
+  while (next < page->items.size() && !listed_block_in(page->items[next].value)) ++next;
+  if (next == page->items.size()) {
+    if (!page->last) return read(save, page->next, page->next_key);
+    ++saved_;
+    return release(save);
+  }
+  const Call call{.op = Op::kExportBlock, .value = Value::copy_of(page->items[next].key)};
+  const bool waits = bytes >= kBytesOfPage;
+  cluster_.agenda().after(waits ? time_per_page_ : Span{}, [=, this] {
+    ask(save, call, [=, this](const Outcome& block) {
+      if (block.version != save.cut) return release(save);
+      read_blocks(save, page, next + 1, (waits ? 0 : bytes) + block.value.size());
     });
   });
 }

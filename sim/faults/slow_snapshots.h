@@ -11,7 +11,7 @@ namespace holdfast::sim {
 // its owner has by then, must have the rows that the range had when it was taken.
 class SlowSnapshots {
  public:
-  // `patience` is as in CutTerms.
+  // `patience` is as in CutTerms. A megabyte of blocks counts as a page.
   SlowSnapshots(Cluster& cluster, Span time_per_page, Duration patience);
   void stop() { is_stopped_ = true; }
   [[nodiscard]] uint64_t saved() const { return saved_; }  // Cuts that were read to their end.
@@ -29,6 +29,9 @@ class SlowSnapshots {
   void ask(const Save& save, Call call, std::function<void(const Outcome&)> then);
   void begin(const Save& save);
   void read(const Save& save, uint64_t position, const std::string& key);
+  // Those from item `next` on. It has read `bytes` of blocks since it last waited.
+  void read_blocks(const Save& save, const std::shared_ptr<const Page>& page, size_t next,
+                   size_t bytes);
   void release(const Save& save);
   void note_rows(Save& save) const;
   static void check(const Save& save, const Page& page);

@@ -5,18 +5,17 @@
 namespace holdfast::core {
 
 void CutReader::on(Request&& request) {
-  Outcome outcome = read_page(services_, replica_, request);
-  std::optional<Page> page = decode_value<Page>(outcome.value);
-  if (!page) return services_.replier.answer(std::move(request.path), std::move(outcome));
-  request.expires = std::min(request.expires, services_.context.now + kCallDeadline);
-  Read read{std::move(request), std::move(*page), outcome.version};
-  for (const Item& item : read.page.items) {
-    if (!item.value.is_head()) continue;
-    const std::optional<Head> head = head_in(item.value);
-    if (!head) return services_.replier.answer(std::move(read.request.path), {Status::kConflict});
-    read.gathers.push_back(
-        services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, read.request.expires));
+  if (request.op == Op::kExport) services_.context.count("cut_read_by_former_primary");
+  Outcome outcome =
+      (request.op == Op::kExport ? read_page : read_block)(services_, replica_, request);
+  const std::optional<Head> head = head_in(outcome.value);
+  if (!head) {
+    if (outcome.value.is_head()) outcome = {Status::kConflict};
+    return services_.replier.answer(std::move(request.path), std::move(outcome));
   }
+  request.expires = std::min(request.expires, services_.context.now + kCallDeadline);
+  auto gather = services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, request.expires);
+  Read read{std::move(request), outcome.version, std::move(gather)};
   if (!try_to_answer(read)) reads_.push_back(std::move(read));
 }
 
@@ -25,22 +24,14 @@ bool CutReader::try_to_answer(Read& read) {
     services_.replier.answer(std::move(read.request.path), std::move(outcome));
     return true;
   };
-  bool is_whole = true;
-  for (const auto& gather : read.gathers) {
-    // Only the primary can rebuild a block or call it lost, so a new cut must be taken there.
-    if (gather->state() == Gather::State::kFailed) return answer({Status::kConflict});
-    is_whole = is_whole && gather->state() == Gather::State::kWhole;
-  }
-  if (!is_whole) {
+  const Gather& gather = *read.gather;
+  // Only the primary can rebuild a block or call it lost, so a new cut must be taken there.
+  if (gather.state() == Gather::State::kFailed) return answer({Status::kConflict});
+  if (gather.state() != Gather::State::kWhole) {
     return services_.context.now >= read.request.expires && answer({Status::kUnavailable});
   }
-  auto gather = read.gathers.begin();
-  for (Item& item : read.page.items) {
-    if (item.value.is_head()) item.value = (*gather++)->block();
-    if (item.value.is_refused()) return answer({Status::kUnavailable});
-  }
-  services_.context.count("cut_read_by_former_primary");
-  return answer(outcome_with(read.page, read.cut));
+  if (gather.block().is_refused()) return answer({Status::kUnavailable});
+  return answer({.version = read.cut, .value = gather.block()});
 }
 
 Time CutReader::tick() {

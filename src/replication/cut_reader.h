@@ -7,7 +7,7 @@
 
 namespace holdfast::core {
 
-// Answers this rank's own Op::kExport of a cut that it took, once it no longer leads the range. A
+// Answers this rank's own exports of a cut that it took, once it no longer leads the range. A
 // checked cut never changes, so that needs no round, and goes on while the rank is suspended.
 class CutReader {
  public:
@@ -20,9 +20,8 @@ class CutReader {
  private:
   struct Read {
     Request request;
-    Page page;
     Version cut = 0;
-    std::vector<std::shared_ptr<const Gather>> gathers;  // For the page's heads, in their order.
+    std::shared_ptr<const Gather> gather;
   };
 
   [[nodiscard]] bool try_to_answer(Read& read);

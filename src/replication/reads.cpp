@@ -3,6 +3,7 @@
 #include "base/log_keys.h"
 #include "storage/usage.h"
 #include "wire/codec.h"
+#include "wire/listed_block.h"
 
 namespace holdfast::core {
 namespace {
@@ -19,6 +20,20 @@ void note_cut_read(const Services& services, const std::string& name) {
   std::erase_if(services.cuts_read_at,
                 [&](const auto& each) { return now >= each.second + kBeyondAnyPatience; });
   services.cuts_read_at[name] = now;
+}
+
+// Returns the version of the cut that the request names, or 0 if it names none. Nothing if the cut
+// has gone.
+std::optional<Version> walk_rows(const Services& services, Replica& replica, const Request& request,
+                                 Cursor from, Table::Visitor visit) {
+  if (!is_export(request.op) || request.key.empty()) {
+    replica.table.walk(from, visit);
+    return 0;
+  }
+  note_cut_read(services, request.key);
+  const std::optional<Version> cut = replica.cuts.walk(request.key, replica.table, from, visit);
+  if (cut) replica.cuts.keep(request.key, services.context.now);
+  return cut;
 }
 
 bool ends_with_erase(std::string_view key, Version newer_than) {
@@ -41,23 +56,29 @@ Outcome read_page(const Services& services, Replica& replica, const Request& req
     }
     ++rows;
     if (exports || row.key().starts_with(request.key)) {
-      Value value = exports ? row.value() : Value{};
-      bytes += row.key().size() + whole_size_of(value);
+      Value value = exports ? as_listed(row.value()) : Value{};
+      bytes += row.key().size() + value.size();
       page.items.push_back({row.key(), row.version(), std::move(value)});
     }
     return true;
   };
-  Version cut = 0;
-  if (exports && !request.key.empty()) note_cut_read(services, request.key);
-  if (!exports || request.key.empty()) {
-    replica.table.walk(from, add);
-  } else if (const auto version = replica.cuts.walk(request.key, replica.table, from, add)) {
-    cut = *version;
-    replica.cuts.keep(request.key, services.context.now);
-  } else {
-    return {Status::kConflict};
-  }
-  return outcome_with(page, cut);
+  const std::optional<Version> cut = walk_rows(services, replica, request, from, add);
+  if (!cut) return {Status::kConflict};
+  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
+  if (value.is_refused()) return {Status::kUnavailable};
+  return {.version = *cut, .value = std::move(value)};
+}
+
+Outcome read_block(const Services& services, Replica& replica, const Request& request) {
+  const std::string_view key = request.value.bytes();
+  std::optional<Value> block;
+  const auto take = [&](uint64_t /*position*/, const Row& row) {
+    if (row.key() == key) block = row.value();
+    return false;
+  };
+  const std::optional<Version> cut = walk_rows(services, replica, request, Cursor::at(key), take);
+  if (!cut || !block) return {Status::kConflict};
+  return {.version = *cut, .value = *std::move(block)};
 }
 
 // A filler cannot tell a key that it lacks from one that does not exist, so it reads no whole
@@ -110,7 +131,9 @@ void Reads::answer(Request&& request) {
   Outcome outcome;
   if (request.op == Op::kScan || request.op == Op::kExport) {
     outcome = read_page(services_, replica_, request);
-    if (request.op == Op::kExport) return answer_export(std::move(request), std::move(outcome));
+  } else if (request.op == Op::kExportBlock) {
+    outcome = read_block(services_, replica_, request);
+    if (outcome.value.is_head()) return answer_with_block(std::move(request), std::move(outcome));
   } else if (request.op == Op::kUsage) {
     const Cursor from{request.argument, request.value.bytes()};
     outcome.value = encode_value(usage_of(replica_.table, request.key, from));
@@ -153,31 +176,16 @@ void Reads::answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked
 }
 
 // A snapshot has whole values, whatever the store had.
-void Reads::answer_export(Request&& request, Outcome outcome) {
-  std::optional<Page> page;
-  if (services_.context.view->codes_blocks()) page = decode_value<Page>(outcome.value);
-  std::vector<Value> heads;
-  for (const Item& item : page ? page->items : std::span<const Item>()) {
-    if (item.value.is_head()) heads.push_back(item.value);
-  }
-  if (!page || heads.empty())
-    return services_.replier.answer(std::move(request.path), std::move(outcome));
+void Reads::answer_with_block(Request&& request, Outcome outcome) {
   // Nothing rebuilds a block that only a cut has. A new cut does not need it.
-  for (const Value& each : heads) {
-    const std::optional<Head> head = head_in(each);
-    if (head && !stripes_.find(head->name) && !stripes_.is_within_reach(*head)) {
-      return services_.replier.answer(std::move(request.path), {Status::kConflict});
-    }
+  const std::optional<Head> head = head_in(outcome.value);
+  if (head && !stripes_.find(head->name) && !stripes_.is_within_reach(*head)) {
+    return services_.replier.answer(std::move(request.path), {Status::kConflict});
   }
-  const auto finish = [this, page = std::move(*page), version = outcome.version](
-                          ReturnPath back, std::vector<Value> blocks) mutable {
-    auto block = blocks.begin();
-    for (Item& item : page.items) {
-      if (item.value.is_head()) item.value = std::move(*block++);
-    }
-    services_.replier.answer(std::move(back), outcome_with(page, version));
+  const auto finish = [this, cut = outcome.version](ReturnPath back, std::vector<Value> blocks) {
+    services_.replier.answer(std::move(back), {.version = cut, .value = std::move(blocks[0])});
   };
-  coded_.gather({std::move(request.path), request.expires, finish}, heads);
+  coded_.gather({std::move(request.path), request.expires, finish}, {outcome.value});
 }
 
 void Reads::note_replaced(const Entry& entry) {

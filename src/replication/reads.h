@@ -12,14 +12,10 @@
 
 namespace holdfast::core {
 
-Outcome outcome_with(const auto& page, Version version) {
-  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
-  if (value.is_refused()) return {Status::kUnavailable};
-  return {.version = version, .value = std::move(value)};
-}
-
-// For Op::kScan and Op::kExport. A coded block is given as its head.
+// For Op::kScan and Op::kExport.
 Outcome read_page(const Services& services, Replica& replica, const Request& request);
+// For Op::kExportBlock. A coded block is given as its head.
+Outcome read_block(const Services& services, Replica& replica, const Request& request);
 
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
@@ -51,7 +47,7 @@ class Reads {
   void turn_away(Request&& request);
   void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
                          Time expires);
-  void answer_export(Request&& request, Outcome outcome);
+  void answer_with_block(Request&& request, Outcome outcome);
   void note_replaced(const Entry& entry);
   void on_erased(const std::string& key);
   Time expire_waiters();

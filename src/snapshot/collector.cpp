@@ -13,6 +13,11 @@ namespace {
 constexpr size_t kPollWindow = 1024;
 constexpr size_t kMostStandIns = 64;  // Each has a thread.
 
+void remove_part(const std::filesystem::path& staging, const SnapshotPart& part) {
+  std::error_code ignored;
+  for (const auto& [name, bytes] : part.files()) remove(staging / name, ignored);
+}
+
 }  // namespace
 
 PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, const ViewImage& view,
@@ -38,8 +43,7 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
       unchanged.push_back(range);
       continue;
     }
-    std::error_code ignored;
-    if (earlier) remove(std::filesystem::path(staging) / earlier->part.name, ignored);
+    if (earlier && earlier->part.packs.empty()) remove_part(staging, earlier->part);
     earlier.reset();
     pending_.push_back({range, Retrier(patience)});
     if (progress.troubled.contains(range)) start_stand_in(pending_.back());
@@ -109,14 +113,14 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   const Version cut = cut_.version_of(pending.range);
   std::vector<PartReport> reports{*std::move(primarys)};
   if (pending.stand_in) {
-    const Outcome own = pending.stand_in->answer(pending.range, generation_of(cut), staging_);
+    const Outcome own = pending.stand_in->answer(pending.range, view_.ranges.size(), generation_of(cut), staging_);
     reports.push_back(decode_value<PartReport>(own.value).value_or(PartReport{}));
   }
   uint64_t progress = 0;
   bool is_writing = false;
   for (const PartReport& report : reports) {
     if (report.state == PartState::kWritten && report.cut == cut) {
-      progress_.written[pending.range.value] = report;
+      keep(pending.range, report);
       pending.is_over = true;
       stalls_ = 0;
       return;
@@ -133,6 +137,16 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   if (is_writing) return;
   if (!pending.has_lost_cut) return on_failure(pending, reports.front().error);
   needs_new_cut_ = pending.is_over = true;
+}
+
+// The files of a hasty save are not synced, so they may die with their writer's node.
+void PartCollector::keep(RangeId range, const PartReport& report) {
+  progress_.written[range.value] = report;
+  if (is_hasty(staging_)) return;
+  std::optional<EarlierPart>& earlier = progress_.earlier[range.value];
+  if (earlier && earlier->snapshot.empty()) remove_part(staging_, earlier->part);
+  earlier.reset();
+  if (!report.part.packs.empty()) earlier = {"", report.part};
 }
 
 // A sealed store keeps its finished files, so a new cut costs it less than a wait.

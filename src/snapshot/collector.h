@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/cut.h"
+#include "snapshot/earlier_parts.h"
 #include "snapshot/retrier.h"
 #include "snapshot/save.h"
 #include "snapshot/writer.h"
@@ -15,6 +16,7 @@ namespace holdfast::core {
 struct SaveProgress {
   // The finished files, by range. One also serves a later cut at which its range is unchanged.
   std::vector<std::optional<PartReport>> written;
+  EarlierParts earlier;  // For each range, the newest finished file that has blocks.
   std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
   uint32_t cuts = 0;
   Retrier::Clock::time_point began = Retrier::Clock::now();
@@ -50,6 +52,7 @@ class PartCollector {
   [[nodiscard]] bool is_sealed() const { return view_.last_save.stage != LastSave::Stage::kOwed; }
   void poll(std::span<Pending> window);
   void record(Pending& pending, const Outcome& outcome);
+  void keep(RangeId range, const PartReport& report);
   [[nodiscard]] bool awaits_owner(Pending& pending) const;
   void on_failure(Pending& pending, const std::string& error);
   [[nodiscard]] bool may_stand_in_for(size_t ranges) const;

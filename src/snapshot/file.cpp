@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -63,6 +64,14 @@ File::~File() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
+uint64_t File::size() const {
+  struct stat status {};
+  if (fstat(descriptor_, &status) != 0) {
+    throw UnreadableSnapshot("read", path_, {errno, std::generic_category()});
+  }
+  return static_cast<uint64_t>(status.st_size);
+}
+
 size_t File::read(std::span<char> buffer) {
   size_t filled = 0;
   while (filled < buffer.size()) {
@@ -83,9 +92,18 @@ void File::write(std::string_view bytes) {
   unsynced_bytes_ += bytes.size();
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
+    if (count < 0 && errno == EINVAL && bypasses_cache_) {
+      bypass_cache(false);
+      continue;
+    }
     if (count < 0) fail("write");
     bytes.remove_prefix(static_cast<size_t>(count));
   }
+}
+
+void File::bypass_cache(bool bypasses) {
+  if (bypasses == bypasses_cache_) return;
+  bypasses_cache_ = fcntl(descriptor_, F_SETFL, bypasses ? O_DIRECT : 0) == 0 && bypasses;
 }
 
 void File::sync() {

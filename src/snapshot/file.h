@@ -58,9 +58,13 @@ class File {
   File& operator=(const File&) = delete;
   ~File();
 
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] uint64_t size() const;
   size_t read(std::span<char> buffer);  // Fills it, unless the file ends first.
   void seek(uint64_t offset);
   void write(std::string_view bytes);
+  // It is only a wish. A write that the file system will not take so goes through the cache.
+  void bypass_cache(bool bypasses);
   // Syncs a growing file in steps, so that its writer shows progress on a slow file system. One
   // sync at the end could take as long as the whole snapshot.
   void sync_if_due();
@@ -77,6 +81,7 @@ class File {
 
   std::filesystem::path path_;
   int descriptor_;
+  bool bypasses_cache_ = false;
   uint64_t unsynced_bytes_ = 0;
   uint64_t sync_step_ = kLeastSyncStep;
   std::optional<std::chrono::steady_clock::duration> half_step_took_;

@@ -3,76 +3,44 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
+#include <random>
 
 #include "membership/view/reset.h"
+#include "snapshot/frames.h"
 #include "wire/codec.h"
-#include "wire/frame.h"
 
 namespace holdfast::core {
 namespace {
 
 namespace fs = std::filesystem;
 
-struct Preamble {
-  std::array<char, 8> magic{'H', 'O', 'L', 'D', 'F', 'A', 'S', 'T'};
-  uint32_t format = kSnapshotFormat;
+// The files beside the manifest are as they were, so that any release can list a series.
+constexpr uint32_t kLabelFormat = 1;
+
+struct FirstManifest {
+  struct Part {
+    std::string name;
+    uint64_t keys = 0;
+    uint64_t bytes = 0;
+    uint64_t hash = 0;
+    HOLDFAST_FIELDS(name, keys, bytes, hash)
+  };
+  Generation generation;
+  std::vector<Part> parts;
+  HOLDFAST_FIELDS(generation, parts)
 };
-using PreambleBytes = std::array<char, sizeof(Preamble)>;
 
 // Leaves the restored job half of the generations that a version can hold.
 constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
 
-[[noreturn]] void refuse(const fs::path& path, std::string_view fault) {
-  throw BrokenSnapshot(
-      fmt::format("the snapshot file {} is damaged: {}; restore from another "
-                  "snapshot, or from a good copy of this one",
-                  quoted_path(path), fault));
+bool has_plain_names(const SnapshotPart& part) {
+  return std::ranges::all_of(part.files(), [](const auto& file) {
+    return !file.first.empty() && file.first.find_first_of({'/', '\0'}) == std::string::npos;
+  });
 }
 
-// Reads a file whose frames are all T. Returns its size and hash.
-template <class T>
-SnapshotPart read_frames(const fs::path& path, absl::FunctionRef<void(T&&)> visit) {
-  File file(path, File::Mode::kRead);
-  PreambleBytes start{};
-  SnapshotPart found{.bytes = file.read(start)};
-  const auto preamble = std::bit_cast<Preamble>(start);
-  if (found.bytes != start.size() || preamble.magic != Preamble().magic) {
-    refuse(path, "it does not start as a snapshot file does");
-  }
-  if (preamble.format != kSnapshotFormat) {
-    throw SnapshotError(fmt::format(
-        "the snapshot file {} has format {}, and this Holdfast reads format {}; use the version "
-        "that wrote it",
-        quoted_path(path), preamble.format, kSnapshotFormat));
-  }
-  RunningHash hash;
-  hash.add({start.data(), start.size()});
-  FrameReader<T> reader;
-  std::string scratch(kCacheStepBytes, '\0');
-  while (true) {
-    const std::span<char> buffer = reader.next_buffer(scratch);
-    const size_t count = file.read(buffer);
-    if (count == 0) break;
-    hash.add({buffer.data(), count});
-    found.bytes += count;
-    if (!reader.received(buffer.first(count), visit)) {
-      refuse(path, fmt::format("a check failed within its first {} bytes", found.bytes));
-    }
-  }
-  if (reader.mid_frame()) refuse(path, "it ends in the middle of a record");
-  found.hash = hash.result();
-  return found;
-}
-
-bool is_plain_name(const SnapshotPart& part) {
-  return !part.name.empty() && part.name.find_first_of({'/', '\0'}) == std::string::npos;
-}
-
-bool is_storable(const Item& item) {
-  return !item.key.empty() && item.key.size() <= kMaxKeyBytes && item.version != 0 &&
-         item.value.size() <= kMaxValueBytes;
+bool has_possible_root(const SnapshotPart& part) {
+  return part.has_index() && part.root_bytes <= std::min<uint64_t>(part.bytes, kMaxValueBytes);
 }
 
 bool is_possible(const ResetRanges& reset) {
@@ -81,19 +49,33 @@ bool is_possible(const ResetRanges& reset) {
 }
 
 template <class Record>
-void write_record(const fs::path& path, const Record& record) {
-  SnapshotFileWriter file(path);
-  file.add(record);
-  file.finish();
+void write_record(const fs::path& path, const Record& record, uint32_t format = kLabelFormat) {
+  FrameWriter frame;
+  if (!frame.push(record)) throw SnapshotError("a record is too large for " + quoted_path(path));
+  File file(path, File::Mode::kCreate);
+  file.write(preamble_of(format));
+  for (iovec piece{}; frame.gather({&piece, 1}) > 0; frame.consume(piece.iov_len)) {
+    file.write({static_cast<const char*>(piece.iov_base), piece.iov_len});
+  }
+  file.sync_and_close();
+}
+
+template <class Record>
+Record read_record(File& file, uint32_t format) {
+  std::optional<Record> record;
+  read_frames<Record>(file, format, [&](Record&& found) {
+    if (record) refuse_as_damaged(file.path(), "it goes on after its record");
+    record = std::move(found);
+  });
+  if (!record) refuse_as_damaged(file.path(), "it ends before its record");
+  return *std::move(record);
 }
 
 template <class Record>
 std::optional<Record> record_if_present(const fs::path& path) {
   if (std::error_code error; !exists(path, error) && !error) return std::nullopt;
-  std::optional<Record> record;
-  read_frames<Record>(path, [&](Record&& found) { record = std::move(found); });
-  if (!record) refuse(path, "it ends before its record");
-  return record;
+  File file(path, File::Mode::kRead);
+  return read_record<Record>(file, read_preamble(file, kLabelFormat, kLabelFormat));
 }
 
 template <class Record>
@@ -107,69 +89,53 @@ std::optional<Record> record_if_readable(const fs::path& path) {
 
 }  // namespace
 
-SnapshotFileWriter::SnapshotFileWriter(const fs::path& path)
-    : file_(path, File::Mode::kCreate), part_{.name = path.filename()} {
-  const auto start = std::bit_cast<PreambleBytes>(Preamble());
-  write({start.data(), start.size()});
+std::vector<std::pair<std::string, uint64_t>> SnapshotPart::files() const {
+  std::vector<std::pair<std::string, uint64_t>> all{{name, bytes}};
+  for (const SnapshotPack& pack : packs) all.emplace_back(pack.name, pack.bytes);
+  return all;
 }
 
-void SnapshotFileWriter::add(const std::vector<Item>& items) {
-  if (!items.empty()) add_frame(items);
-  part_.keys += items.size();
+std::string unique_suffix() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
 }
 
-void SnapshotFileWriter::add(const SnapshotManifest& manifest) { add_frame(manifest); }
-
-void SnapshotFileWriter::add(const SnapshotOrigin& origin) { add_frame(origin); }
-
-void SnapshotFileWriter::add(const Tenant& tenant) { add_frame(tenant); }
-void SnapshotFileWriter::add(const StoreOwner& owner) { add_frame(owner); }
-
-void SnapshotFileWriter::add(const std::vector<Member>& leavers) { add_frame(leavers); }
-
-void SnapshotFileWriter::add(uint64_t last_reset) { add_frame(last_reset); }
-
-void SnapshotFileWriter::add(const std::vector<ResetRanges>& reset) { add_frame(reset); }
-
-SnapshotPart SnapshotFileWriter::finish() {
-  file_.sync_and_close();
-  part_.hash = hash_.result();
-  return part_;
+std::string new_part_name(RangeId range) {
+  return fmt::format("{}{}-{}", kPartPrefix, range.value, unique_suffix());
 }
 
-template <class T>
-void SnapshotFileWriter::add_frame(const T& item) {
-  FrameWriter frame;
-  if (!frame.push(item))
-    throw SnapshotError("a record is too large for " + quoted_path(part_.name));
-  for (iovec piece{}; frame.gather({&piece, 1}) > 0; frame.consume(piece.iov_len)) {
-    write({static_cast<const char*>(piece.iov_base), piece.iov_len});
-  }
-}
-
-void SnapshotFileWriter::write(std::string_view bytes) {
-  hash_.add(bytes);
-  file_.write(bytes);
-  part_.bytes += bytes.size();
+SnapshotError damaged_in_memory() {
+  return SnapshotError{"a value in memory fails its checksum; check the node's memory"};
 }
 
 SnapshotManifest read_manifest(const fs::path& directory) {
-  const fs::path path = directory / kManifestName;
-  std::optional<SnapshotManifest> manifest;
-  read_frames<SnapshotManifest>(path, [&](SnapshotManifest&& found) {
-    if (manifest) refuse(path, "it goes on after its list of files");
-    manifest = std::move(found);
-  });
-  if (!manifest) refuse(path, "it ends before its list of files");
-  if (manifest->parts.empty()) refuse(path, "it lists no files");
-  if (manifest->generation.value >= kMaxGeneration) refuse(path, "its generation is out of range");
-  if (!std::ranges::all_of(manifest->parts, is_plain_name)) {
-    refuse(path, "it lists a file outside the snapshot");
+  File file(directory / kManifestName, File::Mode::kRead);
+  const auto check = [&](bool holds, std::string_view fault) {
+    if (!holds) refuse_as_damaged(file.path(), fault);
+  };
+  SnapshotManifest manifest;
+  if (const uint32_t format = read_preamble(file, 1, kSnapshotFormat); format == 1) {
+    const auto first = read_record<FirstManifest>(file, format);
+    manifest.generation = first.generation;
+    for (const FirstManifest::Part& part : first.parts) {
+      manifest.parts.push_back({part.name, part.keys, part.bytes, part.hash});
+    }
+  } else {
+    manifest = read_record<SnapshotManifest>(file, format);
+    check(std::ranges::all_of(manifest.parts, has_possible_root), "it lists an impossible index");
   }
-  return *std::move(manifest);
+  check(!manifest.parts.empty(), "it lists no files");
+  check(manifest.generation.value < kMaxGeneration, "its generation is out of range");
+  check(std::ranges::all_of(manifest.parts, has_plain_names),
+        "it lists a file outside the snapshot");
+  return manifest;
 }
 
-// The manifest has the hash of every file.
+void write_manifest(const fs::path& directory, const SnapshotManifest& manifest) {
+  write_record(directory / kManifestName, manifest, kSnapshotFormat);
+}
+
+// The manifest's hashes cover every file.
 uint64_t id_of(const SnapshotManifest& manifest) { return hash_of(encode(manifest)) | 1; }
 
 std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
@@ -226,67 +192,12 @@ std::vector<ResetRanges> read_reset_ranges(const fs::path& directory) {
   using List = std::vector<ResetRanges>;
   const fs::path path = directory / kResetRangesName;
   List reset = record_if_present<List>(path).value_or(List{});
-  if (!std::ranges::all_of(reset, is_possible)) refuse(path, "it lists an impossible range");
+  if (!std::ranges::all_of(reset, is_possible)) refuse_as_damaged(path, "it lists an impossible range");
   return reset;
 }
 
 void write_reset_ranges(const fs::path& directory, const std::vector<ResetRanges>& reset) {
   write_record(directory / kResetRangesName, reset);
-}
-
-void read_part(const fs::path& directory, const SnapshotPart& part,
-               absl::FunctionRef<void(std::vector<Item>&&)> visit) {
-  const fs::path path = directory / part.name;
-  const SnapshotPart found = read_frames<std::vector<Item>>(path, [&](std::vector<Item>&& items) {
-    if (!std::ranges::all_of(items, is_storable)) refuse(path, "it holds an impossible key");
-    if (std::ranges::any_of(items, &Value::is_refused, &Item::value)) {
-      throw SnapshotError(
-          fmt::format("the system refused the memory to read {}; raise `ulimit -v` and `ulimit -d`",
-                      quoted_path(path)));
-    }
-    visit(std::move(items));
-  });
-  if (found.bytes != part.bytes) {
-    refuse(path, fmt::format("it has {} bytes, and the manifest says {}", found.bytes, part.bytes));
-  }
-  if (found.hash != part.hash) refuse(path, "its checksum is not the one in the manifest");
-}
-
-// A small value ends its item. The large ones follow the frame's body, in order.
-void list_part(const fs::path& directory, const SnapshotPart& part,
-               absl::FunctionRef<void(Item&&, SavedValue)> visit) {
-  uint64_t frame_end = sizeof(Preamble);
-  read_part(directory, part, [&](std::vector<Item>&& page) {
-    const auto attached = [](const Item& item) {
-      return item.value.size() - inline_size(item.value);
-    };
-    uint64_t in_body = frame_end + sizeof(FrameHeader) + encoded_size(uint64_t{page.size()});
-    uint64_t in_attachments = frame_end += sizeof(FrameHeader) + encoded_size(page);
-    for (const Item& item : page) in_attachments -= attached(item);
-    for (Item& item : page) {
-      in_body += encoded_size(item) - attached(item);
-      in_attachments += attached(item);
-      const auto size = static_cast<uint32_t>(item.value.size());
-      const SavedValue place{(item.value.large() ? in_attachments : in_body) - size, size,
-                             item.value.checksum()};
-      visit(std::move(item), place);
-    }
-  });
-}
-
-Value read_value(const fs::path& directory, const SnapshotPart& part, SavedValue place) {
-  if (place.size == 0) return {};
-  const fs::path path = directory / part.name;
-  File file(path, File::Mode::kRead);
-  file.seek(place.offset);
-  size_t count = 0;
-  Value value = Value::written_by(place.size, [&](char* out) {
-    count = file.read({out, place.size});
-  });
-  if (count != place.size || value.checksum() != place.checksum) {
-    refuse(path, fmt::format("a check failed after its first {} bytes", place.offset));
-  }
-  return value;
 }
 
 }  // namespace holdfast::core

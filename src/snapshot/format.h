@@ -1,12 +1,9 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <filesystem>
 #include <string>
 #include <vector>
 
-#include "base/checksum.h"
 #include "snapshot/file.h"
 #include "wire/call.h"
 #include "wire/saving.h"
@@ -14,9 +11,10 @@
 // The files of a snapshot. docs/snapshot-format.md gives their bytes.
 namespace holdfast::core {
 
-inline constexpr uint32_t kSnapshotFormat = 1;
+inline constexpr uint32_t kSnapshotFormat = 2;
 inline constexpr std::string_view kManifestName = "manifest";
 inline constexpr std::string_view kPartPrefix = "range-";
+inline constexpr std::string_view kPackSuffix = ".blocks";
 inline constexpr std::string_view kOriginName = "origin";
 inline constexpr std::string_view kTenantName = "tenant";
 inline constexpr std::string_view kOwnerName = "owner";
@@ -25,19 +23,33 @@ inline constexpr std::string_view kResetName = "reset";
 inline constexpr std::string_view kResetRangesName = "reset-ranges";
 inline constexpr std::string_view kInterruptedName = "interrupted";
 
-// One range's file.
+// A file of blocks, which several snapshots may share.
+struct SnapshotPack {
+  std::string name;
+  uint64_t bytes = 0;
+  uint32_t shares = 0;  // How many snapshots have had it before this one.
+  HOLDFAST_FIELDS(name, bytes, shares)
+};
+
+// One range's file, and the packs of its blocks.
 struct SnapshotPart {
   std::string name;
   uint64_t keys = 0;
   uint64_t bytes = 0;
-  uint64_t hash = 0;  // Of the whole file.
-  HOLDFAST_FIELDS(name, keys, bytes, hash)
+  uint64_t hash = 0;        // Of its index's root. In format 1, of the whole file.
+  uint64_t root_bytes = 0;  // The file ends with these. Format 1 has none.
+  std::vector<SnapshotPack> packs;
+  HOLDFAST_FIELDS(name, keys, bytes, hash, root_bytes, packs)
+
+  [[nodiscard]] bool has_index() const { return root_bytes != 0; }
+  [[nodiscard]] std::vector<std::pair<std::string, uint64_t>> files() const;  // With their lengths.
 };
 
 struct SnapshotManifest {
   Generation generation;  // No version that the job had given out is of a later one.
   std::vector<SnapshotPart> parts;
-  HOLDFAST_FIELDS(generation, parts)
+  uint64_t shares_with = 0;  // The launch whose later snapshots may share its packs, or 0.
+  HOLDFAST_FIELDS(generation, parts, shares_with)
 };
 
 // Who saved a snapshot of a series. The manifest does not list this file.
@@ -49,35 +61,16 @@ struct SnapshotOrigin {
   HOLDFAST_FIELDS(lineage, number, by_jobs_saver, sealed_in)
 };
 
-// Writes a new file. Like everything here, it throws SnapshotError.
-class SnapshotFileWriter {
- public:
-  explicit SnapshotFileWriter(const std::filesystem::path& path);
+// For names that no other process picks.
+std::string unique_suffix();
+// A deposed primary may still be writing the range, so each attempt has names of its own.
+std::string new_part_name(RangeId range);
+SnapshotError damaged_in_memory();
 
-  void add(const std::vector<Item>& items);
-  void add(const SnapshotManifest& manifest);
-  void add(const SnapshotOrigin& origin);
-  void add(const Tenant& tenant);
-  void add(const StoreOwner& owner);
-  void add(const std::vector<Member>& leavers);
-  void add(uint64_t last_reset);
-  void add(const std::vector<ResetRanges>& reset);
-  void sync_if_due() { file_.sync_if_due(); }
-  SnapshotPart finish();  // Syncs and closes the file.
-
-  [[nodiscard]] uint64_t bytes() const { return part_.bytes; }
-
- private:
-  template <class T>
-  void add_frame(const T& item);
-  void write(std::string_view bytes);
-
-  File file_;
-  RunningHash hash_;
-  SnapshotPart part_;
-};
+// All of these throw SnapshotError.
 
 SnapshotManifest read_manifest(const std::filesystem::path& directory);
+void write_manifest(const std::filesystem::path& directory, const SnapshotManifest& manifest);
 // The same for every copy of one snapshot, and for no other. Never 0.
 uint64_t id_of(const SnapshotManifest& manifest);
 
@@ -106,23 +99,5 @@ void write_last_reset(const std::filesystem::path& directory, uint64_t last_rese
 std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory);
 void write_reset_ranges(const std::filesystem::path& directory,
                         const std::vector<ResetRanges>& reset);
-
-// Hands over the items a page at a time, each checked first. Only the end of the file shows whether
-// it is the one that the manifest lists, so the items count for nothing if this throws.
-void read_part(const std::filesystem::path& directory, const SnapshotPart& part,
-               absl::FunctionRef<void(std::vector<Item>&&)> visit);
-
-// Where a value lies in a file.
-struct SavedValue {
-  uint64_t offset = 0;
-  uint32_t size = 0;
-  uint32_t checksum = 0;
-};
-
-// Like read_part, but hands over each item with the place of its value.
-void list_part(const std::filesystem::path& directory, const SnapshotPart& part,
-               absl::FunctionRef<void(Item&&, SavedValue)> visit);
-Value read_value(const std::filesystem::path& directory, const SnapshotPart& part,
-                 SavedValue place);
 
 }  // namespace holdfast::core

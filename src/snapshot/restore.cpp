@@ -9,6 +9,7 @@
 #include "base/user_name.h"
 #include "flow/timing.h"
 #include "membership/view/restoring.h"
+#include "snapshot/part_reader.h"
 #include "snapshot/retrier.h"
 #include "wire/codec.h"
 
@@ -269,16 +270,15 @@ void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& r
     if (is_unreadable_) throw SnapshotError(problem_);
     if (!problem_.empty()) throw Unloadable(problem_);
     const ShareKind kind = kind_of_share(share, layout.size());
-    const auto is_of_other_share = [&](const Item& item) {
-      return kind == (item.value.is_block() ? ShareKind::kAllButBlocks : ShareKind::kBlocks);
+    const auto load = [&](std::vector<Item>&& items) {
+      add_seals_of_old_ledgers(items);
+      loader.load(std::move(items));
     };
     for (size_t index = share.value % layout.size(); index < manifest_.parts.size();
          index += layout.size()) {
-      read_part(path_, manifest_.parts[index], [&](std::vector<Item>&& items) {
-        std::erase_if(items, is_of_other_share);
-        add_seals_of_old_ledgers(items);
-        loader.load(std::move(items));
-      });
+      const SnapshotPart& part = manifest_.parts[index];
+      if (kind != ShareKind::kBlocks) read_part(path_, part, /*blocks=*/false, load);
+      if (kind != ShareKind::kAllButBlocks) read_part(path_, part, /*blocks=*/true, load);
     }
   });
 }

@@ -8,9 +8,9 @@
 #include <mutex>
 #include <thread>
 
-#include "base/placed_as.h"
+#include "kademlia/layout.h"
 #include "membership/view/crew_image.h"
-#include "snapshot/format.h"
+#include "snapshot/part_reader.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
 #include "wire/excerpt.h"
@@ -28,7 +28,7 @@ class SavedStore final : public Endpoint {
   explicit SavedStore(std::filesystem::path directory)
       : directory_(std::move(directory)),
         parts_(read_manifest(directory_).parts),
-        indexes_(parts_.size()) {}
+        readers_(parts_.size()) {}
 
   void run(std::span<Call> calls, std::span<Outcome> outcomes) override {
     const std::scoped_lock lock(mutex_);
@@ -55,13 +55,6 @@ class SavedStore final : public Endpoint {
   void shutdown() override {}
 
  private:
-  struct Place {
-    std::string key;
-    Version version = 0;
-    SavedValue value;
-  };
-  using Index = std::vector<Place>;  // By key.
-
   Outcome answer(const Call& call) {
     if (call.op == Op::kGet) {
       Outcome got = get(call.key);
@@ -69,7 +62,7 @@ class SavedStore final : public Endpoint {
       if (excerpt && got.value.size() > kMostUncutBytes) excerpt->apply_to(got);
       return got;
     }
-    if (call.op == Op::kScan) return scan(call.target, call.key, call.argument);
+    if (call.op == Op::kScan) return scan(call);
     if (call.op == Op::kUsage) return usage(call.target, call.key);
     if (call.op != Op::kCrew) {
       throw std::invalid_argument(
@@ -80,59 +73,65 @@ class SavedStore final : public Endpoint {
     return {.value = encode_value(news)};
   }
 
-  // The format lets a key be in any file, but a job saves it in that of its range.
+  // Format 1 lets a key be in any file, though a job saved it in that of its range.
   Outcome get(const std::string& key) {
-    for (size_t tried = 0; tried < parts_.size(); ++tried) {
-      const size_t file = (hash_of(placed_as(key)) % parts_.size() + tried) % parts_.size();
-      const Index& index = index_of(file);
-      const auto place = std::ranges::lower_bound(index, key, {}, &Place::key);
-      if (place == index.end() || place->key != key) continue;
-      return {.version = place->version,
-              .value = read_value(directory_, parts_[file], place->value)};
+    const size_t own = Layout::range_of(key, static_cast<uint32_t>(parts_.size())).value;
+    for (size_t tried = 0; tried < (parts_[own].has_index() ? 1 : parts_.size()); ++tried) {
+      PartReader& reader = reader_of((own + tried) % parts_.size());
+      if (const std::optional<SavedRow> row = reader.find(key)) {
+        return {.version = row->version, .value = reader.value_of(*row)};
+      }
     }
     return {Status::kNotFound};
   }
 
-  Outcome scan(size_t file, const std::string& prefix, uint64_t from) {
-    const Index& index = index_of(file);
-    const auto first = std::ranges::lower_bound(index, prefix, {}, &Place::key);
-    Page page{.next = from + kKeysPerScanPage};
-    for (auto place = first + static_cast<ptrdiff_t>(from); page.items.size() < kKeysPerScanPage;
-         ++place) {
-      page.last = place == index.end() || !place->key.starts_with(prefix);
-      if (page.last) break;
-      page.items.push_back({place->key, place->version});
+  // A page's position is a run of the index.
+  Outcome scan(const Call& call) {
+    PartReader& reader = reader_of(call.target);
+    const std::string_view prefix = call.key;
+    std::string_view from = std::max(prefix, call.value.bytes());
+    Page page{.next = call.argument};
+    for (; page.next < reader.runs(); ++page.next, from = prefix) {
+      reader.walk(page.next, from, [&](SavedRow&& row) {
+        if (!row.key.starts_with(prefix)) return false;
+        if (page.items.size() == kKeysPerScanPage) {
+          page.next_key = std::move(row.key);
+          return false;
+        }
+        page.items.push_back({std::move(row.key), row.version});
+        return true;
+      });
+      if (!page.next_key.empty()) break;
     }
+    page.last = page.next_key.empty();
     return {.value = encode_value(page)};
   }
 
-  // It keeps no index, so its memory does not grow with the snapshot.
+  // It keeps no reader, so its memory does not grow with the snapshot.
   [[nodiscard]] Outcome usage(size_t file, const std::string& prefix) const {
     std::map<std::string, Usage> groups;
-    list_part(directory_, parts_[file], [&](const Item& item, SavedValue value) {
-      if (!item.key.starts_with(prefix)) return;
-      groups[std::string(usage_group(item.key, prefix))].add(
-          {.keys = 1, .bytes = item.key.size() + value.size});
-    });
+    PartReader reader(directory_, parts_[file]);
+    for (size_t run = 0; run < reader.runs(); ++run) {
+      reader.walk(run, prefix, [&](SavedRow&& row) {
+        if (!row.key.starts_with(prefix)) return false;
+        groups[std::string(usage_group(row.key, prefix))].add(
+            {.keys = 1, .bytes = row.key.size() + row.size});
+        return true;
+      });
+    }
     UsagePage page{.last = true};
     for (const auto& [name, sum] : groups) page.groups.push_back({name, sum.keys, sum.bytes});
     return {.value = encode_value(page)};
   }
 
-  const Index& index_of(size_t file) {
-    if (indexes_[file]) return *indexes_[file];
-    Index index;
-    list_part(directory_, parts_[file], [&](Item&& item, SavedValue value) {
-      index.push_back({std::move(item.key), item.version, value});
-    });
-    std::ranges::sort(index, {}, &Place::key);
-    return indexes_[file].emplace(std::move(index));
+  PartReader& reader_of(size_t file) {
+    return readers_[file] ? *readers_[file] : readers_[file].emplace(directory_, parts_[file]);
   }
 
   const std::filesystem::path directory_;
   const std::vector<SnapshotPart> parts_;
   std::mutex mutex_;
-  std::vector<std::optional<Index>> indexes_;
+  std::vector<std::optional<PartReader>> readers_;
 };
 
 }  // namespace

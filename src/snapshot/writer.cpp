@@ -7,13 +7,14 @@
 #include <atomic>
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <random>
 
 #include "runtime/thread.h"
+#include "snapshot/block_packs.h"
 #include "snapshot/retrier.h"
-#include "wire/codec.h"
+#include "wire/listed_block.h"
 
 namespace holdfast::core {
 namespace {
@@ -23,17 +24,30 @@ using Clock = Retrier::Clock;
 constexpr size_t kMaxWriterTasks = 1024;
 constexpr Duration kExportPatience = std::chrono::seconds(60);
 constexpr Duration kWaitForFile = std::chrono::milliseconds(200);  // When the writer is stopped.
+// A save that has lost its cut takes the next within its patience.
+constexpr Duration kKeepUnfinished = std::chrono::seconds(120);
+// A save leaves most of a node's link to the program. In a small job that would leave a disk idle.
+constexpr uint64_t kRankBytesPerSecond = uint64_t{128} << 20;
+constexpr uint64_t kJobBytesPerSecond = uint64_t{4} << 30;
+
+// Ends a range's file early, with files that are sound as far as they go. There is no report if
+// this rank is stopping, which is no failure: its successor will be asked.
+struct CutShort : std::exception {
+  explicit CutShort(std::optional<PartReport> why) : report(std::move(why)) {}
+  std::optional<PartReport> report;
+};
 
 // The asker deletes the directory when it gives up, and renames it when it is done. This must not
 // ask about the file, as NFS would write all of that out first. A hasty save asks the server
 // nothing, as its writers are about to be killed anyway.
-void refuse_if_removed(const std::filesystem::path& directory) {
+void end_if_removed(const std::filesystem::path& directory) {
   if (std::error_code error; is_hasty(directory) || exists(directory, error) || error) return;
-  throw SnapshotError(quoted_path(directory) + " was removed");
+  throw CutShort({{.state = PartState::kFailed, .error = quoted_path(directory) + " was removed"}});
 }
 
-Duration time_for(uint64_t bytes, const std::string& directory) {
-  return Duration(is_hasty(directory) ? 0 : bytes * 1'000'000 / SnapshotWriter::kBytesPerSecond);
+Duration time_for(uint64_t bytes, size_t ranges, const std::string& directory) {
+  const uint64_t per_second = std::max(kRankBytesPerSecond, kJobBytesPerSecond / ranges);
+  return Duration(is_hasty(directory) ? 0 : bytes * 1'000'000 / per_second);
 }
 
 PartReport sync_part(const std::filesystem::path& request) {
@@ -43,15 +57,10 @@ PartReport sync_part(const std::filesystem::path& request) {
 
 }  // namespace
 
-std::string unique_suffix() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}", random(), random());
-}
-
 // Its thread shares it, and so may outlive the SnapshotWriter.
 class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
  public:
-  PartReport report_on(RangeId range, std::string_view directory);
+  PartReport report_on(RangeId range, size_t ranges, std::string_view directory);
   void start(Endpoint& endpoint, bool at_once);
   bool can_run();
   void stop();
@@ -59,20 +68,30 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
  private:
   struct Task {
     RangeId range;
+    size_t ranges = 0;
     std::string directory;
     PartReport report;
     bool begun = false;
   };
+  struct Reading {
+    const Task& task;
+    std::optional<Version> cut;
+    Clock::time_point next_read;
+    Clock::time_point next_check;
+  };
 
   void wake();
   void work();
-  std::optional<PartReport> write_range(RangeId range, const std::string& directory);
+  std::optional<PartReport> write_range(const Task& task);
+  Version copy_range(const Task& task, PartWriter& part, BlockPacks& packs);
+  Value read(Reading& reading, Op op, uint64_t position, std::string_view key);
   Outcome call(const Call& call);
   bool rest_until(Clock::time_point time);
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::list<Task> tasks_;  // Oldest first.
+  std::map<RangeId, BlockPacks> unfinished_;  // Of lost cuts. Only the thread uses these.
   Endpoint* endpoint_ = nullptr;
   Thread thread_;
   std::atomic<uint64_t> progress_ = 0;
@@ -95,15 +114,15 @@ void SnapshotWriter::stop() {
   hasty_worker_->stop();
 }
 
-Outcome SnapshotWriter::answer(RangeId range, Generation generation, std::string_view directory) {
+Outcome SnapshotWriter::answer(RangeId range, size_t ranges, Generation generation, std::string_view directory) {
   // At the limit on threads, a hasty save does better to wait its turn than to fail.
   const bool goes_ahead = is_hasty(directory) && hasty_worker_->can_run();
-  PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, directory);
+  PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, ranges, directory);
   report.generation = generation;
   return {.value = encode_value(report)};
 }
 
-PartReport SnapshotWriter::Worker::report_on(RangeId range, std::string_view directory) {
+PartReport SnapshotWriter::Worker::report_on(RangeId range, size_t ranges, std::string_view directory) {
   const std::scoped_lock lock(mutex_);
   auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
     return known.range == range && known.directory == directory;
@@ -114,7 +133,7 @@ PartReport SnapshotWriter::Worker::report_on(RangeId range, std::string_view dir
       tasks_.pop_front();
     }
     if (tasks_.size() == kMaxWriterTasks) return {};
-    task = tasks_.insert(tasks_.end(), {range, std::string(directory)});
+    task = tasks_.insert(tasks_.end(), {range, ranges, std::string(directory)});
     wake();
   }
   task->report.progress = progress_;
@@ -164,7 +183,11 @@ void SnapshotWriter::Worker::work() {
   while (!stopped_) {
     const auto task = std::ranges::find(tasks_, false, &Task::begun);
     if (task == tasks_.end()) {
-      changed_.wait(lock);
+      if (unfinished_.empty()) {
+        changed_.wait(lock);
+      } else if (changed_.wait_for(lock, kKeepUnfinished) == std::cv_status::timeout) {
+        unfinished_.clear();
+      }
       continue;
     }
     task->begun = is_writing_ = true;
@@ -172,7 +195,7 @@ void SnapshotWriter::Worker::work() {
     std::optional<PartReport> report;
     try {
       report = task->directory.ends_with(kSyncRequest) ? sync_part(task->directory)
-                                                       : write_range(task->range, task->directory);
+                                                       : write_range(*task);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }
@@ -200,54 +223,79 @@ Outcome SnapshotWriter::Worker::call(const Call& call) {
   return endpoint_->run(Call(call));
 }
 
-// Returns nothing if this rank is stopping, which is no failure: its successor will be asked.
-std::optional<PartReport> SnapshotWriter::Worker::write_range(RangeId range,
-                                                              const std::string& directory) {
-  // A deposed primary may still be writing this range, so each attempt has a name of its own.
-  const auto path = std::filesystem::path(directory) /
-                    fmt::format("{}{}-{}", kPartPrefix, range.value, unique_suffix());
-  absl::Cleanup remove_unfinished = [&] {
+std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) {
+  auto kept = unfinished_.extract(task.range);
+  BlockPacks packs = kept && kept.mapped().resume(task.directory)
+                         ? std::move(kept.mapped())
+                         : BlockPacks(task.directory, task.range);
+  const auto path = std::filesystem::path(task.directory) / new_part_name(task.range);
+  absl::Cleanup remove_packs = [&] { packs.remove_own(); };
+  absl::Cleanup remove_part = [&] {
     std::error_code ignored;
     remove(path, ignored);
   };
-  SnapshotFileWriter file(path);
-  Retrier retrier(kExportPatience);
-  Clock::time_point next_check = Clock::now();
-  std::optional<Version> cut;
-  for (Call next{.op = Op::kExport, .key = directory, .target = range.value};;) {
-    const Clock::time_point began = Clock::now();
-    if (began >= next_check) {
-      refuse_if_removed(directory);
-      next_check = began + std::chrono::seconds(1);
+  try {
+    PartWriter part(path);
+    const Version cut = copy_range(task, part, packs);
+    PartReport report{.state = PartState::kWritten, .part = packs.finish(part), .cut = cut};
+    std::move(remove_packs).Cancel();
+    std::move(remove_part).Cancel();
+    return report;
+  } catch (const CutShort& end) {
+    if (!end.report) return std::nullopt;
+    packs.set_aside();
+    std::move(remove_packs).Cancel();
+    unfinished_.emplace(task.range, std::move(packs));
+    return end.report;
+  }
+}
+
+Version SnapshotWriter::Worker::copy_range(const Task& task, PartWriter& part, BlockPacks& packs) {
+  Reading reading{task};
+  for (Page page; !page.last;) {
+    std::optional<Page> next = decode_value<Page>(read(reading, Op::kExport, page.next, page.next_key));
+    if (!next) throw damaged_in_memory();
+    page = *std::move(next);
+    packs.review(page);
+    for (Item& item : page.items) {
+      if (!listed_block_in(item.value)) {
+        part.add(std::move(item));
+      } else if (!packs.share(item)) {
+        packs.write(item, read(reading, Op::kExportBlock, 0, item.key));
+      }
     }
-    const Outcome outcome = call(next);
+  }
+  return reading.cut.value_or(0);
+}
+
+Value SnapshotWriter::Worker::read(Reading& reading, Op op, uint64_t position,
+                                   std::string_view key) {
+  const Task& task = reading.task;
+  const Call request{op, task.directory, Value::copy_of(key), position, task.range.value};
+  for (Retrier retrier(kExportPatience);; reading.next_read = Clock::now() + retrier.rest()) {
+    if (!rest_until(reading.next_read)) throw CutShort(std::nullopt);
+    const Clock::time_point began = Clock::now();
+    if (began >= reading.next_check) {
+      end_if_removed(task.directory);
+      reading.next_check = began + std::chrono::seconds(1);
+    }
+    Outcome outcome = call(request);
     ++progress_;
-    if (outcome.status == Status::kClosed) return std::nullopt;
-    if (outcome.status == Status::kConflict) return PartReport{PartState::kCutLost};
+    if (outcome.status == Status::kClosed) throw CutShort(std::nullopt);
+    if (outcome.status == Status::kConflict) throw CutShort({{PartState::kCutLost}});
     if (outcome.is_lost) {
       throw SnapshotError(
           "a value is lost; write its key again, or run `holdfast recover --reset-lost`");
     }
     if (outcome.status != Status::kOk) {
-      if (retrier.exhausted()) throw unavailable_range(range);
-      if (!rest_until(Clock::now() + retrier.rest())) return std::nullopt;
+      if (retrier.exhausted()) throw unavailable_range(task.range);
       continue;
     }
-    if (cut.value_or(outcome.version) != outcome.version) return PartReport{PartState::kCutLost};
-    cut = outcome.version;
-    std::optional<Page> page = decode_value<Page>(outcome.value);
-    if (!page) throw SnapshotError("a value in memory fails its checksum; check the node's memory");
-    file.add(page->items);
-    if (page->last) {
-      PartReport report{.state = PartState::kWritten, .part = file.finish(), .cut = *cut};
-      std::move(remove_unfinished).Cancel();
-      return report;
+    if (std::exchange(reading.cut, outcome.version).value_or(outcome.version) != outcome.version) {
+      throw CutShort({{PartState::kCutLost}});
     }
-    file.sync_if_due();
-    next.argument = page->next;
-    next.value = Value::copy_of(page->next_key);
-    retrier.renew();
-    if (!rest_until(began + time_for(outcome.value.size(), directory))) return std::nullopt;
+    reading.next_read = began + time_for(outcome.value.size(), task.ranges, task.directory);
+    return std::move(outcome.value);
   }
 }
 

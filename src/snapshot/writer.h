@@ -24,24 +24,21 @@ struct PartReport {
 // Op::kSnapshot names a directory to write in, or with this ending a written file to sync.
 inline constexpr std::string_view kSyncRequest = "/sync";
 
-// For names that no other process picks.
-std::string unique_suffix();
 SnapshotError unavailable_range(RangeId range);
 
 // Writes the ranges that this rank is asked to save, one at a time, each from the cut that is named
 // after the directory. All methods are thread-safe.
 class SnapshotWriter {
  public:
-  static constexpr uint64_t kBytesPerSecond = uint64_t{128} << 20;
-
   SnapshotWriter();
   SnapshotWriter(const SnapshotWriter&) = delete;
   SnapshotWriter& operator=(const SnapshotWriter&) = delete;
   ~SnapshotWriter() { stop(); }
 
-  // Answers Op::kSnapshot for a range that is in `generation` in this rank's view. The first call
-  // for a range and directory queues the work. It neither blocks nor calls the endpoint.
-  Outcome answer(RangeId range, Generation generation, std::string_view directory);
+  // Answers Op::kSnapshot for one of so many ranges, which is in `generation` in this rank's view.
+  // The first call for a range and directory queues the work. It neither blocks nor calls the
+  // endpoint.
+  Outcome answer(RangeId range, size_t ranges, Generation generation, std::string_view directory);
 
   // Work waits until this is called. It starts the writer's thread at once, as the program may use
   // up the limit on threads before it saves. `endpoint` must last until stop() returns.

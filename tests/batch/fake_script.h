@@ -7,6 +7,7 @@
 #include "config/launch_variables.h"
 #include "directory/launcher_marks.h"
 #include "policy/outset.h"
+#include "snapshot/part_writer.h"
 #include "snapshot/series_entries.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/stage_list.h"
@@ -135,10 +136,8 @@ class FakeScript {
     core::write_origin(snapshot, {store.plan.lineage, number, by_jobs_saver, is_last ? 1U : 0U});
     if (store.plan.tenant) core::write_tenant(snapshot, *store.plan.tenant);
     if (store.plan.owner) core::write_owner(snapshot, *store.plan.owner);
-    core::SnapshotFileWriter manifest(snapshot / core::kManifestName);
-    manifest.add(core::SnapshotManifest{{static_cast<uint32_t>(number)},
-                                        {core::SnapshotFileWriter(snapshot / "range-0").finish()}});
-    manifest.finish();
+    core::write_manifest(snapshot, {{static_cast<uint32_t>(number)},
+                                    {core::PartWriter(snapshot / "range-0").finish({}, {})}});
     return number;
   }
 

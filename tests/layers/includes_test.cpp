@@ -34,7 +34,7 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"guest", {"bootstrap", "transfer"}},
     {"rank", {"guest", "peer"}},
     {"config", {"guest", "snapshot", "holdfast"}},
-    {"snapshot", {"directory"}},
+    {"snapshot", {"directory", "storage"}},
     {"recipes", {"membership"}},
     {"policy", {"rank", "config", "recipes"}},
     {"api", {"policy"}},

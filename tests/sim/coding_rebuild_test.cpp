@@ -2,6 +2,7 @@
 #include "sim/checks/fragments.h"
 #include "sim/faults/departures.h"
 #include "tests/sim/coded_job.h"
+#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -18,11 +19,10 @@ class Rebuilding : public testing::Test {
     const uint64_t before = job.count("block_rewritten");
     job.until([&] { return job.count("block_rewritten") > before; });
   }
-  Outcome ask(Op op, uint64_t argument) {  // For a snapshot.
-    return job.finish(
-        job.start(job.primary(),
-                  {.op = op, .key = "/saved", .argument = argument, .target = job.range().value}));
+  Outcome ask(Op op, uint64_t argument, const Value& value = {}) {  // For a snapshot.
+    return job.finish(job.start(job.primary(), {op, "/saved", value, argument, job.range().value}));
   }
+  Outcome read_page() { return read_whole_page(std::bind_front(&Rebuilding::ask, this)); }
 
   CodedScript job{patient_job()};
   const std::string block = CodedScript::block(1);
@@ -182,7 +182,7 @@ TEST_F(Rebuilding, ACutHasARewrittenKeyOnce) {
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
   job.faults.apply(FaultKind::kKill, job.keepers_of_two_domains(), kForGood);
   until_rewritten();
-  const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+  const Page page = decode_value<Page>(read_page().value).value_or(Page{});
   ASSERT_EQ(page.items.size(), 1);
   EXPECT_TRUE(page.items[0].value.bytes() == block);
 }
@@ -255,9 +255,9 @@ TEST_F(Rebuilding, ACutWhoseOldBlockHasGoneIsGivenUpAndNothingIsLost) {
     return std::ranges::all_of(keepers,
                                [&](Rank rank) { return job.cluster.process(rank).dead(); });
   });
-  EXPECT_EQ(ask(Op::kExport, 0).status, Status::kConflict);
+  EXPECT_EQ(read_page().status, Status::kConflict);
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 2).status, Status::kOk);
-  const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+  const Page page = decode_value<Page>(read_page().value).value_or(Page{});
   ASSERT_EQ(page.items.size(), 1);
   EXPECT_TRUE(page.items[0].value.bytes() == CodedScript::block(2));
 }

@@ -4,6 +4,7 @@
 #include "sim/measures/overload.h"
 #include "tests/sim/burst.h"
 #include "tests/sim/coded_job.h"
+#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -125,15 +126,15 @@ TEST_P(CodedCalls, TheFragmentsOfAPrimaryThatDiedBeforeOrderingAreSwept) {
 
 TEST_P(CodedCalls, AnExportHasTheWholeBlockAsItWasAtTheCut) {
   ASSERT_EQ(job.put(first).status, Status::kOk);
-  const auto ask = [&](Op op, uint64_t argument) {
+  const auto ask = [&](Op op, uint64_t argument, const Value& value = {}) {
     return job.finish(
         job.start(job.primary(),
-                  {.op = op, .key = "/saved", .argument = argument, .target = job.range().value}));
+                  {.op = op, .key = "/saved", .value = value, .argument = argument, .target = job.range().value}));
   };
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
   ASSERT_EQ(job.put(second).status, Status::kOk);
   job.pass(5s);
-  const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+  const Page page = decode_value<Page>(read_whole_page(ask).value).value_or(Page{});
   ASSERT_EQ(page.items.size(), 1);
   EXPECT_TRUE(page.items[0].value.bytes() == first);
   job.pass(31s);

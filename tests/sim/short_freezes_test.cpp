@@ -3,6 +3,7 @@
 
 #include "tests/sim/coded_job.h"
 #include "wire/codec.h"
+#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -145,8 +146,9 @@ class FrozenCut : public ShortFreezes {
                     .value = value,
                     .argument = argument,
                     .target = job.range().value};
-    return job.finish(job.start(op == Op::kExport ? owner_rank() : job.client(), call));
+    return job.finish(job.start(is_export(op) ? owner_rank() : job.client(), call));
   }
+  Outcome read_page() { return read_whole_page(std::bind_front(&FrozenCut::ask, this)); }
   void take_cut() {
     const Outcome taken = ask(Op::kCut, 1);
     owner = taken.value;
@@ -170,7 +172,7 @@ class FrozenCut : public ShortFreezes {
     job.until([&] { return !job.view().is_up(rank); });
   }
   bool saves(const std::string& expected) {
-    const Page page = decode_value<Page>(ask(Op::kExport, 0).value).value_or(Page{});
+    const Page page = decode_value<Page>(read_page().value).value_or(Page{});
     return page.items.size() == 1 && page.items[0].value.bytes() == expected;
   }
 
@@ -234,14 +236,19 @@ class CutUnderFreezes : public FrozenCut, public testing::WithParamInterface<uin
   }
   // Returns nothing if the cut was given up.
   std::optional<Rows> save(const std::function<void()>& between_polls) {
+    const auto ask_until_answered = [&](Op op, uint64_t argument, const Value& value) -> Outcome {
+      while (true) {
+        for (int turn = 0; turn < 5 || poll() == Status::kTimeout; ++turn) {
+          between_polls();
+          if (poll() == Status::kConflict) return {Status::kConflict};
+        }
+        if (Outcome outcome = ask(op, argument, value); outcome.status == Status::kOk) return outcome;
+      }
+    };
     Rows rows;
     for (Page page; !page.last;) {
-      for (int turn = 0; turn < 5 || poll() == Status::kTimeout; ++turn) {
-        between_polls();
-        if (poll() == Status::kConflict) return std::nullopt;
-      }
-      const Outcome outcome = ask(Op::kExport, page.next, Value::copy_of(page.next_key));
-      if (outcome.status != Status::kOk) continue;
+      const Outcome outcome = read_whole_page(ask_until_answered, page);
+      if (outcome.status != Status::kOk) return std::nullopt;
       page = decode_value<Page>(outcome.value).value();
       for (const Item& item : page.items) {
         EXPECT_TRUE(rows.try_emplace(item.key, item.version, item.value.bytes()).second);
@@ -292,7 +299,7 @@ TEST_F(FrozenCut, IsGivenUpIfNobodyToldTheSuccessorToKeepItsBlocks) {
   suspend(job.primary(), 5s);
   ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
   job.until([&] { return leads(job.primary()); });
-  EXPECT_EQ(ask(Op::kExport, 0).status, Status::kConflict);
+  EXPECT_EQ(read_page().status, Status::kConflict);
 }
 
 }  // namespace

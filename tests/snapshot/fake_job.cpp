@@ -1,7 +1,9 @@
 #include "fake_job.h"
 
+#include "membership/view/crew_image.h"
 #include "membership/view/restoring.h"
-#include "wire/codec.h"
+#include "snapshot/part_reader.h"
+#include "wire/listed_block.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -15,7 +17,8 @@ std::vector<Item> items_of(const Call& restore) {
 
 }  // namespace
 
-FakeJob::FakeJob(Contents contents) : contents_(std::move(contents)) {
+FakeJob::FakeJob(Contents contents) {
+  set_contents(std::move(contents));
   for (SnapshotWriter& host : hosts_) host.start(*this);
 }
 
@@ -42,6 +45,15 @@ Contents FakeJob::contents() {
   return contents_;
 }
 
+void FakeJob::set_contents(Contents contents) {
+  const std::scoped_lock lock(mutex_);
+  contents_ = std::move(contents);
+  tables_ = {};
+  for (auto row = contents_.begin(); row != contents_.end(); ++row) {
+    tables_.at(Layout::range_of(row->first, kRanges).value)[Cursor::at(row->first)] = row;
+  }
+}
+
 Outcome FakeJob::answer(const Call& call) {
   if (const auto outcome = intercept ? intercept(call) : std::nullopt) return *outcome;
   if (call.op == Op::kLoaded || random_() % 100 >= fault_percent) return apply(call);
@@ -65,9 +77,11 @@ Outcome FakeJob::apply(const Call& call) {
       return {.value = encode_value(orders_for(caller, *view))};
     case Op::kExport:
       return {.value = encode_value(export_page(call))};
+    case Op::kExportBlock:
+      return {.value = Value::copy_of(contents_.at(std::string(call.value.bytes())).second)};
     case Op::kSnapshot:
       if (news.hear(call.key)) return {};
-      return hosts_.at(primary).answer({call.target}, generation, call.key);
+      return hosts_.at(primary).answer({call.target}, kRanges, generation, call.key);
     case Op::kView:
       return {.value =
                   encode_value(ViewImage{.ranges = std::vector(kRanges, RangeState{generation}),
@@ -78,17 +92,30 @@ Outcome FakeJob::apply(const Call& call) {
   }
 }
 
-// A key's position is its place in the map, which no test changes during a snapshot.
 Page FakeJob::export_page(const Call& call) const {
-  constexpr size_t kPageItems = 10;
-  Page page{.next = call.argument};
-  auto row = std::next(contents_.begin(), static_cast<ptrdiff_t>(call.argument));
-  for (; row != contents_.end() && page.items.size() < kPageItems; ++row) {
-    if (page.next++ % kRanges != call.target) continue;
-    page.items.push_back({row->first, row->second.first, Value::copy_of(row->second.second)});
+  const auto& table = tables_.at(call.target);
+  Page page;
+  auto row = table.lower_bound({call.argument, call.value.bytes()});
+  for (; row != table.end() && page.items.size() < page_items; ++row) {
+    const auto& [key, stored] = *row->second;
+    Value value = Value::copy_of(stored.second);
+    if (value.is_block()) value.set_digest(uint64_t{draw} << 32 | value.checksum());
+    page.items.push_back({key, stored.first, as_listed(std::move(value))});
   }
-  page.last = row == contents_.end();
+  page.last = row == table.end();
+  if (page.last) return page;
+  page.next = row->first.position;
+  page.next_key = row->first.key;
   return page;
+}
+
+Contents with_blocks(Contents contents, size_t count, uint32_t seed) {
+  for (size_t block = 0; block < count; ++block) {
+    std::string bytes = std::to_string(block) + " of " + std::to_string(seed);
+    bytes.resize(kMostLoggedBytes + 1, '.');
+    contents["block/" + std::to_string(block)] = {make_version({seed + 1}, block + 1), bytes};
+  }
+  return contents;
 }
 
 Contents sample_contents(size_t rows) {
@@ -102,15 +129,34 @@ Contents sample_contents(size_t rows) {
   return contents;
 }
 
+Contents contents_by_calls(Endpoint& saved, const std::string& prefix) {
+  Contents contents;
+  const size_t ranges = decode_value<CrewNews>(saved.run({Op::kCrew}).value).value().crew.size;
+  for (uint32_t range = 0; range < ranges; ++range) {
+    for (Page page; !page.last;) {
+      const Call scan{Op::kScan, prefix, Value::copy_of(page.next_key), page.next, range};
+      page = decode_value<Page>(saved.run(scan).value).value();
+      for (const Item& item : page.items) {
+        const Outcome got = saved.run({Op::kGet, item.key});
+        EXPECT_EQ(got.version, item.version);
+        EXPECT_TRUE(contents.try_emplace(item.key, got.version, got.value.bytes()).second);
+      }
+    }
+  }
+  return contents;
+}
+
 Contents contents_of(const std::filesystem::path& snapshot) {
   Contents contents;
   size_t keys = 0;
   for (const SnapshotPart& part : read_manifest(snapshot).parts) {
-    read_part(snapshot, part, [&](std::vector<Item>&& items) {
-      for (const Item& item : items)
-        contents.try_emplace(item.key, item.version, item.value.bytes());
-      keys += items.size();
-    });
+    for (const bool blocks : {false, true}) {
+      read_part(snapshot, part, blocks, [&](std::vector<Item>&& items) {
+        for (const Item& item : items)
+          contents.try_emplace(item.key, item.version, item.value.bytes());
+        keys += items.size();
+      });
+    }
   }
   EXPECT_EQ(contents.size(), keys) << "a key was saved twice";
   return contents;

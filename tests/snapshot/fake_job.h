@@ -9,6 +9,7 @@
 #include "membership/view/view.h"
 #include "snapshot/save_news.h"
 #include "snapshot/writer.h"
+#include "storage/row.h"
 #include "tests/support/checks.h"
 #include "tools/system/files.h"
 
@@ -33,6 +34,7 @@ class FakeJob : public Endpoint {
   void shutdown() override;
 
   [[nodiscard]] Contents contents();
+  void set_contents(Contents contents);
 
   // The rank whose calls this thread makes.
   static inline thread_local Rank caller;
@@ -43,6 +45,8 @@ class FakeJob : public Endpoint {
   SavePlan plan;
   LastSave last_save;
   SaveNewsLog news;
+  size_t page_items = 2;
+  uint32_t draw = 0;  // Of every block's digest.
   unsigned fault_percent = 0;
   size_t primary = 0;  // Which of two hosts answers Op::kSnapshot.
   // May answer a call in the job's place. It runs under the job's lock.
@@ -54,8 +58,9 @@ class FakeJob : public Endpoint {
   Outcome apply(const Call& call);
   [[nodiscard]] Page export_page(const Call& call) const;
 
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;
   Contents contents_;
+  std::array<std::map<Cursor, Contents::const_iterator>, kRanges> tables_;
   std::minstd_rand random_;
   std::array<SnapshotWriter, 2> hosts_;
 };
@@ -70,6 +75,10 @@ class SnapshotTest : public testing::Test {
 
 // Keys and values of the shortest and of awkward kinds, with `rows` ordinary ones.
 Contents sample_contents(size_t rows);
+// Adds `count` blocks of the least size, each different for each `seed`.
+Contents with_blocks(Contents contents, size_t count, uint32_t seed = 0);
 Contents contents_of(const std::filesystem::path& snapshot);
+// By scans and gets of an opened snapshot.
+Contents contents_by_calls(Endpoint& saved, const std::string& prefix = "");
 
 }  // namespace holdfast::core

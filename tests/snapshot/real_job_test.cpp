@@ -4,6 +4,7 @@
 
 #include "fake_job.h"
 #include "guest/attach.h"
+#include "sim/whole_page.h"
 #include "snapshot/save.h"
 #include "tools/launcher/job.h"
 #include "wire/codec.h"
@@ -93,9 +94,11 @@ class RealJob {
   Contents contents() {
     Contents found;
     for (uint32_t range = 0; range < size_; ++range) {
+      const auto ask = [&](Op op, uint64_t argument, const Value& value) {
+        return run({.op = op, .value = value, .argument = argument, .target = range});
+      };
       for (Page page; !page.last;) {
-        const Outcome outcome = run({.op = Op::kExport, .argument = page.next, .target = range});
-        page = decode_value<Page>(outcome.value).value();
+        page = decode_value<Page>(read_whole_page(ask, page).value).value();
         for (const Item& item : page.items)
           found.try_emplace(item.key, item.version, item.value.bytes());
       }
@@ -136,7 +139,6 @@ class RealSnapshot : public SnapshotTest {
 };
 
 TEST_F(RealSnapshot, OutlivesAPrimaryKilledInTheMiddleOfItsFile) {
-  // Pacing makes this one range take half a second.
   const Location heavy = source.locate("block/0");
   for (size_t index = 0, blocks = 0; blocks < 32; ++index) {
     const std::string key = "block/" + std::to_string(index);
@@ -149,7 +151,7 @@ TEST_F(RealSnapshot, OutlivesAPrimaryKilledInTheMiddleOfItsFile) {
   source.kill(heavy.holders[0].rank);
   EXPECT_EQ(snapshot.get().keys, saved.size());
   EXPECT_TRUE(contents_of(path) == saved);
-  EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 6 + 1);
+  EXPECT_EQ(std::distance(fs::directory_iterator(path), {}), 6 + 1 + 1);  // And one pack.
   if (exists(path / interrupted)) GTEST_SKIP() << "the file was complete before the kill";
 
   RealJob restored(4, path);

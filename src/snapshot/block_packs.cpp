@@ -1,0 +1,189 @@
+#include "snapshot/block_packs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "snapshot/frames.h"
+#include "snapshot/part_reader.h"
+#include "storage/row.h"
+#include "wire/listed_block.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kPlaceInTable = [](const auto& placed) {
+  return Cursor{placed.position, placed.row.key};
+};
+
+uint32_t draw_of(const ListedBlock& block) { return static_cast<uint32_t>(block.digest >> 32); }
+
+}  // namespace
+
+BlockPacks::BlockPacks(fs::path staging, RangeId range)
+    : staging_(std::move(staging)), range_(range) {
+  try {
+    if (const auto earlier = earlier_part_of(staging_, range)) take_stock(*earlier);
+  } catch (const std::runtime_error&) {
+    packs_.clear();
+    earlier_.clear();
+  }
+  begin_pass();
+}
+
+void BlockPacks::take_stock(const EarlierPart& earlier) {
+  const bool is_published = !earlier.snapshot.empty();
+  const fs::path directory = is_published ? staging_.parent_path() / earlier.snapshot : staging_;
+  // A range's file is written after its packs, so a newer pack has been tampered with.
+  const fs::file_time_type closed = last_write_time(directory / earlier.part.name);
+  std::vector<bool> is_usable;
+  for (SnapshotPack pack : earlier.part.packs) {
+    pack.shares += is_published ? 1 : 0;
+    is_usable.push_back(pack.shares <= kMostShares &&
+                        last_write_time(directory / pack.name) <= closed);
+    packs_.push_back({is_published ? directory : fs::path(), std::move(pack)});
+  }
+  for (SavedRow& row : PartReader(directory, earlier.part).rows_of_blocks()) {
+    if (is_usable[row.pack - 1]) earlier_.push_back({position_of(row.key), std::move(row)});
+  }
+  std::ranges::sort(earlier_, {}, kPlaceInTable);
+}
+
+void BlockPacks::begin_pass() {
+  passed_ = 0;
+  for (Pack& pack : packs_) pack = {std::move(pack.source), std::move(pack.saved), pack.is_own};
+  for (const Placed& each : earlier_) packs_[each.row.pack - 1].listed_bytes += each.row.size;
+}
+
+// The store is the same, so the key and version alone should name the bytes. The rest is for the
+// day on which they do not: the checksum is of the bytes, and the draw is of the put.
+const BlockPacks::Placed* BlockPacks::twin_of(const Item& listed) const {
+  const std::optional<ListedBlock> block = listed_block_in(listed.value);
+  if (!block) return nullptr;
+  const auto found = std::ranges::lower_bound(earlier_, Cursor::at(listed.key), {}, kPlaceInTable);
+  if (found == earlier_.end()) return nullptr;
+  const SavedRow& row = found->row;
+  const bool is_same = row.key == listed.key && row.version == listed.version &&
+                       row.size == block->size && row.checksum == block->checksum &&
+                       row.draw == draw_of(*block);
+  return is_same ? &*found : nullptr;
+}
+
+void BlockPacks::review(const Page& page) {
+  const Cursor end{page.next, page.next_key};
+  for (; passed_ < earlier_.size(); ++passed_) {
+    const Placed& each = earlier_[passed_];
+    if (!page.last && kPlaceInTable(each) >= end) break;
+    packs_[each.row.pack - 1].passed_bytes += each.row.size;
+  }
+  for (const Item& item : page.items) {
+    if (const Placed* twin = twin_of(item)) packs_[twin->row.pack - 1].wanted_bytes += twin->row.size;
+  }
+}
+
+bool BlockPacks::share(const Item& listed) {
+  const Placed* twin = twin_of(listed);
+  if (twin == nullptr) return false;
+  Pack& pack = packs_[twin->row.pack - 1];
+  if (pack.use == Pack::Use::kUndecided) {
+    pack.use = adopt(pack) ? Pack::Use::kUsed : Pack::Use::kRefused;
+  }
+  if (pack.use == Pack::Use::kUsed) rows_.push_back(*twin);
+  return pack.use == Pack::Use::kUsed;
+}
+
+// A pack that is mostly waste is not shared. Pages come in the order of a hash, so the rows that
+// have passed are a fair sample.
+bool BlockPacks::adopt(Pack& pack) const {
+  const double wanted_share = static_cast<double>(pack.wanted_bytes) /
+                              static_cast<double>(std::max<uint64_t>(pack.passed_bytes, 1));
+  const double wanted = wanted_share * static_cast<double>(pack.listed_bytes);
+  if (2 * wanted < static_cast<double>(pack.saved.bytes - kPreambleBytes)) return false;
+  if (pack.is_own) return true;
+  std::string name = new_name();
+  std::error_code error;
+  create_hard_link((pack.source.empty() ? staging_ : pack.source) / pack.saved.name,
+                   staging_ / name, error);
+  if (error) return false;
+  pack.saved.name = std::move(name);
+  return pack.is_own = true;
+}
+
+std::string BlockPacks::new_name() const { return new_part_name(range_).append(kPackSuffix); }
+
+void BlockPacks::write(const Item& listed, const Value& block) {
+  if (!new_pack_) {
+    packs_.push_back({.saved = {new_name()}, .is_own = true, .use = Pack::Use::kUsed});
+    new_pack_ = std::make_unique<StreamFile>(staging_ / packs_.back().saved.name);
+  }
+  const ListedBlock expected = listed_block_in(listed.value).value_or(ListedBlock{});
+  const uint64_t offset = new_pack_->bytes();
+  const uint32_t checksum = new_pack_->add_summing(block.bytes());
+  if (block.bytes().size() != expected.size ||
+      (block.has_checksum() && checksum != block.checksum())) {
+    throw damaged_in_memory();
+  }
+  rows_.push_back({position_of(listed.key),
+                   {listed.key, listed.version, expected.size, checksum,
+                    static_cast<uint32_t>(packs_.size()), offset, draw_of(expected)}});
+}
+
+void BlockPacks::close_new_pack() {
+  if (!new_pack_) return;
+  new_pack_->finish();
+  packs_.back().saved.bytes = std::exchange(new_pack_, nullptr)->bytes();
+}
+
+SnapshotPart BlockPacks::finish(PartWriter& part) {
+  close_new_pack();
+  std::vector<SnapshotPack> used;
+  std::vector<uint32_t> numbers;
+  for (const Pack& pack : packs_) {
+    if (pack.use == Pack::Use::kUsed) used.push_back(pack.saved);
+    numbers.push_back(static_cast<uint32_t>(used.size()));
+  }
+  std::vector<SavedRow> rows;
+  for (Placed& each : rows_) {
+    each.row.pack = numbers[each.row.pack - 1];
+    rows.push_back(std::move(each.row));
+  }
+  return part.finish(std::move(rows), std::move(used));
+}
+
+void BlockPacks::set_aside() {
+  close_new_pack();
+  const auto rest = rows_.empty() ? earlier_.begin()
+                                  : std::ranges::upper_bound(earlier_, kPlaceInTable(rows_.back()),
+                                                             {}, kPlaceInTable);
+  std::move(rest, earlier_.end(), std::back_inserter(rows_));
+  earlier_ = std::exchange(rows_, {});
+  begin_pass();
+}
+
+bool BlockPacks::resume(fs::path staging) {
+  staging_ = std::move(staging);
+  bool has_any = false;
+  for (Pack& pack : packs_) {
+    if (!pack.is_own) continue;
+    std::error_code ignored;
+    if (pack.listed_bytes == 0) {
+      remove(staging_ / pack.saved.name, ignored);
+      pack.is_own = false;
+    } else if (file_size(staging_ / pack.saved.name, ignored) != pack.saved.bytes) {
+      return false;
+    }
+    has_any |= pack.is_own;
+  }
+  return has_any;
+}
+
+void BlockPacks::remove_own() {
+  std::error_code ignored;
+  for (const Pack& pack : packs_) {
+    if (pack.is_own) remove(staging_ / pack.saved.name, ignored);
+  }
+}
+
+}  // namespace holdfast::core

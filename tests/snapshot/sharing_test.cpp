@@ -1,0 +1,186 @@
+// Snapshots that share blocks with earlier ones.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "fake_job.h"
+#include "snapshot/block_packs.h"
+#include "snapshot/save.h"
+#include "snapshot/saved_store.h"
+#include "snapshot/series.h"
+#include "wire/codec.h"
+
+namespace holdfast::core {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr size_t kBlocks = 40;
+
+class Sharing : public SnapshotTest {
+ protected:
+  Sharing() {
+    job.plan.lineage.launch = 7;
+    job.page_items = 100;
+    job.amend = [&](const Call& call, Outcome& outcome) {
+      if (call.op == Op::kExportBlock && outcome.status == Status::kOk) ++fetched;
+    };
+  }
+
+  // Returns how many blocks it wrote.
+  size_t save(const std::string& name) {
+    fetched = 0;
+    take_snapshot(job, root / name);
+    EXPECT_TRUE(contents_of(root / name) == job.contents()) << name;
+    return fetched;
+  }
+
+  void overwrite(size_t blocks) { job.set_contents(with_blocks(job.contents(), blocks, ++seed)); }
+
+  [[nodiscard]] fs::path a_pack_of(const std::string& name) const {
+    return root / name / read_manifest(root / name).parts[0].packs.at(0).name;
+  }
+
+  // All ranges lose the cut at the call for which `is_due` first holds.
+  void lose_first_cut(std::function<bool(const Call&)> is_due) {
+    job.intercept = [this, is_due = std::move(is_due)](const Call& call) -> std::optional<Outcome> {
+      if (lost_cut.empty() && is_due(call)) lost_cut = call.key;
+      const bool is_lost = call.key == lost_cut && is_export(call.op);
+      return is_lost ? std::optional(Outcome{Status::kConflict}) : std::nullopt;
+    };
+  }
+
+  std::atomic<size_t> fetched = 0;
+  uint32_t seed = 0;
+  std::string lost_cut;
+  FakeJob job{with_blocks(sample_contents(20), kBlocks)};
+};
+
+TEST_F(Sharing, WritesOnlyWhatChangedAndNeedsNoOtherSnapshot) {
+  EXPECT_EQ(save("first"), kBlocks);
+  const Contents first = job.contents();
+  overwrite(2);
+  Contents contents = job.contents();
+  contents.erase("block/9");
+  job.set_contents(contents);
+  EXPECT_EQ(save("second"), 2);
+  EXPECT_EQ(hard_link_count(a_pack_of("first")), 2);
+  EXPECT_TRUE(contents_of(root / "first") == first);
+  fs::remove_all(root / "first");
+  EXPECT_EQ(save("third"), 0);
+  fs::remove_all(root / "second");
+  fs::copy(root / "third", root / "copy");
+  fs::remove_all(root / "third");
+  EXPECT_TRUE(contents_by_calls(*open_saved_store(root / "copy")) == contents);
+}
+
+TEST_F(Sharing, ASeriesThatKeepsOneSharesAndRenewsItsPacks) {
+  std::vector<size_t> written;
+  for (uint32_t count = 0; count < BlockPacks::kMostShares + 3; ++count) {
+    fetched = 0;
+    const SnapshotSummary saved = extend_series(job, {.directory = path, .keep = 1});
+    EXPECT_TRUE(contents_of(saved.path) == job.contents());
+    written.push_back(fetched);
+  }
+  EXPECT_THAT(written, testing::ElementsAre(kBlocks, 0, 0, 0, 0, 0, 0, 0, 0, kBlocks, 0));
+}
+
+TEST_F(Sharing, KeepsNoPackThatIsMostlyWaste) {
+  save("first");
+  overwrite(kBlocks * 3 / 4);
+  save("second");
+  const uint64_t bytes = summary_of(root, read_manifest(root / "second")).bytes;
+  EXPECT_LT(bytes, (kBlocks + kBlocks / 4) * kMostLoggedBytes);
+}
+
+TEST_F(Sharing, TakesNothingFromAnotherStoreWithTheSameKeysAndVersions) {
+  save("first");
+  job.plan.lineage.launch = 8;
+  EXPECT_EQ(save("other"), kBlocks);
+  job.plan.lineage.launch = 7;
+  fs::remove_all(root / "first");
+  fs::rename(root / "other", root / "first");
+  EXPECT_EQ(save("second"), kBlocks);
+}
+
+TEST_F(Sharing, AVersionThatIsUsedAgainIsNotTakenForTheOldValue) {
+  save("first");
+  Contents contents = job.contents();
+  contents["block/1"].second.back() = '!';
+  contents["block/2"].second += '.';
+  ++contents["block/3"].first;
+  job.set_contents(contents);
+  EXPECT_EQ(save("second"), 3);
+  ++job.draw;  // As if other bytes had the same checksums.
+  EXPECT_EQ(save("third"), kBlocks);
+}
+
+TEST_F(Sharing, ADamagedOrMissingPackIsAnErrorAndIsNotSharedAgain) {
+  const std::vector<std::function<void(const fs::path&)>> harms = {
+      [](const fs::path& pack) { fs::remove(pack); },
+      [](const fs::path& pack) { resize_file(pack, file_size(pack) - 1); },
+      [](const fs::path& pack) {
+        std::fstream(pack, std::ios::in | std::ios::out).seekp(99).put('!');
+        last_write_time(pack, fs::file_time_type::clock::now());
+      }};
+  save("first");
+  for (size_t index = 0; index < harms.size(); ++index) {
+    const std::string name = std::to_string(index);
+    save(name);
+    const fs::path pack = a_pack_of(name);
+    harms[index](pack);
+    EXPECT_THAT(thrown([&] { contents_of(root / name); }), HasSubstr(pack.native()));
+    EXPECT_THAT(thrown([&] { contents_by_calls(*open_saved_store(root / name)); }),
+                HasSubstr(pack.native()));
+    EXPECT_THAT(save(name + "-next"), testing::AllOf(testing::Gt(0), testing::Lt(kBlocks)));
+  }
+}
+
+TEST_F(Sharing, WritesWhatItCannotLink) {
+  save("first");
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op == Op::kExport) fs::remove_all(root / "first");
+    return std::nullopt;
+  };
+  EXPECT_EQ(save("second"), kBlocks);
+}
+
+TEST_F(Sharing, AHastySaveSharesButIsNotSharedAsItMayNotBeSynced) {
+  save("first");
+  job.last_save.stage = LastSave::Stage::kSealed;
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op != Op::kView) return std::nullopt;
+    ViewImage view{.ranges = std::vector<RangeState>(FakeJob::kRanges), .plan = job.plan};
+    view.last_save = job.last_save;
+    view.seals_for_good = true;
+    return Outcome{.value = encode_value(view)};
+  };
+  overwrite(1);
+  fetched = 0;
+  take_snapshot(job, root / "hasty", kSavePatience, {.is_hasty = true});
+  EXPECT_EQ(fetched, 1);
+  EXPECT_TRUE(contents_of(root / "hasty") == job.contents());
+  EXPECT_EQ(save("third"), 1);
+}
+
+// The fake job writes one range at a time, so some are finished and one is under way.
+TEST_F(Sharing, ASaveThatBeginsAgainKeepsItsWorkAndShowsTheLaterInstant) {
+  for (size_t done = 3; done < kBlocks; done += 6) {
+    fs::create_directory(root / std::to_string(done));
+    lost_cut.clear();
+    lose_first_cut([&](const Call& call) {
+      if (call.op != Op::kExportBlock || fetched < done) return false;
+      overwrite(1);
+      return true;
+    });
+    const std::string name = std::to_string(done) + "/saved";
+    EXPECT_LE(save(name), kBlocks + 1) << done;
+    size_t files = 1;
+    for (const SnapshotPart& part : read_manifest(root / name).parts) files += part.files().size();
+    EXPECT_EQ(std::distance(fs::directory_iterator(root / name), {}), files);
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::core
