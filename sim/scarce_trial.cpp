@@ -7,8 +7,8 @@
 #include "sim/checks/invariants.h"
 #include "sim/checks/memory_rules.h"
 #include "sim/describe.h"
-#include "wire/codec.h"
 #include "sim/whole_page.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -264,8 +264,7 @@ class ScarceTrial {
     if (ask(Op::kCheckCut, cuts_).status != Status::kOk) return false;
     std::map<std::string, Version> saved;
     for (Page page; !page.last;) {
-      std::optional<Page> next =
-          decode_value<Page>(read_whole_page(ask, page).value);
+      std::optional<Page> next = decode_value<Page>(read_whole_page(ask, page).value);
       if (!next) return false;
       page = *std::move(next);
       for (const Item& item : page.items) saved[item.key] = item.version;

@@ -58,7 +58,7 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
       is_only_here || (is_hot && (is_here || (!is_repeat && gathers.has_room_for(head->size))));
   if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||
       !services_.coding.suits(path.origin, head->fragment_bytes())) {
-    return gather(std::move(read), {outcome.value}, is_hot);
+    return gather(std::move(read), head, is_hot);
   }
   context.count("gather_by_reader");
   stripes_.lend(*head);
@@ -66,29 +66,24 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
   services_.replier.answer(std::move(path), std::move(outcome));
 }
 
-void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_hot) {
+void CodedReads::gather(Read&& read, const std::optional<Head>& head, bool is_hot) {
   const Time now = services_.context.now;
   if (pending_.size() >= kMostCodedReads) {
     return services_.replier.pass_back({std::move(read.path), Verdict::kRefused});
   }
+  if (const Value* last_copy = head ? stripes_.last_copy_of(*head) : nullptr) {
+    return read.finish(std::move(read.path), *last_copy);
+  }
+  if (!head || stripes_.lacks_fragments(*head)) return say_unreadable(std::move(read.path), head);
   Pending pending{std::move(read)};
   // An origin that has longer asks again by then, and its next attempt shares the gather.
   const Time latest = now + 2 * kCallDeadline;
   pending.ends_call = pending.expires < latest;
   pending.expires = std::min(pending.expires, latest) - kSetbackPause;
   pending.complain_at = now + kHoldUp;
-  for (const Value& each : heads) {
-    const std::optional<Head> head = head_in(each);
-    const Value* last_copy = head ? stripes_.last_copy_of(*head) : nullptr;
-    pending.blocks.push_back(last_copy != nullptr ? *last_copy : Value{});
-    if (last_copy != nullptr) continue;
-    if (!head || stripes_.lacks_fragments(*head)) {
-      return say_unreadable(std::move(pending.path), head);
-    }
-    pending.gathers.emplace_back(
-        services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, pending.expires, is_hot),
-        stripes_.hold(*head));
-  }
+  pending.gather =
+      services_.coding.gathers.begin(*head, Gather::Purpose::kPrimary, pending.expires, is_hot);
+  pending.hold = stripes_.hold(*head);
   if (try_to_finish(pending)) return;
   services_.context.count("gather_by_primary");
   // The origin and the hops must not take the gather's time for a queue in the network.
@@ -99,34 +94,24 @@ void CodedReads::gather(Read&& read, const std::vector<Value>& heads, bool is_ho
 // Only the next attempt can be told that a block is lost, as that needs a later round.
 bool CodedReads::try_to_finish(Pending& pending) {
   using enum Gather::State;
-  const auto any_is = [&](Gather::State state) {
-    return std::ranges::any_of(pending.gathers,
-                               [&](const auto& each) { return each.first->state() == state; });
-  };
+  const Gather& gather = *pending.gather;
+  const Gather::State state = gather.state();
   const bool is_late =
-      any_is(kTooLate) || (any_is(kUnderWay) && services_.context.now >= pending.expires);
-  if (is_late || any_is(kFailed)) {
-    for (const auto& [gather, hold] : pending.gathers) {
-      stripes_.on_denied(gather->head(), gather->denied());
-    }
+      state == kTooLate || (state == kUnderWay && services_.context.now >= pending.expires);
+  if (is_late || state == kFailed) {
+    stripes_.on_denied(gather.head(), gather.denied());
     if (is_late && pending.ends_call) {
-      services_.replier.answer(std::move(pending.path),
-                               late_answer(pending.gathers.front().first->head().size));
+      services_.replier.answer(std::move(pending.path), late_answer(gather.head().size));
     } else {
       services_.replier.pass_back({std::move(pending.path), Verdict::kRefused});
     }
     return true;
   }
-  if (any_is(kUnderWay)) return false;
-  std::vector<Value> blocks = std::move(pending.blocks);
-  auto gathered = pending.gathers.begin();
-  for (Value& block : blocks) {
-    if (block.size() == 0) block = gathered++->first->block();
-  }
-  if (std::ranges::any_of(blocks, &Value::is_refused)) {
+  if (state == kUnderWay) return false;
+  if (gather.block().is_refused()) {
     services_.replier.answer(std::move(pending.path), {Status::kUnavailable});
   } else {
-    pending.finish(std::move(pending.path), std::move(blocks));
+    pending.finish(std::move(pending.path), gather.block());
   }
   return true;
 }
@@ -137,9 +122,8 @@ void CodedReads::complain_if_blocked(Pending& pending) {
   const Time now = services_.context.now;
   if (now < pending.complain_at) return;
   pending.complain_at = now + kHoldUp;
-  for (const auto& [gather, hold] : pending.gathers) {
-    if (gather->state() != Gather::State::kUnderWay) continue;
-    for (const Member keeper : gather->unreached_keepers()) services_.membership.complain(keeper);
+  for (const Member keeper : pending.gather->unreached_keepers()) {
+    services_.membership.complain(keeper);
   }
 }
 

@@ -13,8 +13,7 @@ namespace holdfast::core {
 // For any other, and for a block that many read, this rank gathers and answers with the block.
 class CodedReads {
  public:
-  // Sends the answer, given one block for each head.
-  using Finish = std::function<void(ReturnPath, std::vector<Value>)>;
+  using Finish = std::function<void(ReturnPath, Value)>;  // Sends the answer, given the block.
   struct Read {
     ReturnPath path;
     Time expires = kNever;
@@ -25,7 +24,7 @@ class CodedReads {
 
   // For a get or a wait, whose outcome has a head for its value.
   void answer(Read&& read, Outcome outcome);
-  void gather(Read&& read, const std::vector<Value>& heads, bool is_hot = false);
+  void gather(Read&& read, const std::optional<Head>& head, bool is_hot = false);
   // For the end of a generation. Origins do not send their gets again by themselves if the same
   // rank serves the next.
   void refuse_all();
@@ -33,8 +32,8 @@ class CodedReads {
 
  private:
   struct Pending : Read {
-    std::vector<Value> blocks;  // One for each head. Those that are empty come from `gathers`.
-    std::vector<std::pair<std::shared_ptr<const Gather>, Stripes::Hold>> gathers;
+    std::shared_ptr<const Gather> gather;
+    Stripes::Hold hold;
     bool ends_call = false;  // When it expires.
     Time complain_at;
   };

@@ -168,9 +168,8 @@ void Reads::answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked
                               Time expires) {
   if (!outcome.value.is_head()) return cutter_.answer(std::move(path), asked, std::move(outcome));
   if (cutter_.answer_from_keepers(path, asked, outcome, expires)) return;
-  const auto finish = [this, asked, version = outcome.version](ReturnPath back,
-                                                               std::vector<Value> blocks) {
-    cutter_.answer(std::move(back), asked, {.version = version, .value = std::move(blocks[0])});
+  const auto finish = [this, asked, version = outcome.version](ReturnPath back, Value block) {
+    cutter_.answer(std::move(back), asked, {.version = version, .value = std::move(block)});
   };
   coded_.answer({std::move(path), expires, finish}, std::move(outcome));
 }
@@ -182,10 +181,10 @@ void Reads::answer_with_block(Request&& request, Outcome outcome) {
   if (head && !stripes_.find(head->name) && !stripes_.is_within_reach(*head)) {
     return services_.replier.answer(std::move(request.path), {Status::kConflict});
   }
-  const auto finish = [this, cut = outcome.version](ReturnPath back, std::vector<Value> blocks) {
-    services_.replier.answer(std::move(back), {.version = cut, .value = std::move(blocks[0])});
+  const auto finish = [this, cut = outcome.version](ReturnPath back, Value block) {
+    services_.replier.answer(std::move(back), {.version = cut, .value = std::move(block)});
   };
-  coded_.gather({std::move(request.path), request.expires, finish}, {outcome.value});
+  coded_.gather({std::move(request.path), request.expires, finish}, head);
 }
 
 void Reads::note_replaced(const Entry& entry) {

@@ -79,7 +79,8 @@ void BlockPacks::review(const Page& page) {
     packs_[each.row.pack - 1].passed_bytes += each.row.size;
   }
   for (const Item& item : page.items) {
-    if (const Placed* twin = twin_of(item)) packs_[twin->row.pack - 1].wanted_bytes += twin->row.size;
+    if (const Placed* twin = twin_of(item))
+      packs_[twin->row.pack - 1].wanted_bytes += twin->row.size;
   }
 }
 

@@ -13,7 +13,8 @@ namespace holdfast::core {
 // that pack, and the others go into a new pack. So the snapshot needs no other directory.
 //
 // A pack never changes once it is closed, and each writer links it under a name of its own, which
-// no other writer removes. Whatever is wrong with an earlier pack, its blocks are just written anew.
+// no other writer removes. Whatever is wrong with an earlier pack, its blocks are just written
+// anew.
 class BlockPacks {
  public:
   // So many later snapshots share a pack. This bounds a range's files, and the life of any damage.

@@ -113,7 +113,8 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   const Version cut = cut_.version_of(pending.range);
   std::vector<PartReport> reports{*std::move(primarys)};
   if (pending.stand_in) {
-    const Outcome own = pending.stand_in->answer(pending.range, view_.ranges.size(), generation_of(cut), staging_);
+    const Outcome own =
+        pending.stand_in->answer(pending.range, view_.ranges.size(), generation_of(cut), staging_);
     reports.push_back(decode_value<PartReport>(own.value).value_or(PartReport{}));
   }
   uint64_t progress = 0;

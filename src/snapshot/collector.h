@@ -16,7 +16,7 @@ namespace holdfast::core {
 struct SaveProgress {
   // The finished files, by range. One also serves a later cut at which its range is unchanged.
   std::vector<std::optional<PartReport>> written;
-  EarlierParts earlier;  // For each range, the newest finished file that has blocks.
+  EarlierParts earlier;        // For each range, the newest finished file that has blocks.
   std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
   uint32_t cuts = 0;
   Retrier::Clock::time_point began = Retrier::Clock::now();

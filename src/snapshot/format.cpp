@@ -192,7 +192,8 @@ std::vector<ResetRanges> read_reset_ranges(const fs::path& directory) {
   using List = std::vector<ResetRanges>;
   const fs::path path = directory / kResetRangesName;
   List reset = record_if_present<List>(path).value_or(List{});
-  if (!std::ranges::all_of(reset, is_possible)) refuse_as_damaged(path, "it lists an impossible range");
+  if (!std::ranges::all_of(reset, is_possible))
+    refuse_as_damaged(path, "it lists an impossible range");
   return reset;
 }
 

@@ -40,7 +40,8 @@ FileSum read_frames(File& file, uint32_t format, absl::FunctionRef<void(T&&)> vi
     hash.add({buffer.data(), count});
     bytes += count;
     if (!reader.received(buffer.first(count), visit)) {
-      refuse_as_damaged(file.path(), fmt::format("a check failed within its first {} bytes", bytes));
+      refuse_as_damaged(file.path(),
+                        fmt::format("a check failed within its first {} bytes", bytes));
     }
   }
   if (reader.mid_frame()) refuse_as_damaged(file.path(), "it ends in the middle of a record");

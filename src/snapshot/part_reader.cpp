@@ -39,8 +39,8 @@ void check_hash(const fs::path& path, uint64_t found, uint64_t listed) {
 
 void read_unindexed(const fs::path& path, const SnapshotPart& part, PageVisitor visit) {
   File file(path, File::Mode::kRead);
-  const FileSum found =
-      read_frames<std::vector<Item>>(file, read_preamble(file, 1, 1), [&](std::vector<Item>&& page) {
+  const FileSum found = read_frames<std::vector<Item>>(
+      file, read_preamble(file, 1, 1), [&](std::vector<Item>&& page) {
         for (const Item& item : page) {
           check_storable(path, item.key, item.version, item.value.size());
           check_not_refused(path, item.value);

@@ -90,7 +90,7 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::list<Task> tasks_;  // Oldest first.
+  std::list<Task> tasks_;                     // Oldest first.
   std::map<RangeId, BlockPacks> unfinished_;  // Of lost cuts. Only the thread uses these.
   Endpoint* endpoint_ = nullptr;
   Thread thread_;
@@ -114,7 +114,8 @@ void SnapshotWriter::stop() {
   hasty_worker_->stop();
 }
 
-Outcome SnapshotWriter::answer(RangeId range, size_t ranges, Generation generation, std::string_view directory) {
+Outcome SnapshotWriter::answer(RangeId range, size_t ranges, Generation generation,
+                               std::string_view directory) {
   // At the limit on threads, a hasty save does better to wait its turn than to fail.
   const bool goes_ahead = is_hasty(directory) && hasty_worker_->can_run();
   PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, ranges, directory);
@@ -122,7 +123,8 @@ Outcome SnapshotWriter::answer(RangeId range, size_t ranges, Generation generati
   return {.value = encode_value(report)};
 }
 
-PartReport SnapshotWriter::Worker::report_on(RangeId range, size_t ranges, std::string_view directory) {
+PartReport SnapshotWriter::Worker::report_on(RangeId range, size_t ranges,
+                                             std::string_view directory) {
   const std::scoped_lock lock(mutex_);
   auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
     return known.range == range && known.directory == directory;
@@ -194,8 +196,8 @@ void SnapshotWriter::Worker::work() {
     lock.unlock();
     std::optional<PartReport> report;
     try {
-      report = task->directory.ends_with(kSyncRequest) ? sync_part(task->directory)
-                                                       : write_range(*task);
+      report =
+          task->directory.ends_with(kSyncRequest) ? sync_part(task->directory) : write_range(*task);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }
@@ -253,7 +255,8 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) 
 Version SnapshotWriter::Worker::copy_range(const Task& task, PartWriter& part, BlockPacks& packs) {
   Reading reading{task};
   for (Page page; !page.last;) {
-    std::optional<Page> next = decode_value<Page>(read(reading, Op::kExport, page.next, page.next_key));
+    std::optional<Page> next =
+        decode_value<Page>(read(reading, Op::kExport, page.next, page.next_key));
     if (!next) throw damaged_in_memory();
     page = *std::move(next);
     packs.review(page);

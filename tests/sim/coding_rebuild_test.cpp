@@ -1,8 +1,8 @@
 // Coded blocks after their keepers have failed.
 #include "sim/checks/fragments.h"
 #include "sim/faults/departures.h"
-#include "tests/sim/coded_job.h"
 #include "sim/whole_page.h"
+#include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {
 namespace {

@@ -2,9 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/measures/overload.h"
+#include "sim/whole_page.h"
 #include "tests/sim/burst.h"
 #include "tests/sim/coded_job.h"
-#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -127,9 +127,11 @@ TEST_P(CodedCalls, TheFragmentsOfAPrimaryThatDiedBeforeOrderingAreSwept) {
 TEST_P(CodedCalls, AnExportHasTheWholeBlockAsItWasAtTheCut) {
   ASSERT_EQ(job.put(first).status, Status::kOk);
   const auto ask = [&](Op op, uint64_t argument, const Value& value = {}) {
-    return job.finish(
-        job.start(job.primary(),
-                  {.op = op, .key = "/saved", .value = value, .argument = argument, .target = job.range().value}));
+    return job.finish(job.start(job.primary(), {.op = op,
+                                                .key = "/saved",
+                                                .value = value,
+                                                .argument = argument,
+                                                .target = job.range().value}));
   };
   for (const Op op : {Op::kCut, Op::kCheckCut}) ASSERT_EQ(ask(op, 1).status, Status::kOk);
   ASSERT_EQ(job.put(second).status, Status::kOk);

@@ -1,9 +1,9 @@
 // Nodes that stop for a moment cost little, and no snapshot.
 #include <gmock/gmock.h>
 
+#include "sim/whole_page.h"
 #include "tests/sim/coded_job.h"
 #include "wire/codec.h"
-#include "sim/whole_page.h"
 
 namespace holdfast::sim {
 namespace {
@@ -242,7 +242,8 @@ class CutUnderFreezes : public FrozenCut, public testing::WithParamInterface<uin
           between_polls();
           if (poll() == Status::kConflict) return {Status::kConflict};
         }
-        if (Outcome outcome = ask(op, argument, value); outcome.status == Status::kOk) return outcome;
+        if (Outcome outcome = ask(op, argument, value); outcome.status == Status::kOk)
+          return outcome;
       }
     };
     Rows rows;
