@@ -122,8 +122,9 @@ void BlockPacks::write(const Item& listed, const Value& block) {
   const ListedBlock expected = listed_block_in(listed.value).value_or(ListedBlock{});
   const uint64_t offset = new_pack_->bytes();
   const uint32_t checksum = new_pack_->add_summing(block.bytes());
-  if (block.bytes().size() != expected.size ||
-      (block.has_checksum() && checksum != block.checksum())) {
+  const auto denies = [&](uint32_t known) { return known != 0 && known != checksum; };
+  if (block.bytes().size() != expected.size || denies(expected.checksum) ||
+      denies(block.checksum())) {
     throw damaged_in_memory();
   }
   rows_.push_back({position_of(listed.key),

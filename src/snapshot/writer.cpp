@@ -28,7 +28,7 @@ constexpr Duration kWaitForFile = std::chrono::milliseconds(200);  // When the w
 constexpr Duration kKeepUnfinished = std::chrono::seconds(120);
 // A save leaves most of a node's link to the program. In a small job that would leave a disk idle.
 constexpr uint64_t kRankBytesPerSecond = uint64_t{128} << 20;
-constexpr uint64_t kJobBytesPerSecond = uint64_t{4} << 30;
+constexpr uint64_t kJobBytesPerSecond = uint64_t{8} << 30;
 
 // Ends a range's file early, with files that are sound as far as they go. There is no report if
 // this rank is stopping, which is no failure: its successor will be asked.
