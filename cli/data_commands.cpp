@@ -36,6 +36,7 @@ struct Arguments {
   std::optional<std::string> value;
   std::optional<uint64_t> if_version;
   std::string path;
+  std::optional<std::string> prefix;
   bool is_prefix = false;
   bool is_hasty = false;
 
@@ -177,15 +178,17 @@ std::string save_at_path(const Arguments& arguments) {
   // The ranks write it, and they have other working directories.
   std::string path = std::filesystem::absolute(arguments.path);
   Store store = arguments.attach();
-  store.snapshot(path)->wait().check();
+  (arguments.prefix ? store.snapshot(path, *arguments.prefix) : store.snapshot(path))
+      ->wait()
+      .check();
   return path;
 }
 
 int snapshot(const Arguments& arguments) {
   tools::block_warning_signals();  // `holdfast launch` runs this near the time limit.
   const auto start = std::chrono::steady_clock::now();
-  const std::string path =
-      arguments.path.empty() ? save_in_series(arguments) : save_at_path(arguments);
+  const std::string path = arguments.path.empty() && !arguments.prefix ? save_in_series(arguments)
+                                                                       : save_at_path(arguments);
   const double seconds = Seconds(std::chrono::steady_clock::now() - start).count();
   if (arguments.guest.json) {
     Json object{{"seconds", seconds}};
@@ -228,9 +231,13 @@ void declare_scan(CLI::App& app, Arguments& given) {
 }
 
 void declare_snapshot(CLI::App& app, Arguments& given) {
-  app.add_option(
+  CLI::Option* path = app.add_option(
       "path", given.path,
       "A new directory that all ranks can write; by default the next in the job's series");
+  app.add_option_function<std::string>(
+         "--prefix", [&given](const std::string& prefix) { given.prefix = prefix; },
+         "Save only the keys that start with this")
+      ->needs(path);
   app.add_flag("--hasty", given.is_hasty)->group("");  // For `launch`, as Slurm ends its job.
   given.guest.declare(app);
 }

@@ -507,11 +507,17 @@ contains
     call adopt(raw_erase_prefix(store%raw, prefix, len_trim(prefix, c_size_t), task%raw), outcome)
   end function
 
-  type(holdfast_result) function holdfast_snapshot(store, path, task) result(outcome)
+  type(holdfast_result) function holdfast_snapshot(store, path, task, prefix) result(outcome)
     class(holdfast_store), intent(in) :: store
     character(*), intent(in) :: path
     type(holdfast_task), intent(out) :: task
-    call adopt(raw_snapshot(store%raw, trim(path)//c_null_char, task%raw), outcome)
+    character(*), intent(in), optional :: prefix
+    if (present(prefix)) then
+      call adopt(raw_snapshot_prefix(store%raw, trim(path)//c_null_char, prefix, &
+                                     len_trim(prefix, c_size_t), task%raw), outcome)
+    else
+      call adopt(raw_snapshot(store%raw, trim(path)//c_null_char, task%raw), outcome)
+    end if
   end function
 
   type(holdfast_result) function holdfast_open_snapshot(store, path) result(outcome)

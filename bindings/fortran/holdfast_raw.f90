@@ -234,6 +234,15 @@ module holdfast_raw
       type(c_ptr), intent(out) :: task
     end function
 
+    type(raw_result) function raw_snapshot_prefix(store, path, prefix, length, task) &
+        bind(c, name="holdfast_snapshot_prefix")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: path(*), prefix(*)
+      integer(c_size_t), value :: length
+      type(c_ptr), intent(out) :: task
+    end function
+
     integer(c_int) function raw_task_done(task) bind(c, name="holdfast_task_done")
       import
       type(c_ptr), value :: task

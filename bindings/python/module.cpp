@@ -310,7 +310,11 @@ struct Store {
     return {on_prefix(holdfast_task_free, holdfast_erase_prefix, prefix)};
   }
 
-  [[nodiscard]] Task snapshot(const std::string& path) const {
+  [[nodiscard]] Task snapshot(const std::string& path, py::handle prefix) const {
+    const auto of_prefix = [&](holdfast_store* raw, auto... rest) {
+      return holdfast_snapshot_prefix(raw, path.c_str(), rest...);
+    };
+    if (!prefix.is_none()) return {on_prefix(holdfast_task_free, of_prefix, prefix)};
     return {create(holdfast_task_free, [&](holdfast_task** out) {
       return holdfast_snapshot(store.get(), path.c_str(), out);
     })};

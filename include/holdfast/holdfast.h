@@ -387,6 +387,12 @@ HOLDFAST_API holdfast_result holdfast_erase_prefix(holdfast_store* store, const 
  * one instant, with every write acknowledged before this call, and appears whole or not at all. */
 HOLDFAST_API holdfast_result holdfast_snapshot(holdfast_store* store, const char* path,
                                                holdfast_task** task);
+/* The same for the keys that start with `prefix`, which must not be empty. The snapshot is marked
+ * as partial: a job starts from it only if it is named, and it cannot be called snapshot-NUMBER. It
+ * shares no file with another. A confined handle's keys are saved under their whole names. */
+HOLDFAST_API holdfast_result holdfast_snapshot_prefix(holdfast_store* store, const char* path,
+                                                      const char* prefix, size_t prefix_size,
+                                                      holdfast_task** task);
 /* Non-zero once the task has ended, well or badly. */
 HOLDFAST_API int holdfast_task_done(holdfast_task* task);
 /* How the task ended, or TIMEOUT if it still runs. May be repeated. */

@@ -218,6 +218,11 @@ class Store {
     return make<Task, holdfast_task>(
         [&](auto** out) { return holdfast_snapshot(raw(), path.c_str(), out); });
   }
+  Expected<Task> snapshot(const std::string& path, std::string_view prefix) {
+    return make<Task, holdfast_task>([&](auto** out) {
+      return holdfast_snapshot_prefix(raw(), path.c_str(), prefix.data(), prefix.size(), out);
+    });
+  }
 
   // The text of `holdfast status --json` is value().
   Result status(Seconds interval = Seconds(0.1)) {

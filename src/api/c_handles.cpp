@@ -42,6 +42,30 @@ std::string checked_prefix(const Scope& scope, const char* prefix, size_t size) 
   return scope.prefix() + text_of(prefix, size, "the prefix");
 }
 
+holdfast_task* start_snapshot(holdfast_store* store, const char* path,
+                              std::optional<std::pair<const char*, size_t>> prefix) {
+  if (required(path, "the path") == '\0') {
+    throw Failure(HOLDFAST_INVALID_ARGUMENT, "the path is empty; name a new directory");
+  }
+  Session& session = *session_of(store);
+  if (session.call_options().is_snapshot) {
+    throw std::invalid_argument("a snapshot is no job, and cannot be saved; copy its directory");
+  }
+  if (!prefix && !store->scope.prefix().empty()) {
+    throw std::invalid_argument(
+        "a snapshot has every key, and this handle is confined to a prefix; use the store's own");
+  }
+  // Resolved now, as the caller may change its working directory while the job runs.
+  auto job = [&session, directory = std::filesystem::absolute(path),
+              text = prefix ? checked_prefix(store->scope, prefix->first, prefix->second) : ""] {
+    Endpoint& endpoint = session.endpoint();
+    const SnapshotSummary saved = text.empty() ? take_snapshot(endpoint, directory)
+                                               : take_snapshot_of_prefix(endpoint, directory, text);
+    return static_cast<int64_t>(saved.keys);
+  };
+  return new holdfast_task{store->session, start_job(session, Need::kOptional, job)};
+}
+
 }  // namespace
 
 holdfast_result holdfast_start(holdfast_store* store, const holdfast_call* calls, size_t count,
@@ -77,23 +101,17 @@ holdfast_result holdfast_erase_prefix(holdfast_store* store, const char* prefix,
 }
 
 holdfast_result holdfast_snapshot(holdfast_store* store, const char* path, holdfast_task** task) {
+  return create(task, [&] { return start_snapshot(store, path, std::nullopt); });
+}
+
+holdfast_result holdfast_snapshot_prefix(holdfast_store* store, const char* path,
+                                         const char* prefix, size_t prefix_size,
+                                         holdfast_task** task) {
   return create(task, [&] {
-    if (required(path, "the path") == '\0') {
-      throw Failure(HOLDFAST_INVALID_ARGUMENT, "the path is empty; name a new directory");
+    if (prefix_size == 0) {
+      throw Failure(HOLDFAST_INVALID_ARGUMENT, "the prefix is empty; to save every key, give none");
     }
-    Session& session = *session_of(store);
-    if (session.call_options().is_snapshot) {
-      throw std::invalid_argument("a snapshot is no job, and cannot be saved; copy its directory");
-    }
-    if (!store->scope.prefix().empty()) {
-      throw std::invalid_argument(
-          "a snapshot has every key, and this handle is confined to a prefix; use the store's own");
-    }
-    // Resolved now, as the caller may change its working directory while the job runs.
-    auto job = [&session, directory = std::filesystem::absolute(path)] {
-      return static_cast<int64_t>(take_snapshot(session.endpoint(), directory).keys);
-    };
-    return new holdfast_task{store->session, start_job(session, Need::kOptional, job)};
+    return start_snapshot(store, path, std::pair(prefix, prefix_size));
   });
 }
 

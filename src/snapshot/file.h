@@ -43,6 +43,8 @@ inline constexpr std::string_view kPartialMark = ".partial-";
 // the kernel can write it out if the kill comes in between. Every writer knows it by the end of its
 // directory's name.
 inline constexpr std::string_view kHastyMark = ".hasty";
+// Likewise, a save of one prefix. So a writer that cannot see which fails, and saves no other key.
+inline constexpr std::string_view kPrefixMark = ".prefix";
 inline bool is_hasty(const std::filesystem::path& directory) {
   const std::string name = directory.filename();
   return name.ends_with(kHastyMark) && name.find(kPartialMark) != std::string::npos;

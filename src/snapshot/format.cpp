@@ -138,6 +138,16 @@ void write_manifest(const fs::path& directory, const SnapshotManifest& manifest)
 // The manifest's hashes cover every file.
 uint64_t id_of(const SnapshotManifest& manifest) { return hash_of(encode(manifest)) | 1; }
 
+std::string read_prefix(const fs::path& staging) {
+  if (!staging.native().ends_with(kPrefixMark)) return {};
+  File file(staging / kPrefixName, File::Mode::kRead);
+  return read_record<std::string>(file, read_preamble(file, kLabelFormat, kLabelFormat));
+}
+
+void write_prefix(const fs::path& staging, const std::string& prefix) {
+  write_record(staging / kPrefixName, prefix);
+}
+
 std::optional<SnapshotOrigin> read_origin(const fs::path& directory) {
   return record_if_present<SnapshotOrigin>(directory / kOriginName);
 }

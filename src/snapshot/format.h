@@ -15,6 +15,7 @@ inline constexpr uint32_t kSnapshotFormat = 2;
 inline constexpr std::string_view kManifestName = "manifest";
 inline constexpr std::string_view kPartPrefix = "range-";
 inline constexpr std::string_view kPackSuffix = ".blocks";
+inline constexpr std::string_view kPrefixName = "prefix";
 inline constexpr std::string_view kOriginName = "origin";
 inline constexpr std::string_view kTenantName = "tenant";
 inline constexpr std::string_view kOwnerName = "owner";
@@ -49,7 +50,8 @@ struct SnapshotManifest {
   Generation generation;  // No version that the job had given out is of a later one.
   std::vector<SnapshotPart> parts;
   uint64_t shares_with = 0;  // The launch whose later snapshots may share its packs, or 0.
-  HOLDFAST_FIELDS(generation, parts, shares_with)
+  std::string prefix;  // If it is not empty, the snapshot has only the keys that start with it.
+  HOLDFAST_FIELDS(generation, parts, shares_with, prefix)
 };
 
 // Who saved a snapshot of a series. The manifest does not list this file.
@@ -73,6 +75,10 @@ SnapshotManifest read_manifest(const std::filesystem::path& directory);
 void write_manifest(const std::filesystem::path& directory, const SnapshotManifest& manifest);
 // The same for every copy of one snapshot, and for no other. Never 0.
 uint64_t id_of(const SnapshotManifest& manifest);
+
+// What the writers of a partial directory are to save. Empty for every key.
+std::string read_prefix(const std::filesystem::path& staging);
+void write_prefix(const std::filesystem::path& staging, const std::string& prefix);
 
 std::optional<SnapshotOrigin> read_origin(const std::filesystem::path& directory);
 void write_origin(const std::filesystem::path& directory, const SnapshotOrigin& origin);

@@ -265,6 +265,10 @@ void Restore::expect(uint64_t id) {
 }
 
 void Restore::run(Endpoint& endpoint, const Layout& layout, const RestoreRole& role) const {
+  if (!manifest_.prefix.empty() && role.rank == 0 && role.log) {
+    role.log(fmt::format("{} is partial: it has only the keys that start with {:?}",
+                         quoted_path(path_), manifest_.prefix));
+  }
   Loader loader(endpoint, layout, role);
   loader.run([&](Rank share) {
     if (is_unreadable_) throw SnapshotError(problem_);

@@ -43,6 +43,10 @@ SnapshotSummary take_snapshot(Endpoint& endpoint, const std::string& path,
                               Duration patience = kSavePatience, const SaveHooks& hooks = {},
                               uint64_t number = 0);
 
+// The same for the keys that start with `prefix`. It joins no series and shares no file.
+SnapshotSummary take_snapshot_of_prefix(Endpoint& endpoint, const std::string& path,
+                                        const std::string& prefix);
+
 // Throws SnapshotError if the job gives no view for `patience`.
 ViewImage view_to_save(Endpoint& endpoint, Duration patience = kSavePatience);
 // The same, once the store is sealed for good. It never takes another write.

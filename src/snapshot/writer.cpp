@@ -254,11 +254,13 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) 
 
 Version SnapshotWriter::Worker::copy_range(const Task& task, PartWriter& part, BlockPacks& packs) {
   Reading reading{task};
+  const std::string prefix = read_prefix(task.directory);
   for (Page page; !page.last;) {
     std::optional<Page> next =
         decode_value<Page>(read(reading, Op::kExport, page.next, page.next_key));
     if (!next) throw damaged_in_memory();
     page = *std::move(next);
+    std::erase_if(page.items, [&](const Item& item) { return !item.key.starts_with(prefix); });
     packs.review(page);
     for (Item& item : page.items) {
       if (!listed_block_in(item.value)) {

@@ -182,5 +182,18 @@ TEST_F(Sharing, ASaveThatBeginsAgainKeepsItsWorkAndShowsTheLaterInstant) {
   }
 }
 
+TEST_F(Sharing, APrefixKeepsToItsKeysThroughALostCutAndSharesNothing) {
+  save("first");
+  fetched = 0;
+  lose_first_cut([&](const Call& call) { return call.op == Op::kExportBlock && fetched == 5; });
+  take_snapshot_of_prefix(job, path, "block/1");
+  Contents expected = job.contents();
+  std::erase_if(expected, [](const auto& row) { return !row.first.starts_with("block/1"); });
+  EXPECT_TRUE(contents_of(path) == expected);
+  EXPECT_EQ(fetched, expected.size());
+  EXPECT_EQ(read_manifest(path).prefix, "block/1");
+  EXPECT_EQ(save("second"), 0);
+}
+
 }  // namespace
 }  // namespace holdfast::core

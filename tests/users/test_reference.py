@@ -55,9 +55,10 @@ class Examples(JobTest):
         self.assertEqual(self.type(command), shown)
 
     def test_snapshots(self):
-        (line,) = blocks("snapshots.md", "python")
-        exec(line.replace("/scratch/run7", str(self.scratch)), {"store": self.open()})
+        lines = "".join(blocks("snapshots.md", "python"))
+        exec(lines.replace("/scratch/run7", str(self.scratch)), {"store": self.open()})
         self.assertTrue((self.scratch / "step-1200/manifest").exists())
+        self.assertTrue((self.scratch / "cycle-7/manifest").exists())
 
     def test_snapshot_speed(self):
         script = script_with("performance.md", "snapshot_bench")

@@ -1,5 +1,6 @@
 """Snapshots of a job that is busy, failing or full; and a job that saves itself."""
 
+import shutil
 import signal
 import subprocess
 import sys
@@ -7,6 +8,7 @@ import threading
 import unittest
 
 import holdfast
+import numpy
 from jobs import HOLDFAST, JobTest, Test, eventually, run_job, shell
 
 # Each writer counts up through its keys in turn, so at any one instant they fall by at most one.
@@ -23,6 +25,7 @@ with holdfast.open() as store:
     time.sleep(0.2 * store.rank)
     print(f"count {store.add('count')}")
 """
+COUNTER = (sys.executable, "-c", COUNT_RUNS)
 
 
 class OneInstant(JobTest):
@@ -76,6 +79,85 @@ class FullStore(JobTest):
         program = "import holdfast\nwith holdfast.open() as s: print(f'{len(list(s.scan()))} keys')"
         output = run_job(sys.executable, "-c", program, env=env)
         self.assertEqual(output.count(f"{count} keys"), 6, output)
+
+
+# Each run of it gives the same versions to other bytes.
+REWRITE = """
+import holdfast, sys
+with holdfast.open() as store:
+    for number in range(4):
+        store[f"block/{number}"] = sys.argv[1].encode() * 200_000
+    store.snapshot(sys.argv[2]).wait()
+"""
+
+
+class SharedBlocks(JobTest):
+    def test_a_failover_between_two_saves_costs_no_block(self):
+        store = self.open(retry_for=60)
+        blocks = {f"block/{n}": bytes([n]) * 300_000 for n in range(100)}
+        store.put_many(blocks.items())
+        store.snapshot(self.scratch / "first").wait()
+        self.signal(signal.SIGKILL, 2)
+        blocks["block/7"] = store["block/7"] = bytes(300_000)
+        store.snapshot(self.scratch / "second").wait()
+        files = [path.stat() for path in (self.scratch / "second").iterdir()]
+        self.assertLess(sum(file.st_size for file in files if file.st_nlink == 1), 310_000)
+        shutil.rmtree(self.scratch / "first")
+        with holdfast.open_snapshot(self.scratch / "second") as saved:
+            self.assertTrue({key: saved[key] for key in saved} == blocks)
+
+    def test_two_stores_restored_from_one_snapshot_share_nothing(self):
+        for letter, restore in ("a", ""), ("b", self.scratch / "a"), ("c", self.scratch / "a"):
+            path, env = self.scratch / letter, {"HOLDFAST_RESTORE": restore}
+            run_job(sys.executable, "-c", REWRITE, letter, path, nodes=1, env=env)
+            self.assertEqual({file.stat().st_nlink for file in path.iterdir()}, {1})
+            with holdfast.open_snapshot(path) as saved:
+                self.assertEqual({saved[key] for key in saved}, {letter.encode() * 200_000})
+
+
+class OnePrefix(JobTest):
+    def test_a_guest_archives_all_that_is_named_so(self):
+        store = self.open()
+        field = numpy.arange(3 << 20, dtype="f4")
+        store.put_array("cycle7/field", field)
+        store.checkpoints("cycle7/model").put(4, 0, [1, 2])
+        store.log("cycle7/log").append(b"line")
+        for task in store.ledger("cycle7/tasks", 3):
+            task.finish(b"%d" % task.index)
+        store["cycle70"] = store["other"] = bytes(200_000)
+        with holdfast.attach(self.scratch) as guest:
+            guest.snapshot(self.scratch / "archive", prefix="cycle7/").wait()
+        store.erase_prefix("cycle7/").wait()
+        with holdfast.open_snapshot(self.scratch / "archive") as saved:
+            self.assertEqual(list(saved), ["cycle7/field"])
+            self.assertTrue((saved.get_array("cycle7/field") == field).all())
+            self.assertEqual(saved.checkpoints("cycle7/model").latest(), 4)
+            self.assertEqual(list(saved.log("cycle7/log").read()), [(0, b"line")])
+            self.assertEqual(saved.ledger("cycle7/tasks", 3).result(2), b"2")
+        confined = store.confined("cyc")
+        self.assertEqual(confined.snapshot(self.scratch / "confined", prefix=b"le").wait(), 1)
+        shell(HOLDFAST, "snapshot", self.scratch / "typed", "--prefix", "o", "--dir", self.scratch)
+        self.assertEqual(shell(HOLDFAST, "scan", "--snapshot", self.scratch / "typed"), "other\n")
+        for name, prefix, error in (
+            ("new", "", "prefix is empty"),
+            ("new", "p" * 1025, "too long"),
+            ("snapshot-000009", "p", "another name"),
+        ):
+            with self.assertRaisesRegex(holdfast.InvalidArgument, error):
+                store.snapshot(self.scratch / name, prefix=prefix).wait()
+
+    def test_no_job_resumes_from_it_unless_it_is_named(self):
+        series = self.scratch / "series"
+        env = {"HOLDFAST_SNAPSHOT_DIR": series, "HOLDFAST_RESTORE": series}
+        archive = f"{COUNT_RUNS}    store.snapshot('{series}/archive', prefix='none').wait()"
+        run_job(sys.executable, "-c", archive, nodes=1, env=env)
+        for count in 2, 3, 4:
+            self.assertIn(f"count {count}", run_job(*COUNTER, nodes=1, env=env))
+        named = run_job(*COUNTER, nodes=1, env={"HOLDFAST_RESTORE": series / "archive"})
+        self.assertIn("count 1", named)
+        self.assertIn('is partial: it has only the keys that start with "none"', named)
+        (series / "archive").rename(series / "snapshot-000099")
+        self.assertIn("cannot be in a series", run_job(*COUNTER, nodes=1, env=env, code=1))
 
 
 class Series(Test):

@@ -204,9 +204,12 @@ class Store:
         """Starts erasing the keys with a prefix. The task's result is how many it erased."""
         return Task(self, self._store.erase_prefix(prefix), its_number)
 
-    def snapshot(self, path: Path) -> Task[int]:
-        """Starts saving the store in a new directory. The task's result is how many keys it has."""
-        return Task(self, self._store.snapshot(encoded(path)), its_number)
+    def snapshot(self, path: Path, *, prefix: Key | None = None) -> Task[int]:
+        """Starts saving the store in a new directory. The task's result is how many keys it has.
+
+        With a `prefix` it has only those keys, and no job starts from it unless it is named.
+        """
+        return Task(self, self._store.snapshot(encoded(path), prefix), its_number)
 
     def put_array(self, key: Key, array: Array) -> int:
         """Stores an array of any size with its shape, type and order. It appears all at once."""
