@@ -43,7 +43,7 @@ COUNTED(write, count_file(a)) COUNTED(fsync, count_file(a))
 STATE = """
 import holdfast, os, sys
 def state(step):
-    steps = {f"block/{n}": n if n <= step else 0 for n in range(30)}
+    steps = {f"block/{n}": n % 6 if n % 6 <= step else 0 for n in range(60)}
     return {key: f"{key} {at}".encode().ljust(140_000) for key, at in steps.items()} | {"step": b"%d" % step}
 """
 SAVER = f"""{STATE}
