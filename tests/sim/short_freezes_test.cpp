@@ -236,14 +236,21 @@ class CutUnderFreezes : public FrozenCut, public testing::WithParamInterface<uin
   }
   // Returns nothing if the cut was given up.
   std::optional<Rows> save(const std::function<void()>& between_polls) {
+    // It polls before each megabyte, and after each failure.
+    constexpr size_t kBytesBetweenPolls = size_t{1} << 20;
+    size_t bytes = kBytesBetweenPolls;
     const auto ask_until_answered = [&](Op op, uint64_t argument, const Value& value) -> Outcome {
-      while (true) {
-        for (int turn = 0; turn < 5 || poll() == Status::kTimeout; ++turn) {
-          between_polls();
-          if (poll() == Status::kConflict) return {Status::kConflict};
+      for (;; bytes = kBytesBetweenPolls) {
+        if (bytes >= kBytesBetweenPolls) {
+          for (int turn = 0; turn < 5 || poll() == Status::kTimeout; ++turn) {
+            between_polls();
+            if (poll() == Status::kConflict) return {Status::kConflict};
+          }
+          bytes = 0;
         }
-        if (Outcome outcome = ask(op, argument, value); outcome.status == Status::kOk)
-          return outcome;
+        Outcome outcome = ask(op, argument, value);
+        bytes += outcome.value.size();
+        if (outcome.status == Status::kOk) return outcome;
       }
     };
     Rows rows;

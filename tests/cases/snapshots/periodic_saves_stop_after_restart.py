@@ -1,9 +1,11 @@
 """Periodic saves stop in silence after a restart during the last save."""
 
+import os
 import time
 
 import holdfast
 from saving import CONTROL, main, until
+from slow_disk import slow_writes
 
 PROGRAM = """
 import glob, holdfast, os, signal, time
@@ -27,6 +29,7 @@ with holdfast.open(retry_for=60) as store:
 
 
 def scenario(place):
+    os.environ["LD_PRELOAD"] = slow_writes(place, 134)  # So that the last save outlasts a restart.
     job = place.run(
         6, PROGRAM % (not CONTROL), "--respawn", **place.saving(memory="2G", snapshot_every=3)
     )

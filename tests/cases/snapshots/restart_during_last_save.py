@@ -1,6 +1,9 @@
 """A restarted rank's writes are acknowledged after the last snapshot's cut, and lost."""
 
+import os
+
 from saving import CONTROL, main
+from slow_disk import slow_writes
 
 PROGRAM = """
 import glob, holdfast, os, signal, time
@@ -29,6 +32,7 @@ print(f"rank {store.rank}: CLOSED WITHOUT ERROR\\n", end="")
 
 
 def scenario(place):
+    os.environ["LD_PRELOAD"] = slow_writes(place, 134)  # So that the last save outlasts a restart.
     job = place.run(6, PROGRAM % (not CONTROL), "--respawn", **place.saving(memory="2G"))
     code = job.wait(60)
     print(job.output(), "exit code", code, "| snapshots:", place.listing())

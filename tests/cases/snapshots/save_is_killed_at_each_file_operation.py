@@ -108,7 +108,7 @@ def scenario(place):
         for operation in [0] if CONTROL else itertools.count(1):
             if (found := trial(place, killer, size, operation)) is None:
                 print(f"{operation} trials with {size} ranks")
-                assert CONTROL or operation > 12
+                assert CONTROL or operation > 7  # A save that links one pack and writes another.
                 break
             if faults := found:
                 break

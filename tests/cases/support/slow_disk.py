@@ -44,9 +44,10 @@ ssize_t write(int file, const void* bytes, size_t size) {
 """
 
 
-def slow_writes(place):
-    """Gives the library with which each rank writes those files at 5 MB/s."""
-    return compiled.library(place.root + "/slow_disk.so", SLOW_WRITES)
+def slow_writes(place, megabytes=5):
+    """Gives the library with which each rank writes those files at so many MB/s."""
+    source = SLOW_WRITES.replace("size / 5", f"size / {megabytes}")
+    return compiled.library(place.root + "/slow_disk.so", source)
 
 
 def on_sync(place, statement, *flags):
