@@ -83,6 +83,5 @@ A real full disk (a 4 MiB tmpfs) and a read-only one each gave an error naming t
 - A share that is taken over is loaded again from its start, by one rank.
 - A rank that stays up but is stuck on the file system keeps its share, and the others time out.
 - The simulator does not restore, so the two rules are tested only on real processes.
-- A failed primary's file is written again from the start.
-- The rate of 128 MiB/s a rank is fixed, and there is no limit on how many ranks write at once.
+- There is no limit on how many ranks write at once.
 - Only a local file system has been tested, not Lustre, GPFS or NFS.
