@@ -98,7 +98,8 @@ It may become the only copy, and a shared pack would put other keys' bytes into 
 
 - A simulated save under constant freezes, once it waited before each block instead of each megabyte, met four times the freezes. In one seed of 20 the cut's owner then stayed suspended until the test gave up.
   It waits once a megabyte again. A real save takes a new cut after 30 s of that.
-- Two cases relied on the pace to make a last save outlast a restart, and one of them failed to set itself up. Both now get the old rate from a mock of a slow disk.
+- Two cases need a last save that outlasts a restart, and had it from the pace. Both now get the old rate from a mock of a slow disk.
+  One still could not set itself up, as its last save shared every block and the job closed within 0.1 s. It now stores as many bytes in values that are no blocks.
 
 ## Still weak
 

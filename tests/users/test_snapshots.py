@@ -7,8 +7,9 @@ import sys
 import threading
 import unittest
 
-import holdfast
 import numpy
+
+import holdfast
 from jobs import HOLDFAST, JobTest, Test, eventually, run_job, shell
 
 # Each writer counts up through its keys in turn, so at any one instant they fall by at most one.

@@ -15,7 +15,8 @@ end = time.time() + 20
 while restarts > 0 and not saving() and time.time() < end: time.sleep(0.005)  # It takes a moment to start.
 with holdfast.open(retry_for=60) as store:
     if restarts == 0:
-        for block in range(80): store.put(f"state/{store.rank}/{block}", bytes(1 << 20))
+        # No blocks, as a save that could share them would end at once.
+        store.put_many((f"state/{store.rank}/{n}", bytes(128 << 10)) for n in range(640))
         store.barrier("loaded")
     if store.rank == 4:  # The slowest worker. The others wait in close.
         time.sleep(3)

@@ -7,7 +7,6 @@ With --control nothing is killed.
 """
 
 import itertools
-import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
