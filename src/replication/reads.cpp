@@ -133,7 +133,7 @@ void Reads::answer(Request&& request) {
     outcome = read_page(services_, replica_, request);
   } else if (request.op == Op::kExportBlock) {
     outcome = read_block(services_, replica_, request);
-    if (outcome.value.is_head()) return answer_with_block(std::move(request), std::move(outcome));
+    if (outcome.value.is_head()) return answer_with_block(std::move(request), outcome);
   } else if (request.op == Op::kUsage) {
     const Cursor from{request.argument, request.value.bytes()};
     outcome.value = encode_value(usage_of(replica_.table, request.key, from));
@@ -175,7 +175,7 @@ void Reads::answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked
 }
 
 // A snapshot has whole values, whatever the store had.
-void Reads::answer_with_block(Request&& request, Outcome outcome) {
+void Reads::answer_with_block(Request&& request, const Outcome& outcome) {
   // Nothing rebuilds a block that only a cut has. A new cut does not need it.
   const std::optional<Head> head = head_in(outcome.value);
   if (head && !stripes_.find(head->name) && !stripes_.is_within_reach(*head)) {

@@ -47,7 +47,7 @@ class Reads {
   void turn_away(Request&& request);
   void answer_with_value(ReturnPath path, const ExcerptCutter::Asked& asked, Outcome outcome,
                          Time expires);
-  void answer_with_block(Request&& request, Outcome outcome);
+  void answer_with_block(Request&& request, const Outcome& outcome);
   void note_replaced(const Entry& entry);
   void on_erased(const std::string& key);
   Time expire_waiters();

@@ -60,10 +60,11 @@ void PartWriter::end_run() {
     run.least_position = std::min(run.least_position, position);
     run.most_position = std::max(run.most_position, position);
     leaf_bytes += encoded_size(row);
+    const bool is_last = &row == &rows_.back();
     leaf.push_back(std::move(row));
     // With long keys, the list of leaves must still be far shorter than the leaves.
     const bool is_full = leaf_bytes >= std::max(kIndexLeafBytes, 64 * leaf.front().key.size());
-    if (!is_full && &row != &rows_.back()) continue;
+    if (!is_full && !is_last) continue;
     leaves.push_back({leaf.front().key, add_piece(encode(leaf))});
     leaf.clear();
     leaf_bytes = 0;
