@@ -91,8 +91,22 @@ bool BlockPacks::share(const Item& listed) {
   if (pack.use == Pack::Use::kUndecided) {
     pack.use = adopt(pack) ? Pack::Use::kUsed : Pack::Use::kRefused;
   }
-  if (pack.use == Pack::Use::kUsed) rows_.push_back(*twin);
-  return pack.use == Pack::Use::kUsed;
+  if (pack.use != Pack::Use::kUsed || !is_intact(twin->row, pack)) return false;
+  rows_.push_back(*twin);
+  return true;
+}
+
+// Unseen damage would pass into each new snapshot, while a series removed its last good one. What
+// is in the partial directory has been written or read by this save. A hasty save has no time.
+bool BlockPacks::is_intact(const SavedRow& row, Pack& pack) const {
+  if (pack.source.empty() || is_hasty(staging_)) return true;
+  try {
+    if (!pack.file)
+      pack.file = std::make_unique<File>(staging_ / pack.saved.name, File::Mode::kRead);
+    return pack.file->checksum_at(row.offset, row.size) == row.checksum;
+  } catch (const SnapshotError&) {
+    return false;
+  }
 }
 
 // A pack that is mostly waste is not shared. Pages come in the order of a hash, so the rows that

@@ -13,11 +13,11 @@ namespace holdfast::core {
 // that pack, and the others go into a new pack. So the snapshot needs no other directory.
 //
 // A pack never changes once it is closed, and each writer links it under a name of its own, which
-// no other writer removes. Whatever is wrong with an earlier pack, its blocks are just written
-// anew.
+// no other writer removes. A block is read back before it is shared, so whatever is wrong with an
+// earlier pack, its blocks are just written anew.
 class BlockPacks {
  public:
-  // So many later snapshots share a pack. This bounds a range's files, and the life of any damage.
+  // So many later snapshots share a pack. This bounds a range's files.
   static constexpr uint32_t kMostShares = 8;
 
   BlockPacks(std::filesystem::path staging, RangeId range);
@@ -47,6 +47,7 @@ class BlockPacks {
     uint64_t listed_bytes = 0;
     uint64_t passed_bytes = 0;
     uint64_t wanted_bytes = 0;
+    std::unique_ptr<File> file;  // To read it back.
   };
   struct Placed {
     uint64_t position = 0;
@@ -57,6 +58,7 @@ class BlockPacks {
   void begin_pass();
   [[nodiscard]] const Placed* twin_of(const Item& listed) const;
   [[nodiscard]] bool adopt(Pack& pack) const;
+  [[nodiscard]] bool is_intact(const SavedRow& row, Pack& pack) const;
   [[nodiscard]] std::string new_name() const;
   void close_new_pack();
 

@@ -9,10 +9,13 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/checksum.h"
 #include "runtime/descriptor.h"
 
 namespace holdfast::core {
 namespace {
+
+constexpr uint64_t kLargestCachePage = uint64_t{2} << 20;
 
 std::string_view advice_for(std::error_code cause) {
   switch (cause.value()) {
@@ -86,6 +89,22 @@ size_t File::read(std::span<char> buffer) {
 
 void File::seek(uint64_t offset) {
   if (lseek(descriptor_, static_cast<off_t>(offset), SEEK_SET) < 0) fail("read");
+}
+
+std::optional<uint32_t> File::checksum_at(uint64_t offset, size_t size) {
+  seek(offset);
+  RunningHash hash;
+  std::string step;
+  for (size_t left = size; left > 0; left -= step.size()) {
+    step.resize(std::min(left, kCacheStepBytes));
+    if (read(step) != step.size()) return std::nullopt;
+    hash.add(step);
+  }
+  // The kernel keeps a page that is only partly named, and its pages may have some megabytes.
+  const uint64_t from = offset - std::min(offset, kLargestCachePage);
+  posix_fadvise(descriptor_, static_cast<off_t>(from), static_cast<off_t>(offset + size - from),
+                POSIX_FADV_DONTNEED);
+  return static_cast<uint32_t>(hash.result());
 }
 
 void File::write(std::string_view bytes) {

@@ -64,6 +64,8 @@ class File {
   [[nodiscard]] uint64_t size() const;
   size_t read(std::span<char> buffer);  // Fills it, unless the file ends first.
   void seek(uint64_t offset);
+  // Of so many bytes, or nothing if the file ends first. It leaves none of them in the cache.
+  std::optional<uint32_t> checksum_at(uint64_t offset, size_t size);
   void write(std::string_view bytes);
   // It is only a wish. A write that the file system will not take so goes through the cache.
   void bypass_cache(bool bypasses);

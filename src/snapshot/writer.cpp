@@ -14,6 +14,7 @@
 #include "runtime/thread.h"
 #include "snapshot/block_packs.h"
 #include "snapshot/retrier.h"
+#include "storage/row.h"
 #include "wire/listed_block.h"
 
 namespace holdfast::core {
@@ -84,6 +85,7 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
   void work();
   std::optional<PartReport> write_range(const Task& task);
   Version copy_range(const Task& task, PartWriter& part, BlockPacks& packs);
+  bool share(Reading& reading, BlockPacks& packs, const Item& listed, size_t bytes);
   Value read(Reading& reading, Op op, uint64_t position, std::string_view key);
   Outcome call(const Call& call);
   bool rest_until(Clock::time_point time);
@@ -263,14 +265,29 @@ Version SnapshotWriter::Worker::copy_range(const Task& task, PartWriter& part, B
     std::erase_if(page.items, [&](const Item& item) { return !item.key.starts_with(prefix); });
     packs.review(page);
     for (Item& item : page.items) {
-      if (!listed_block_in(item.value)) {
+      const std::optional<ListedBlock> block = listed_block_in(item.value);
+      if (!block) {
         part.add(std::move(item));
-      } else if (!packs.share(item)) {
+      } else if (!share(reading, packs, item, block->size)) {
         packs.write(item, read(reading, Op::kExportBlock, 0, item.key));
       }
     }
   }
   return reading.cut.value_or(0);
+}
+
+// Reading a page's blocks back may take long. A read of the cut now and then shows progress to it
+// and to the asker, and finds out whether the save is still wanted.
+bool SnapshotWriter::Worker::share(Reading& reading, BlockPacks& packs, const Item& listed,
+                                   size_t bytes) {
+  if (Clock::now() >= reading.next_check) {
+    read(reading, Op::kExport, position_of(listed.key), listed.key);
+  }
+  if (!rest_until(reading.next_read)) throw CutShort(std::nullopt);
+  const Clock::time_point began = Clock::now();
+  if (!packs.share(listed)) return false;
+  reading.next_read = began + time_for(bytes, reading.task.ranges, reading.task.directory);
+  return true;
 }
 
 Value SnapshotWriter::Worker::read(Reading& reading, Op op, uint64_t position,

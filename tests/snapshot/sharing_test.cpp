@@ -137,6 +137,17 @@ TEST_F(Sharing, ADamagedOrMissingPackIsAnErrorAndIsNotSharedAgain) {
   }
 }
 
+// A fault of the disk changes neither a file's length nor its date.
+TEST_F(Sharing, UnseenDamageDoesNotPassIntoTheNextSnapshot) {
+  save("first");
+  const fs::path pack = a_pack_of("first");
+  const fs::file_time_type written = last_write_time(pack);
+  std::fstream(pack, std::ios::in | std::ios::out).seekp(99).put('!');
+  last_write_time(pack, written);
+  EXPECT_EQ(save("second"), 1);
+  EXPECT_EQ(save("third"), 0);
+}
+
 TEST_F(Sharing, WritesWhatItCannotLink) {
   save("first");
   job.intercept = [&](const Call& call) -> std::optional<Outcome> {

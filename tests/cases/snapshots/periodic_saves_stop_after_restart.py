@@ -15,8 +15,7 @@ end = time.time() + 20
 while restarts > 0 and not saving() and time.time() < end: time.sleep(0.005)  # It takes a moment to start.
 with holdfast.open(retry_for=60) as store:
     if restarts == 0:
-        # No blocks, as a save that could share them would end at once.
-        store.put_many((f"state/{store.rank}/{n}", bytes(128 << 10)) for n in range(640))
+        for block in range(80): store.put(f"state/{store.rank}/{block}", bytes(1 << 20))
         store.barrier("loaded")
     if store.rank == 4:  # The slowest worker. The others wait in close.
         time.sleep(3)
@@ -30,7 +29,8 @@ with holdfast.open(retry_for=60) as store:
 
 
 def scenario(place):
-    os.environ["LD_PRELOAD"] = slow_writes(place, 134)  # So that the last save outlasts a restart.
+    # So that the last save, which reads its blocks back, outlasts a restart.
+    os.environ["LD_PRELOAD"] = slow_writes(place, 134, "-DSLOW_READS")
     job = place.run(
         6, PROGRAM % (not CONTROL), "--respawn", **place.saving(memory="2G", snapshot_every=3)
     )

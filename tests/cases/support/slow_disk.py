@@ -33,21 +33,33 @@ SLOW_WRITES = r"""
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-ssize_t write(int file, const void* bytes, size_t size) {
+static void delay(int file, size_t size) {
   char link[40], path[1024] = "";
   if (size > 65536) {
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/range-")) usleep(size / 5);
   }
+}
+ssize_t write(int file, const void* bytes, size_t size) {
+  delay(file, size);
   return syscall(SYS_write, file, bytes, size);
 }
+#ifdef SLOW_READS
+ssize_t read(int file, void* bytes, size_t size) {
+  delay(file, size);
+  return syscall(SYS_read, file, bytes, size);
+}
+#endif
 """
 
 
-def slow_writes(place, megabytes=5):
-    """Gives the library with which each rank writes those files at so many MB/s."""
+def slow_writes(place, megabytes=5, *flags):
+    """Gives the library with which each rank writes those files at so many MB/s.
+
+    With -DSLOW_READS it also reads them so.
+    """
     source = SLOW_WRITES.replace("size / 5", f"size / {megabytes}")
-    return compiled.library(place.root + "/slow_disk.so", source)
+    return compiled.library(place.root + "/slow_disk.so", source, *flags)
 
 
 def on_sync(place, statement, *flags):
