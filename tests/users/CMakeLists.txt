@@ -29,7 +29,7 @@ file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.
 foreach(script IN LISTS scripts)
   string(REGEX REPLACE "^test_|\\.py$" "" name ${script})
   set(python ${Python3_EXECUTABLE})
-  if(name MATCHES "^(arrays|checkpoints|confined|slices|conversions|ensemble|old_ensemble|scoreboard)$")
+  if(name MATCHES "^(arrays|checkpoints|confined|slices|conversions|ensemble|old_ensemble|scoreboard|snapshots)$")
     set(python ${python_with_numpy})
   endif()
   add_test(NAME users.${name} COMMAND ${python} -B -m unittest --verbose ${script}
