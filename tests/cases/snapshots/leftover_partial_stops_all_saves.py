@@ -19,6 +19,7 @@ if "--inside" not in sys.argv:
         ).returncode
     )
 from job import run
+from slow_disk import slow_writes
 
 
 def size_of(path):
@@ -29,6 +30,8 @@ def size_of(path):
 
 
 def scenario(job):
+    # So that each save takes a whole copy's room, and lasts until the kill.
+    os.environ["LD_PRELOAD"] = slow_writes(job, 134, "-DNO_LINKS")
     saved = job.root + "/saved"
     os.mkdir(saved)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=660m", "none", saved], check=True)

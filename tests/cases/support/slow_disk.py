@@ -50,13 +50,21 @@ ssize_t read(int file, void* bytes, size_t size) {
   return syscall(SYS_read, file, bytes, size);
 }
 #endif
+#ifdef NO_LINKS
+#include <errno.h>
+int link(const char* from, const char* to) {
+  if (!strstr(to, "/range-")) return syscall(SYS_linkat, -100, from, -100, to, 0);
+  errno = EPERM;
+  return -1;
+}
+#endif
 """
 
 
 def slow_writes(place, megabytes=5, *flags):
     """Gives the library with which each rank writes those files at so many MB/s.
 
-    With -DSLOW_READS it also reads them so.
+    With -DSLOW_READS it also reads them so. With -DNO_LINKS it cannot share them.
     """
     source = SLOW_WRITES.replace("size / 5", f"size / {megabytes}")
     return compiled.library(place.root + "/slow_disk.so", source, *flags)
