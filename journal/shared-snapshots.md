@@ -12,6 +12,7 @@ A get from a snapshot read a whole range's file, and a scan or a get of an absen
 | A page of a cut only lists its blocks. The writer asks for each that it lacks, and gets the gathered value itself | `wire/listed_block`, `Op::kExportBlock` |
 | Blocks go into a pack. An earlier pack is hard-linked, under a name of the writer's own | `snapshot/block_packs` |
 | A block is shared only within one launch, and only if its key, version, size, checksum and drawn digest all match | The same |
+| A block is read back before it is shared, at the pace of a write, but for a hasty save | The same |
 | A pack is written anew after eight shares, if under half of it is wanted, or if it is newer than its range's file | The same |
 | The base is the launch's newest snapshot in the same directory. A hasty save is never one, as it may not be synced | `snapshot/earlier_parts` |
 | After a lost cut, finished files are the base, and a writer goes on from its unfinished pack | `snapshot/collector`, `writer` |
@@ -40,7 +41,7 @@ These were weighed on paper.
 ## Measured
 
 `bench/snapshot_changes.py`: 16 nodes as processes on three cores, with a local disk. Other work kept the machine's 32 cores full, so calm p99s were 4 to 6 ms, where a quieter run gave 0.9.
-Old and new ran in turn, three times. "Disk" is 16 threads that write and sync as many bytes in pieces of 1 MiB.
+Old and new ran in turn, three times, before shared blocks were [read back](#a-second-reading). "Disk" is 16 threads that write and sync as many bytes in pieces of 1 MiB.
 
 | | 3d83c52e | Now |
 |---|---|---|
@@ -99,12 +100,29 @@ It may become the only copy, and a shared pack would put other keys' bytes into 
 - A simulated save under constant freezes, once it waited before each block instead of each megabyte, met four times the freezes. In one seed of 20 the cut's owner then stayed suspended until the test gave up.
   It waits once a megabyte again. A real save takes a new cut after 30 s of that.
 - Two cases need a last save that outlasts a restart, and had it from the pace. Both now get the old rate from a mock of a slow disk.
-  One still could not set itself up, as its last save shared every block and the job closed within 0.1 s. It now stores as many bytes in values that are no blocks.
+  For one, whose last save shares every block, the mock slows reads too.
+
+## A second reading
+
+A model testing shared snapshots tried these on real processes.
+
+| Tried | Found |
+|---|---|
+| One byte of a pack changed, with its date kept | [Bug 4210](bugs/4210-save-shares-a-damaged-pack.md): every kept snapshot was unreadable, though each save succeeded |
+| 274 saves of 9 ranks on a slow disk, under ordered writes, 19 kills and 18 pauses. Some had two savers at once, or 64 MB a rank. The previous snapshot was removed before each was read | Each was exactly the store after some write, no older than the last acknowledged. 48 of them read back |
+| A snapshot of 3d83c52e with values of 0 to 64 MiB, an array, checkpoints, a ledger and a log, restored and saved again, also on tmpfs | All whole, also after `cp -r` and `tar`. 3d83c52e refuses format 2 by name |
+| The cases of snapshots | `leftover_partial_stops_all_saves` missed its trigger, and no longer filled its disk. Its mock now refuses links |
+
+Reading back costs time, and no writes. With 1% changed, 400 MiB take 0.15 and 0.16 s instead of 0.03, and 4,000 MiB take 1.05 s instead of 0.06, against 1.94 s for the whole (one run).
+Where the pace binds, such a save takes as long as a whole one. It is worth that: a save that succeeds has written or read each of its bytes.
+Two series of packs, used by turns, would need no reads, but a save could still succeed and be unreadable.
+A hasty save does not read back, as it must not go at the server's speed.
 
 ## Still weak
 
-- A pack is not read when it is shared. Damage that keeps its length and date is in up to nine snapshots before a renewal ends it, and shows only when one is read.
+- The snapshots that a series keeps are no longer separate copies. Damage to a pack after the last save that read it back can break them all.
+- A save that finds a damaged block does not report that older snapshots have it.
 - A dead writer's unfinished pack is lost, as is a file that was finished since the asker's last poll. They take room until the save ends. If the asker dies, all of its save's work is lost.
 - A writer's index, about 5 MiB and 200 bytes for each block, is outside the memory account, as its pages were.
 - Values of up to 128 KiB are written every time.
-- Only ext4 has been timed. Direct writes of 1 MiB may be slower than cached ones on NFS or GPFS.
+- Only ext4 has been timed, and FUSE was not tried. Direct writes of 1 MiB may be slower than cached ones on NFS or GPFS.
