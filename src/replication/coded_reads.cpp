@@ -8,28 +8,38 @@ namespace {
 
 // A gather at the primary costs one more crossing of the network, which two readers do not repay.
 constexpr uint32_t kReadsOfColdBlock = 2;
+// The reads of a broadcast follow each other at least this closely.
+constexpr Duration kGapInBroadcast = milliseconds(50);
 constexpr size_t kMostCodedReads = size_t{1} << 16;
 
 }  // namespace
 
 // A block is hot if several read it at about the same time. But readers that gather a large one for
 // themselves share many links, where its primary has one. So that takes several on one node, which
-// can share a copy, or far more than it has data rows.
+// can share a copy, or far more than it has data rows, or a broadcast.
 bool CodedReads::is_hot_after_read(const Head& head, Rank reader, bool is_counted) {
   const Time now = services_.context.now;
   if (now >= forget_readers_at_) {
-    std::erase_if(reads_, [&](const auto& each) { return each.second.at(now) == 0; });
+    std::erase_if(reads_, [&](const auto& each) { return each.second.bytes.at(now) == 0; });
     forget_readers_at_ = now + kHalfLife;
   }
   const auto reads_by = [&](std::optional<NodeId> node) {
-    RecentBytes& read = reads_[{head.name, node}];
+    RecentBytes& read = reads_[{head.name, node}].bytes;
     read.add(is_counted ? head.size : 0, now);
     return (read.at(now) + head.size / 2) / head.size;
   };
   const uint64_t of_node = reads_by(services_.context.layout().node_of(reader));
   const uint64_t of_all = reads_by(std::nullopt);
   const uint64_t sources = head.fragment_bytes() > kMostLoggedBytes ? head.data_rows : 1;
-  return of_node > kReadsOfColdBlock || of_all > sources * kReadsOfColdBlock;
+  Reads& all = reads_[{head.name, std::nullopt}];
+  if (now > all.last + kGapInBroadcast) all.in_a_row = 0;
+  if (is_counted) {
+    all.last = now;
+    ++all.in_a_row;
+  }
+  const bool is_broadcast =
+      all.in_a_row > kReadsOfColdBlock && !services_.coding.incoming_line.is_overloaded();
+  return is_broadcast || of_node > kReadsOfColdBlock || of_all > sources * kReadsOfColdBlock;
 }
 
 void CodedReads::say_unreadable(ReturnPath path, const std::optional<Head>& head) {

@@ -37,6 +37,11 @@ class CodedReads {
     bool ends_call = false;  // When it expires.
     Time complain_at;
   };
+  struct Reads {
+    RecentBytes bytes;
+    Time last = Time::min();
+    uint32_t in_a_row = 0;  // With hardly a gap.
+  };
 
   [[nodiscard]] bool is_hot_after_read(const Head& head, Rank reader, bool is_counted);
   void say_unreadable(ReturnPath path, const std::optional<Head>& head);
@@ -46,7 +51,7 @@ class CodedReads {
   const Services& services_;
   Stripes& stripes_;
   std::list<Pending> pending_;
-  std::map<std::pair<StripeName, std::optional<NodeId>>, RecentBytes> reads_;  // Of a node, or all.
+  std::map<std::pair<StripeName, std::optional<NodeId>>, Reads> reads_;  // Of a node, or all.
   Time forget_readers_at_;
 };
 

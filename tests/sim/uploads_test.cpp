@@ -274,6 +274,20 @@ TEST(NodeLine, AFloodOfGetsOfFewKeysGetsMostOfWhatTheLinksCarry) {
   EXPECT_GT(SharedLinks().flood_of_gets(100), 0.45);  // Some of these are hot.
 }
 
+// The first two readers gather the block for themselves.
+TEST(NodeLine, ABlockThatAllReadEntersEachNodeOnce) {
+  constexpr size_t kBytes = 4 << 20;
+  SharedLinks job;
+  ASSERT_EQ(job.finish(job.start(job.client(), job.put_of("all", kBytes))).status, Status::kOk);
+  job.pass(1s);
+  std::vector<Script::Pending> gets;
+  for (const Rank rank : first_ranks(job.cluster.layout().size())) {
+    gets.push_back(job.start(rank, {.key = "all", .retry_for = 30s}));
+  }
+  for (const Script::Pending& get : gets) EXPECT_EQ(job.finish(get).value.size(), kBytes);
+  EXPECT_LE(job.count("gather_by_reader"), 2);
+}
+
 TEST(NodeLine, ABurstCodesEachBlockOnce) {
   SharedLinks job;
   BlockBurst burst(job, {.blocks = 3, .block_bytes = 4 << 20});
