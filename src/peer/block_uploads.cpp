@@ -8,6 +8,13 @@ bool have_same_bytes(const Value& one, const Value& other) {
          (one.bytes().data() == other.bytes().data() || one.bytes() == other.bytes());
 }
 
+// How long a transfer goes on after its call. Most callers that repeat do so at once. The bytes of
+// the others only delay calls, and the links must have drained 2 s after an overload.
+Duration idle_time_of(bool is_promising, const NodeLine& line) {
+  if (is_promising) return kResumeWithin;
+  return line.is_overloaded() ? kHoldUp : kCallDeadline;
+}
+
 }  // namespace
 
 Value BlockUploads::value_of_failed_put(std::string_view key) const {
@@ -194,9 +201,8 @@ Time BlockUploads::advance_wanted(Id id, Upload& upload) {
 // it by the value's digest, so a late repeat still goes on from there if the value is here.
 void BlockUploads::advance_idle(Id id, Upload& upload) {
   const bool is_over = upload.was_committed || upload.is_replaced || context_.closed();
-  // Most callers that repeat do so at once. In an overload the others' bytes only delay calls.
-  const bool is_in_vain = !upload.is_repeated && !upload.is_uploaded && line_.is_overloaded();
-  const Time transfer_ends = upload.put.deadline + (is_in_vain ? kHoldUp : kResumeWithin);
+  const Time transfer_ends =
+      upload.put.deadline + idle_time_of(upload.is_repeated || upload.is_uploaded, line_);
   if (upload.transfer != 0 && (is_over || context_.now >= transfer_ends)) {
     owner_.end_transfer(upload.transfer, upload.was_committed);
   }

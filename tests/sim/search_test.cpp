@@ -16,6 +16,13 @@ TEST(Search, OverloadAloneSuspendsNoRankLeavesFewWritesUnknownAndEndsCalm) {
   }
 }
 
+// Puts of blocks fail on full links, and their callers do not repeat them.
+TEST(Search, UploadsThatNoCallWaitsForDoNotProlongAnOverload) {
+  for (const uint64_t seed : {258, 447}) {
+    EXPECT_EQ(run_trial(seed, /*overload_alone=*/true).violation, "") << seed;
+  }
+}
+
 // Bursts overflow a queue of 10 ms on links that are mostly idle.
 TEST(Search, BurstsThatOverflowAShortQueueSuspendNoRank) {
   for (const uint64_t seed : {7394, 23489, 24471, 18473}) {

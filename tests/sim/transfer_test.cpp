@@ -35,7 +35,7 @@ TEST(Transfer, ABlockThatTheLinksCannotCarryInTimeIsUnavailableAndNotUnknown) {
   Script job(slow_job(0.05));
   ASSERT_EQ(job.put("old").status, Status::kOk);
   EXPECT_EQ(job.put(patterned_block(size_t{16} << 20)).status, Status::kUnavailable);
-  const Instant quiet_by = job.cluster.now() + 500ms + kResumeWithin;  // It awaits a repeat.
+  const Instant quiet_by = job.cluster.now() + 500ms + kCallDeadline;  // It awaits a repeat.
   job.pass(500ms);
   EXPECT_EQ(job.get(job.client()), "old");
   job.pass(5s + kResumeWithin);
