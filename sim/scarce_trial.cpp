@@ -9,6 +9,7 @@
 #include "sim/describe.h"
 #include "sim/whole_page.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::sim {
 namespace {
@@ -260,7 +261,11 @@ class ScarceTrial {
                                                .target = id.value});
     };
     ++cuts_;
-    if (ask(Op::kCut, cuts_).status != Status::kOk) return false;
+    // A saver that has lost a cut asks for patience, without which a full rank gives up each one.
+    const Value terms =
+        has_lost_cut_ ? encode_value(CutTerms{kCutHold, 2 * kCallDeadline}) : Value();
+    if (ask(Op::kCut, cuts_, terms.bytes()).status != Status::kOk) return false;
+    has_lost_cut_ = true;
     if (ask(Op::kCheckCut, cuts_).status != Status::kOk) return false;
     std::map<std::string, Version> saved;
     for (Page page; !page.last;) {
@@ -272,6 +277,7 @@ class ScarceTrial {
     for (const std::string& key : keys_) {
       if (cluster_.layout().range_of(key) == id) check("saved", key, saved[key]);
     }
+    has_lost_cut_ = false;
     return true;
   }
 
@@ -314,6 +320,7 @@ class ScarceTrial {
   std::set<Rank> troubled_;
   std::set<Rank> full_;
   uint64_t cuts_ = 0;
+  bool has_lost_cut_ = false;  // The last one that was taken has not been read to its end.
   std::optional<Trace> trace_;
   TrialResult result_;
 };

@@ -1,6 +1,6 @@
 # On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended
 
-Rank: 2. Status: open. Test: `cases.overload.one_of_three_chassis_returns_in_a_storm`.
+Rank: 2. Status: open. Tests: none shows it, as it needs hundreds of machines.
 
 It has shown once, on 500 machines. The figures are in [full-job.md](../full-job.md#16000-ranks).
 
@@ -13,4 +13,5 @@ that has not been reached for 30 s, by up to seconds, which after a cut of 45 s 
 Most other suspensions struck machines whose host took over half of their processor time for a while. The median machine lost 4%.
 Such a node is rightly taken off the others' path, but it returns and is suspended again, and its own ranks' calls count as stalls.
 
-The test stands in for the first of those causes, on one machine: see [bug 2113](2113-returning-chassis-takes-down-survivors.md). It has no delay of first packets. The job of 500 machines has not been run again.
+`cases.overload.one_of_three_chassis_returns_in_a_storm` stood in for the first of those causes, on one machine. It passes since [bug 2113](2113-returning-chassis-takes-down-survivors.md) was fixed, but has no delay of first packets.
+The bug stays open until the job of 500 machines has been run again.

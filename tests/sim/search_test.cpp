@@ -44,6 +44,18 @@ TEST(Search, CodedSeedsLoseAndLeakNoFragment) {
   }
 }
 
+// The range's cut has a tail, and its primary has no memory at all.
+TEST(Search, AFullRankSavesARangeThatDoesNotServe) {
+  EXPECT_EQ(run_trial(3000000000001322).violation, "");
+}
+
+TEST(Search, ALeaverAndTheFloorDoNotWaitForEachOther) {
+  const std::string violation = run_trial(1000000000000246).violation;
+  ASSERT_TRUE(violation.empty() || violation.starts_with("usable: range")) << violation;
+  GTEST_SKIP() << "Expected to fail with some seeds: bug 4041. It has shown: "
+               << !violation.empty();
+}
+
 TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   const SearchResult result =
       search({.first = kFirstScarceSeed, .last = kFirstScarceSeed + 299, .jobs = 2});
