@@ -103,8 +103,33 @@ The plan was tokens from a crew's first rank. Turns by the clock need no giver, 
 ## What is left
 
 - Rewrites do not stand in the node's line, and the pages of a copy that has begun keep to their own window. A copy's floor of 30 s a table, and its random start, remain.
-- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th. That includes unsafe blocks ([bug 4043](bugs/4043-lasting-queue-keeps-blocks-unsafe.md)).
+- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th. Unsafe blocks leave the budget, and can then fill the uplinks ([bug 4220](bugs/4220-unsafe-blocks-take-down-survivors.md)).
 - A suspended keeper that says it is out of turn counts as present for 20 s, not 4. If it dies then, repair is that much later.
-- Critical rewrites keep to no pace, and there are more of them now. A storm of suspensions rewrites more than just before this change ([bug 4042](bugs/4042-storm-of-suspensions-rewrites-blocks.md)). `freezes-48` does not: 48 MB extra, and 1 MB repaired.
+- Critical rewrites keep to no pace.
 - A block that one fault has left at the promise's floor stays there until a restart or an overwrite.
 - Four simulated tests pass or fail by their seed, and now fail ([bug 4040](bugs/4040-four-tests-pass-by-their-seed.md)).
+
+## A second reading
+
+A model testing repair changed two rules. Each real figure is one run, on crowded cores.
+
+**Unsafe blocks wait for no turn** ([bug 4043](bugs/4043-lasting-queue-keeps-blocks-unsafe.md)). On nearly full uplinks that conflicts with the return of a chassis, as one of three leaves every block unsafe.
+
+| Unsafe blocks leave the budget | Cut | Others' calls served in the worst 5 s |
+|---|---|---|
+| Always | 34 s | 0%, on the most crowded cores |
+| **At once if keepers are dead; after 60 s if they are silent** | 34 s | 91% |
+| The same | 80 s | 0%: [bug 4220](bugs/4220-unsafe-blocks-take-down-survivors.md) |
+
+Data comes before calls, so the second stands. Giving unsafe blocks the turns of messages was not run: half a second in 16 would still take minutes over a range's blocks.
+
+**A freeze makes no block critical** in its first second ([bug 4042](bugs/4042-storm-of-suspensions-rewrites-blocks.md)).
+
+No fault was found in these:
+
+- Shared rows, by reading. `mends` names the key's committed stripe. That is of another value only if the key has been written, and then the rewrite's version is refused. So safety does not rest on the checksum.
+- The odds for 0 to 3 missing keepers, calculated afresh: 1 in 8,181, 5,264, 1,360 and 210. The manual still said that deaths do not add up, and now says how far they do.
+- A suspended keeper that counts as present, by reading. It counts for no acknowledgement and no status. A kill ends that at once, so only a loss of power delays repair.
+- `holdfast chaos` on 16 nodes, through a chassis's restart and then the loss of another and two more nodes; and in 64 MiB a rank, with 390 MB, through two chassis in turn. With 490 MB the audit read no key, before this work too: the survivors are probably too full for its counters.
+
+Seed 3000000000001322 failed before this work too. Its primary has no memory at all, and gave up each cut, as the cut held a tail. A real saver then asks for patience, which the trial never did. Now it does.

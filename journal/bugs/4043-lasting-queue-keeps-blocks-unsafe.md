@@ -1,10 +1,9 @@
 # On crowded processors, unsafe blocks waited over 45 s for their rewrite, and a second fault took them
 
-Rank: 2. Status: open. Tests: `cases.coding.two_busy_nodes_stop_repair_of_blocks`.
+Rank: 2. Status: fixed. Tests: `sim.LastingQueue.DoesNotPutOffTheRewriteOfAnUnsafeBlock`, `sim.LastingQueue.PutsItOffForHalfAMinuteAtMostIfKeepersAreSilent`, `cases.coding.two_busy_nodes_stop_repair_of_blocks`.
 
-**Found by** that case, after [repair](../repair.md) was changed. It failed once, with its 200 processes on four cores beside other cases and simulations. With less beside it, the job was safe in 11 s.
-The case has [failed under such crowding](../short-freezes.md) before, so the change may not be the cause.
+**Found by** that case, after [repair](../repair.md) was changed. It failed once, with its 200 processes on four cores beside other cases and simulations.
 
-**Cause**, read. While a rank sees a queue, its rewrites get one second in 128.
+**Cause.** While a rank saw a queue, its rewrites got one second in 128, whatever their blocks lacked.
 
-**To try.** Let a block that has been unsafe for 8 s take the turns of messages, which come every 16 s. Then run the return of a chassis again.
+**Fix.** An unsafe block waits for no turn. If its keepers are only silent, it keeps to the budget until they have been so for 60 s. [The second reading](../repair.md#a-second-reading) says why, and [bug 4220](4220-unsafe-blocks-take-down-survivors.md) is the price.

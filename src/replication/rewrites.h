@@ -32,12 +32,13 @@ class Rewrites {
   }
 
  private:
-  // By the margin that a block has left. The first two need no turn of the background budget, and
-  // keep to no rate. A block with a wider margin than these is left as it is.
+  // By the margin that a block has left. The first three need no turn of the background budget, and
+  // the first two keep to no rate. A block with a wider margin than these is left as it is.
   enum class Urgency : uint8_t {
     kAwaited,
     kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
-    kUnsafe,      // Even if the keepers that it waits for return.
+    kUnsafe,      // Even if the keepers that have lately fallen silent return.
+    kInDoubt,     // It is one of those two, unless they return.
     kImprovable,  // It is safe, but thin. Or it is whole and could be coded.
     kNarrow,      // More keepers could share it, or it could take less of each.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.
@@ -62,6 +63,8 @@ class Rewrites {
   [[nodiscard]] bool lasts_until(Time end);
   [[nodiscard]] bool is_present(Member keeper);
   [[nodiscard]] bool fail_in_turn(const Head& head, RowSet present) const;
+  [[nodiscard]] RowSet rows_lately_silent(const Head& head, Duration span);
+  [[nodiscard]] std::optional<Urgency> danger_to(const Head& head, RowSet present, RowSet hopeful);
   [[nodiscard]] RowSet hopeful_rows(const Head& head, RowSet present);
   [[nodiscard]] bool is_thin(const Head& head, RowSet rows);
   [[nodiscard]] std::optional<Need> need_of(const Row& row);

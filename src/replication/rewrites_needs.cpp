@@ -14,6 +14,8 @@ constexpr Duration kAwaitInventories = BackgroundBudget::kRound + 2 * kPromisedB
 constexpr uint32_t kMissingKeepersWorthARewrite = 2;
 // Keepers that fall silent within this time have one cause.
 constexpr Duration kOneFault = seconds(1);
+// A keeper that was only frozen has shown that it runs by then.
+constexpr Duration kLongestFreeze = seconds(1);
 // A keeper that runs but stays out for so many repair delays is replaced all the same.
 constexpr int kDelaysForPresentKeeper = 4;
 
@@ -73,6 +75,36 @@ bool Rewrites::fail_in_turn(const Head& head, RowSet present) const {
   return first != kNever && last - first > kOneFault;
 }
 
+// Those whose keepers have been silent for less than `span`.
+RowSet Rewrites::rows_lately_silent(const Head& head, Duration span) {
+  const View& view = *services_.context.view;
+  return head.rows_where([&](uint32_t row) {
+    const Member keeper = head.rows[row].keeper;
+    return view.is_current(keeper) && !view.is_leaving(keeper.rank) &&
+           view.state(keeper.rank).standing == Standing::kSilent &&
+           lasts_until(services_.absence_of(keeper.rank).noticed + span);
+  });
+}
+
+// How much a block that has a spare row is in danger, if at all. As with whole copies, silent ranks
+// are not awaited if two more crashes could lose it. But while a freeze or a cut may be the whole
+// cause, it keeps to the budget. Otherwise each would begin a rewrite in every range at once.
+std::optional<Rewrites::Urgency> Rewrites::danger_to(const Head& head, RowSet present,
+                                                     RowSet hopeful) {
+  const Context& context = services_.context;
+  const auto is_below_floor = [&](RowSet more) {
+    return RowSet{present.bits | more.bits}.size() + 1 < head.data_rows + kHoldersToServe;
+  };
+  const auto is_unsafe = [&](RowSet more) {
+    return !survives_faults(context.layout(), head, RowSet{hopeful.bits | more.bits});
+  };
+  if (!is_below_floor({}) && !is_unsafe({})) return std::nullopt;
+  if (is_below_floor(rows_lately_silent(head, kLongestFreeze))) return Urgency::kCritical;
+  return is_unsafe(rows_lately_silent(head, context.settings.repair_delay + kExpectedBack))
+             ? Urgency::kUnsafe
+             : Urgency::kInDoubt;
+}
+
 // The rows that count, or may soon.
 RowSet Rewrites::hopeful_rows(const Head& head, RowSet present) {
   const Context& context = services_.context;
@@ -115,14 +147,11 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   const uint32_t sure = RowSet{present.bits & stripes_.confirmed(*head).bits}.size();
   const uint32_t spare_rows = sure - std::min(sure, head->data_rows);
   if (up.size() < head->data_rows) return need(Urgency::kOutOfReach, 0);
-  // As with whole copies, silent ranks are not awaited if two more crashes could lose the block.
-  const bool is_below_floor = present.size() + 1 < head->data_rows + kHoldersToServe;
-  if (spare_rows == 0 || is_below_floor ||
-      (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
+  if (spare_rows == 0 || (rows_that_count(view, *head, up) != up && !stripes_.is_safe(*head))) {
     return need(Urgency::kCritical, spare_rows);
   }
   const RowSet hopeful = hopeful_rows(*head, present);
-  if (!survives_faults(view.layout(), *head, hopeful)) return need(Urgency::kUnsafe, spare_rows);
+  if (const auto danger = danger_to(*head, present, hopeful)) return need(*danger, spare_rows);
   const std::optional<Urgency> gain =
       choice != nullptr ? gain_from(*choice, *head, hopeful) : std::nullopt;
   return gain ? std::optional(need(*gain, spare_rows)) : std::nullopt;

@@ -92,5 +92,62 @@ TEST_F(LeastRepair, KeepersThatFallSilentInTurnAreNot) {
   EXPECT_EQ(job.head().code(), (Code{10, 4}));
 }
 
+// In five domains, the loss of one leaves too few rows for the next. The job is large enough for
+// the narrowest budget.
+class LastingQueue : public testing::Test {
+ protected:
+  static Job in_five_domains() {
+    Job job = CodedScript::job();
+    job.sites = uniform_sites(130, 1, 26);
+    job.settings.repair_delay = 1s;
+    return job;
+  }
+  void SetUp() override {
+    ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+    const Ranks all = job.faults.all_but({});
+    job.faults.obstruct(all, all, 40ms, kForGood);
+    pass_with_calls(2s);
+  }
+  // A primary sees the queue in the round trips of its calls.
+  void pass_with_calls(Span span) {
+    for (const Instant end = job.cluster.now() + span; job.cluster.now() < end;) {
+      job.finish(job.start(job.primary(), Op::kEraseIf, "", /*argument=*/1));
+    }
+  }
+  void lose_a_domain(FaultKind how) {
+    const Ranks keepers = job.plain_keepers(kMostRows);
+    const auto spares_the_primary = [&](Rank rank) {
+      return std::ranges::count(job.domain_of(rank), job.primary()) == 0;
+    };
+    job.faults.apply(how, job.domain_of(*std::ranges::find_if(keepers, spares_the_primary)),
+                     kForGood);
+    ASSERT_NE(find_unsafe_block(job.cluster), "");
+  }
+
+  CodedScript job{in_five_domains()};
+};
+
+TEST_F(LastingQueue, DoesNotPutOffTheRewriteOfAnUnsafeBlock) {
+  lose_a_domain(FaultKind::kKill);
+  pass_with_calls(5s);
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+}
+
+TEST_F(LastingQueue, PutsItOffForHalfAMinuteAtMostIfKeepersAreSilent) {
+  lose_a_domain(FaultKind::kPowerLoss);
+  pass_with_calls(36s);
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+}
+
+TEST_F(LastingQueue, MakesNoRewriteOfAFreezeThatLeavesOneSpareRow) {
+  const Ranks frozen = job.plain_keepers(job.head().code().parity - 1);
+  job.faults.apply(FaultKind::kPause, frozen, kForGood);
+  while (job.view().suspended().size() < frozen.size()) pass_with_calls(1ms);
+  pass_with_calls(200ms);
+  job.faults.heal();
+  job.pass(10s);
+  EXPECT_EQ(job.count("block_rewritten"), 0);
+}
+
 }  // namespace
 }  // namespace holdfast::sim

@@ -1,0 +1,18 @@
+"""A minute after one of three chassis fell silent, rewrites leave the others none of their calls.
+
+This is one_of_three_chassis_returns_in_a_storm with a cut of 80 s. The blocks are unsafe, so after
+60 s their rewrites wait for no turn, and they overflow uplinks that the load keeps 80% full.
+--control cuts nothing.
+"""
+
+# Needs: root.
+# Needs: quiet cores.
+# Expected to fail: bug 4220.
+
+import runpy
+import sys
+from pathlib import Path
+
+sys.argv += ["--nodes=33", "--domains=3", "--cut=80"]
+case = Path(__file__).with_name("returning_chassis_takes_down_survivors.py")
+runpy.run_path(str(case), run_name="__main__")
