@@ -264,7 +264,7 @@ class ScarceTrial {
     // A saver that has lost a cut asks for patience, without which a full rank gives up each one.
     const Value terms =
         has_lost_cut_ ? encode_value(CutTerms{kCutHold, 2 * kCallDeadline}) : Value();
-    if (ask(Op::kCut, cuts_, terms.bytes()).status != Status::kOk) return false;
+    if (ask(Op::kCut, cuts_, terms).status != Status::kOk) return false;
     has_lost_cut_ = true;
     if (ask(Op::kCheckCut, cuts_).status != Status::kOk) return false;
     std::map<std::string, Version> saved;
