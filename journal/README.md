@@ -59,6 +59,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
 | [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
 | [one-instant](one-instant.md) | A snapshot as one instant | |
+| [shared-snapshots](shared-snapshots.md) | Snapshots that write what changed, their index, and a prefix's snapshot | |
 | [cut-through-failovers](cut-through-failovers.md) | Taking a snapshot's cut while primaries change | |
 | [symbols](symbols.md) | Names that a program could replace | |
 | [identity-by-likeness](identity-by-likeness.md) | Knowing a repeat without trusting a hash | |

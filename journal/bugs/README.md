@@ -13,20 +13,16 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save |
-| [3943](3943-unmarked-record-passes-for-launchers-own.md) | 1 | A launcher whose directory was emptied accepts a record that has no mark, or no record |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
-| [1291](1291-council-prepares-for-ever.md) | 2 | A council keeps preparing, and decides nothing |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [2004](2004-full-job-drops-firewalled-holders.md) | 2 | A range whose other holders are behind a firewall can stay down, if no rank has memory |
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
-| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
@@ -37,8 +33,7 @@ Numbers are not consecutive. All testers were models.
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
-| [3760](3760-flood-of-blocks-collapses.md) | 2 | When all ranks put blocks and repeat none that fail, the job stores a fraction of what its links carry |
-| [3761](3761-cut-link-stops-restart-on-routed-spare.md) | 2 | One cut link keeps a rank from restarting on a spare in another subnet |
+| [4220](4220-unsafe-blocks-take-down-survivors.md) | 2 | On nearly full uplinks, the rewrites of unsafe blocks leave the survivors none of their calls |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -51,7 +46,6 @@ Numbers are not consecutive. All testers were models.
 | [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
-| [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
@@ -61,11 +55,8 @@ Numbers are not consecutive. All testers were models.
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
 | [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
 | [2211](2211-some-turns-still-grow-with-the-data.md) | 3 | Some turns of a rank's loop still grow with the data |
-| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
 | [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
-| [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
-| [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
 | [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2903](2903-full-store-refuses-to-shrink-block.md) | 3 | A full store refuses to replace a block by a value of an eighth of its size |
@@ -78,11 +69,10 @@ Numbers are not consecutive. All testers were models.
 | [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` can count a few records less than a log in use had |
 | [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
-| [3762](3762-short-freezes-rewrite-all-blocks.md) | 3 | Six freezes of half a second keep three nodes out for 20 s each, and the job rewrites all its blocks |
-| [3763](3763-short-freezes-starve-snapshot.md) | 3 | A snapshot never ends while some node freezes for a second every few seconds |
-| [3764](3764-lost-chassis-moves-all-blocks.md) | 3 | A chassis that dies and restarts makes the job send 26 times the bytes that it held |
 | [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 | [3922](3922-mended-link-stays-unused-behind-slow-hop.md) | 3 | A mended link stays unused if its hop is no longer quick, and a range then stays out of place |
+| [4041](4041-leaver-and-floor-wait-for-each-other.md) | 3 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
+| [4191](4191-looping-process-hides-before-the-save.md) | 3 | A member is not restarted if one process loops while another waits, before either has saved the step |
 
 ## Fixed
 
@@ -617,6 +607,7 @@ Numbers are not consecutive. All testers were models.
 | [1271](1271-lost-message-closes-a-small-window.md) | 3 | One lost message made a get fail on an idle network |
 | [1272](1272-rewrite-waits-for-leavers.md) | 2 | A rewrite waited for ever for keepers that had begun to leave |
 | [1290](1290-lossy-machine-found-late.md) | 3 | 1290: A machine that keeps dropping packets is often found late |
+| [1291](1291-council-prepares-for-ever.md) | 2 | A council kept preparing, and decided nothing |
 | [1310](1310-reseating-floods-full-links.md) | 3 | A chassis that left or returned to full links stalled keys for seconds |
 | [1311](1311-speed-judged-on-wrong-readings.md) | 3 | A busy node was suspended as slow before its work had been measured |
 | [1330](1330-large-calls-wait-for-repair.md) | 2 | Large calls waited for seconds, or starved, during repair |
@@ -671,6 +662,7 @@ Numbers are not consecutive. All testers were models.
 | [1825](1825-detour-is-cut-too.md) | 3 | A rank that was cut off from many nodes kept taking a detour that was cut too |
 | [1850](1850-first-store-prunes-jobs-snapshot.md) | 1 | After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it |
 | [1851](1851-first-store-prunes-chains-snapshot.md) | 3 | In a chain, a store that is opened before the job's can make the job's `open` fail after a requeue |
+| [1852](1852-short-queue-suspends-half-speed-machine.md) | 3 | A machine of half speed is suspended if its queue is short |
 | [1853](1853-silence-during-forced-drain.md) | 3 | If a chassis falls silent during a forced drain, ranges stop |
 | [1856](1856-launch-is-killed-before-its-note.md) | 3 | A requeued launch refused the snapshot that its own ranks had saved in a container |
 | [1857](1857-two-slow-nodes-hold-both-places.md) | 3 | Two slow nodes kept all other writers of blocks out of a range |
@@ -787,6 +779,7 @@ Numbers are not consecutive. All testers were models.
 | [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
 | [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
 | [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
 | [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
 | [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
@@ -819,6 +812,7 @@ Numbers are not consecutive. All testers were models.
 | [2300](2300-guest-stays-with-two-cut-off-nodes.md) | 2 | A guest stays for good with a gateway that is cut off together with another node |
 | [2301](2301-guest-stays-with-suspended-gateway.md) | 2 | A guest stays for good with a suspended gateway whose path drops large packets |
 | [2302](2302-guests-scan-floods-its-link.md) | 2 | A guest's scan floods its own link, crawls, and makes its small calls fail |
+| [2303](2303-closed-guests-results-pile-up.md) | 3 | Ranks keep the results of each closed guest's last writes, far beyond their budget |
 | [2304](2304-dead-guests-put-overwrites-its-restart.md) | 1 | A dead guest's put takes effect long afterwards, over what its restart has saved |
 | [2306](2306-restart-makes-uneven-store-full.md) | 3 | After a restart, puts of blocks end `Full` in a nearly empty job with two large nodes |
 | [2307](2307-powerless-guests-waits-stay.md) | 3 | The waits of guests whose host lost power stay at their gateway for good |
@@ -918,9 +912,11 @@ Numbers are not consecutive. All testers were models.
 | [2560](2560-cut-links-hang-close-without-council.md) | 2 | In a job that has lost its council, cut links keep `close` from returning |
 | [2561](2561-cut-links-fail-recovery.md) | 2 | `recover` fails if a link between two survivors is cut |
 | [2562](2562-cut-links-hang-last-snapshot.md) | 2 | After the loss of a domain, bad links keep a job from its last snapshot, and `close` hangs |
+| [2563](2563-gather-wastes-slow-link.md) | 3 | On links of 10 Mbit/s or less, a get of a coded block can time out in an idle job |
 | [2564](2564-suspended-end-tests-speed-for-ever.md) | 3 | A node that is out for a link that drops large packets has its speed tested for ever |
 | [2565](2565-resetting-link-flaps-end-taken-for-dead.md) | 3 | The suspended end of a link that resets connections returns every 2 s, if it is taken for dead |
 | [2566](2566-clogged-link-stops-range.md) | 2 | A link that drops large packets only towards a follower can stop a range for good |
+| [2600](2600-killed-guests-results-pile-up.md) | 3 | Ranks keep the results of each killed guest's last writes, outside their budget |
 | [2640](2640-slow-squeue-leaves-ending-job-unsaved.md) | 1 | A job that ends with its batch node is not saved if `squeue` is slow |
 | [2660](2660-old-member-shuts-out-next-stages-member.md) | 3 | An earlier stage's member shut out the next stage's healthy one |
 | [2661](2661-stop-succeeds-beside-working-rank.md) | 1 | `serve --stop` exited with 0 with nothing saved, if one rank ran a program |
@@ -1049,6 +1045,12 @@ Numbers are not consecutive. All testers were models.
 | [3720](3720-retire-after-reset-retires-nothing.md) | 1 | After a reset, `retire` succeeded and the ledger's tasks were handed out again |
 | [3721](3721-fortran-stores-addresses-of-components.md) | 1 | Fortran stored the address of an allocatable component |
 | [3740](3740-failed-rewrite-drops-last-copy.md) | 1 | A rewrite that fails just before the view shows further deaths throws away the block's last copy |
+| [3742](3742-flood-of-gets-of-hot-blocks-collapses.md) | 3 | A flood of gets of a few hundred coded blocks gets a tenth of what the links carry |
+| [3760](3760-flood-of-blocks-collapses.md) | 2 | When all ranks put blocks and repeat none that fail, the job stores a fraction of what its links carry |
+| [3761](3761-cut-link-stops-restart-on-routed-spare.md) | 2 | One cut link kept a rank from restarting on a spare in another subnet |
+| [3762](3762-short-freezes-rewrite-all-blocks.md) | 3 | Six freezes of half a second kept three nodes out for 20 s each, and the job rewrote all its blocks |
+| [3763](3763-short-freezes-starve-snapshot.md) | 3 | A snapshot never ended while some node froze for a second every few seconds |
+| [3764](3764-lost-chassis-moves-all-blocks.md) | 3 | A chassis that dies and restarts makes the job send 26 times the bytes that it held |
 | [3780](3780-old-retired-ledger-runs-again.md) | 1 | After a reset, a ledger that e3f1ec6 had retired ran again |
 | [3781](3781-false-as-at-most-discards-all.md) | 1 | `at_most=False` discarded every step |
 | [3800](3800-making-a-zarr-member-hides-a-change.md) | 1 | After it has made a member, an outdated Zarr group undoes another program's attributes |
@@ -1060,6 +1062,7 @@ Numbers are not consecutive. All testers were models.
 | [3822](3822-sticky-series-refuses-colleague.md) | 3 | A shared snapshot directory with the sticky bit refused the next user's job |
 | [3840](3840-handlers-that-end-their-ranks-leave-no-save.md) | 1 | Handlers of SIGTERM that call `_exit` or raise it again leave no emergency save |
 | [3841](3841-failed-call-blocks-after-sigterm.md) | 2 | After a SIGTERM under `launch`, a call that fails does not return until the hold ends |
+| [3842](3842-untraced-rank-ends-before-emergency-save.md) | 1 | Where Slurm signals the ranks itself, one that is not yet traced can end itself before the emergency save |
 | [3860](3860-launch-in-ending-job-hides-lost-store.md) | 1 | A script that trapped SIGTERM made its requeued job start empty, unasked |
 | [3861](3861-retried-launch-passes-over-refusal.md) | 1 | A launch that had refused a broken snapshot started empty when its script tried again |
 | [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
@@ -1071,6 +1074,24 @@ Numbers are not consecutive. All testers were models.
 | [3940](3940-requeue-saves-over-work-outside-slurm.md) | 1 | A requeued job saved over the work of a store that had no batch job's ID |
 | [3941](3941-respawn-without-record-saves-over-successor.md) | 1 | A respawn whose record was gone saved over the work of a job that had run meanwhile |
 | [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
+| [3943](3943-unmarked-record-passes-for-launchers-own.md) | 1 | A launcher whose directory was emptied accepts a record that has no mark, or no record |
 | [3960](3960-tracing-interrupts-calls.md) | 2 | After a warning SIGTERM, calls fail with `EINTR` in threads that block every signal |
 | [3961](3961-tracing-sends-signals-to-other-threads.md) | 2 | After a SIGTERM, a rank's signals go to threads other than its first |
 | [3962](3962-later-exit-hides-first.md) | 1 | After a SIGTERM, a thread's later `_exit(0)` hides another's failure |
+| [4000](4000-repeated-read-keeps-its-cut-hop.md) | 3 | Every repeat of a read takes the same hop, though that is cut off from the primary too |
+| [4020](4020-former-primary-loses-row-of-its-cut.md) | 1 | A snapshot could lack a block, if its range's former primary was catching up while that block was rewritten |
+| [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
+| [4042](4042-storm-of-suspensions-rewrites-blocks.md) | 3 | In a storm of suspensions, a job rewrites over 1 GB of blocks that lack nothing |
+| [4043](4043-lasting-queue-keeps-blocks-unsafe.md) | 2 | On crowded processors, unsafe blocks waited over 45 s for their rewrite, and a second fault took them |
+| [4100](4100-quick-second-failure-is-judged-at-once.md) | 3 | A member that failed again within a round was judged before its nodes had reported |
+| [4101](4101-operator-is-told-to-open-the-directory.md) | 3 | `status` under another account gave advice that could not help |
+| [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
+| [4161](4161-requeue-misses-series-of-heirs-store.md) | 1 | A requeued job started empty if rank 0 had died in `open` |
+| [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
+| [4170](4170-gate-stops-rank-in-a-call.md) | 1 | The gate for SIGTERM stops a rank whose program is in a call |
+| [4171](4171-earlier-hold-passes-for-this-signals.md) | 1 | After a warning, Slurm's SIGTERM passes the gate before the rank is guarded |
+| [4172](4172-warning-blocks-failed-calls.md) | 2 | Where `ptrace` is forbidden, a call that fails after a mere warning blocks through the hold |
+| [4173](4173-gate-loses-swapped-handler.md) | 2 | The gate for SIGTERM loses a handler that the program swaps out and back |
+| [4174](4174-launcher-ignores-unsaved-store-in-its-directory.md) | 1 | A launcher exits with 0 though its emptied directory shows a store that ended unsaved |
+| [4190](4190-waiting-members-are-ended-unsaved.md) | 1 | Members that waited for one whose node was lost were ended, and their work was not saved |
+| [4210](4210-save-shares-a-damaged-pack.md) | 1 | A series passes a damaged pack on, and removes its last good snapshot |
