@@ -312,3 +312,9 @@ The burst under a delay was to take 9 s, takes 9.05, and is held to 12.
 7. Make the way from a guest to its gateway outlast the call too, and delete `guest/failed_puts` and `guest/block_window`. A guest's commit that a failover cancels ends `Unavailable`, where a rank's uploads again.
 8. Move the pacing in `flow/` and `Context` to `pacing/`.
 9. Bugs 2117 and 3061 need more than this design.
+
+## Uploads that nobody repeats
+
+Seed 447 of `--overload-alone` failed again once other changes had shifted it. A put's upload waited at its primary through all of its call, and began to move 0.8 s after that had ended, when its node's line was no longer overloaded.
+So the short wait for a repeat now also applies to an upload that has moved nothing, and so has nothing to lose.
+My first guess, to go by whether the rank's last failed put was repeated, changed nothing: this was its first.

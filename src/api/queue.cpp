@@ -59,6 +59,35 @@ const char* fault_for(const holdfast_call& call, const Scope& scope, const CallO
   return options.is_snapshot && !is_get(call.op) ? kOnlyGets : fault_in(call, scope);
 }
 
+// The values of failed puts that the next copies of a batch may use again.
+class Recalled {
+ public:
+  bool add(size_t turn, const holdfast_call& call, const Scope& scope,
+           CallSource::FindEarlier find) {
+    if (values_.size() == kMostRecalled) return false;
+    try {
+      Value earlier = find(scope.full_name({call.key, call.key_size}));
+      if (earlier.size() != call.value_size) return false;
+      values_.emplace_back(turn, std::move(earlier));
+      return true;
+    } catch (const std::bad_alloc&) {
+      return false;
+    }
+  }
+
+  Value take(size_t turn) {
+    Value earlier;
+    while (!values_.empty() && values_.front().first <= turn) {
+      earlier = std::move(values_.front().second);
+      values_.erase(values_.begin());
+    }
+    return earlier;
+  }
+
+ private:
+  absl::InlinedVector<std::pair<size_t, Value>, kMostRecalled> values_;
+};
+
 }  // namespace
 
 // One call. All that it needs is allocated by its submit, so it can end in a process without
@@ -262,26 +291,12 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
 
   if (session_->call_options().is_snapshot) return read_snapshot(*group, calls);
   const auto charge = [&](size_t turn) { return charge_of(calls[group->valid[turn]], scope_); };
-  absl::InlinedVector<std::pair<size_t, Value>, kMostRecalled> recalled;  // For the next copies.
+  Recalled recalled;
   const auto recall = [&](size_t turn, CallSource::FindEarlier find) {
-    const holdfast_call& call = calls[group->valid[turn]];
-    if (recalled.size() == kMostRecalled) return false;
-    try {
-      Value earlier = find(scope_.full_name({call.key, call.key_size}));
-      if (earlier.size() != call.value_size) return false;
-      recalled.emplace_back(turn, std::move(earlier));
-      return true;
-    } catch (const std::bad_alloc&) {
-      return false;
-    }
+    return recalled.add(turn, calls[group->valid[turn]], scope_, find);
   };
   const auto copy = [&](size_t turn) {
-    Value earlier;
-    while (!recalled.empty() && recalled.front().first <= turn) {
-      earlier = std::move(recalled.front().second);
-      recalled.erase(recalled.begin());
-    }
-    Call call = translate(calls[group->valid[turn]], scope_, earlier);
+    Call call = translate(calls[group->valid[turn]], scope_, recalled.take(turn));
     call.retry_for = retry_for;
     call.is_alone = is_alone;
     group->members[group->valid[turn]].started = true;

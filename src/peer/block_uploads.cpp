@@ -10,9 +10,9 @@ bool have_same_bytes(const Value& one, const Value& other) {
 
 // How long a transfer goes on after its call. Most callers that repeat do so at once. The bytes of
 // the others only delay calls, and the links must have drained 2 s after an overload.
-Duration idle_time_of(bool is_promising, const NodeLine& line) {
+Duration idle_time_of(bool is_promising, bool is_in_vain) {
   if (is_promising) return kResumeWithin;
-  return line.is_overloaded() ? kHoldUp : kCallDeadline;
+  return is_in_vain ? kHoldUp : kCallDeadline;
 }
 
 }  // namespace
@@ -201,8 +201,9 @@ Time BlockUploads::advance_wanted(Id id, Upload& upload) {
 // it by the value's digest, so a late repeat still goes on from there if the value is here.
 void BlockUploads::advance_idle(Id id, Upload& upload) {
   const bool is_over = upload.was_committed || upload.is_replaced || context_.closed();
+  const bool is_in_vain = line_.is_overloaded() || (upload.transfer != 0 && share_moved(id) == 0);
   const Time transfer_ends =
-      upload.put.deadline + idle_time_of(upload.is_repeated || upload.is_uploaded, line_);
+      upload.put.deadline + idle_time_of(upload.is_repeated || upload.is_uploaded, is_in_vain);
   if (upload.transfer != 0 && (is_over || context_.now >= transfer_ends)) {
     owner_.end_transfer(upload.transfer, upload.was_committed);
   }

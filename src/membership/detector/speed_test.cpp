@@ -45,6 +45,11 @@ bool is_better(const Effort& effort, double rate) {
   return effort.busier_way(effort.most_cost_of_packet()) >= rate;
 }
 
+// Two freezes can make three periods late. A node that keeps stalling does so in each.
+bool is_late_beyond_freezes(const DelaySurvey::Subject& subject) {
+  return subject.is_late() && (subject.stalls == 0 || subject.late_answers > 2);
+}
+
 }  // namespace
 
 SpeedTest::SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed,
@@ -136,9 +141,7 @@ void SpeedTest::end_survey() {
     }
     const bool is_tried = plan_.tried && each.who == plan_.tried->by;
     const bool is_unlucky = 2 * each.late_answers < each.answers && loss_.is_widespread();
-    // Two freezes can make three periods late. A node that keeps stalling does so in each.
-    const bool only_froze = each.stalls > 0 && each.late_answers <= 2;
-    const bool is_late = each.is_late() && !only_froze;
+    const bool is_late = is_late_beyond_freezes(each);
     if (!is_unlucky && (is_for_return() ? is_tried && each.late_periods != 0 : is_late)) {
       // On a path that loses packets the stalls are TCP's timeouts, which LossyNodes judges.
       const bool keeps_stalling = each.stalls >= 2 && loss_.share(each.who) < kNoticeableLoss;
