@@ -93,3 +93,8 @@ Storing cost 37 core-seconds a GB, where its fragments on plain TCP cost 6.6. Th
 
 - I expected uploads to shorten storing by more than a tenth. At this size nothing was collapsing: the processors were the limit before and after.
 - The first try ended `Full` after 170 s, as I had left the budget at its default of a quarter of the machine.
+
+## The second question
+
+Since run B, calls leave more slack, a node's line stays wide under delays, and repair does less. Does the same job now keep promise 4, and do the weak machines finish their burst sooner?
+One machine has no host that takes a third of its time, so this needs the same 32 machines of 4 cores.
