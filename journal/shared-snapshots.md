@@ -12,7 +12,7 @@ A get from a snapshot read a whole range's file, and a scan or a get of an absen
 | A page of a cut only lists its blocks. The writer asks for each that it lacks, and gets the gathered value itself | `wire/listed_block`, `Op::kExportBlock` |
 | Blocks go into a pack. An earlier pack is hard-linked, under a name of the writer's own | `snapshot/block_packs` |
 | A block is shared only within one launch, and only if its key, version, size, checksum and drawn digest all match | The same |
-| A block is read back before it is shared, at the pace of a write, but for a hasty save | The same |
+| A block is read back before it is shared, at the pace of a write. A hasty save shares nothing | The same |
 | A pack is written anew after eight shares, if under half of it is wanted, or if it is newer than its range's file | The same |
 | The base is the launch's newest snapshot in the same directory. A hasty save is never one, as it may not be synced | `snapshot/earlier_parts` |
 | After a lost cut, finished files are the base, and a writer goes on from its unfinished pack | `snapshot/collector`, `writer` |
@@ -116,7 +116,8 @@ A model testing shared snapshots tried these on real processes.
 Reading back costs time, and no writes. With 1% changed, 400 MiB take 0.15 and 0.16 s instead of 0.03, and 4,000 MiB take 1.05 s instead of 0.06, against 1.94 s for the whole (one run).
 Where the pace binds, such a save takes as long as a whole one. It is worth that: a save that succeeds has written or read each of its bytes.
 Two series of packs, used by turns, would need no reads, but a save could still succeed and be unreadable.
-A hasty save does not read back, as it must not go at the server's speed.
+A hasty save cannot read back, as it must not go at the server's speed. At first it shared unread, and so could succeed, be unreadable, and let the only good copy die with the job. It now shares nothing, as before packs.
+That gives up a real gain, as a save of 1% would end in time far more often. Publishing it shared, and then checking it and saving again if need be, would have both. That is not built.
 
 ## Still weak
 

@@ -98,3 +98,34 @@ Storing cost 37 core-seconds a GB, where its fragments on plain TCP cost 6.6. Th
 
 Since run B, calls leave more slack, a node's line stays wide under delays, and repair does less. Does the same job now keep promise 4, and do the weak machines finish their burst sooner?
 One machine has no host that takes a third of its time, so this needs the same 32 machines of 4 cores.
+
+## The second table: it passes
+
+Run C is 40235624, once, with the same command on another 32 machines. **It met every criterion, at the full 47 calls a second a rank.** The slowest call took 1.81 s, and no healthy rank was suspended.
+
+These machines were slower: plain TCP sent 313 MB/s from the median one and 160 from the weakest, at 6.7 core-seconds a GB. But hosts took less of their time, 6% against 10% when calm.
+So the run does not show by itself that the wider slack is enough, nor can its times be set beside A and B except over their limits.
+
+| Stage | GB | Limit | Half | 90% | Last | Half over the limit: A, B, C | User | Kernel | Stolen | Idle | Callers' time in failed tries |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Open | | 0.1 | 1.1 | 1.2 | 1.3 | | 10% | 41% | 6% | 42% | |
+| Store | 204 | 31 (61) | 118 | 118 | 120 | 4.2, 3.7, 3.8 | 18% | 55% | 10% | 17% | 31% |
+| First burst | 28 | 4.3 (8.3) | 25 | 29 | 42 | 8.2, 5.8, 5.9 | 23% | 49% | 10% | 18% | 46% |
+| Burst beside repair | 27 | 4.1 (8.0) | 20 | 22 | 39 | 7.7, 7.4, 4.9 | 25% | 51% | 8% | 17% | 37% |
+| Audit | 270 | 27 (53) | 84 | 85 | 85 | 4.3, 4.4, 3.1 | 21% | 51% | 6% | 22% | 1% |
+
+| Small calls | Median | Slowest 1% | Longest stall |
+|---|---|---|---|
+| Calm | 20 ms | 96 ms | 0.29 s |
+| In the first burst | 79 ms | 407 ms | 1.44 s |
+| The chassis is silent; returns | 21; 26 ms | 147; 191 ms | 0.97; 0.58 s |
+| 5% are killed, and restart | 34 ms | 161 ms | 0.82 s |
+
+- In the first burst the last tenth had 27% of their time stolen, and 0.88 of the mean speed. In the second they were hardly slower (12% and 0.99) and had 1.1 times the work, so that tail of 17 s is unexplained.
+- **A block still waited for 23 s** in the first burst, against an aim of 15. In the second the longest wait was 9 s.
+- 481 small calls of 15 million went unserved, against 97 and 0. Ranks that are often late now end calls sooner.
+- Learners received 4.2 times the lost bytes, against 5.4 and 4.6. But all copies were back only 50 s after the last fault, against 22 and 21, and there were 198 views against 142 and 146.
+
+**What stands in the way** of twice the limit is the cost of each fragment's messages. The cores are 72 to 76% busy in these stages with 6 to 10% more stolen, and none of the changes so far has made a block cheaper.
+
+The three runs took 74 core-hours.

@@ -20,6 +20,9 @@ It may also be a wrapper that answers the signal with SIGKILL. No store in the p
 4. A library cannot. Replacing functions misses static programs, `syscall` and a wrapper's SIGKILL. That leaves `ptrace`, which a site may forbid, and a seccomp filter, which every child inherits for good, and which takes away their `setuid` programs.
 5. So all ranks are gone before the store has had notice. That is [bug 1120](1120-bad-task-takes-the-store.md) again: data that is only in their memory cannot outlive them.
 
+Where `ptrace` is forbidden, the same holds for a call that fails before the seal, if all ranks abort for it. Until Slurm has answered, that run looks like one with a mere warning and a dead node.
+In that one, promise 4 makes the call return, and nothing can then keep an untraced process from ending. Holding such calls for 4.6 s was [bug 4172](4172-warning-blocks-failed-calls.md).
+
 Members of an ensemble are guests, so none of this can harm their store.
 
 **Test of the proof.** In `loss_of_ranks_that_wait_for_sigterm_is_hidden` every rank calls `_exit` as `sigwait` returns. The requeued job must have every acknowledged write, or fail without running its program.

@@ -1,6 +1,6 @@
 # Four simulated tests of blocks fail with a quarter to half of all seeds
 
-Rank: 3. Status: fixed. Tests: `sim.CutKeepers`, `sim.SlowPair`, `sim.SlowGets`.
+Rank: 3. Status: partly fixed. Tests: `sim.CutKeepers`, `sim.SlowPair`, `sim.SlowGets`.
 
 **Found by** a change of [repair](../repair.md), after which a rank draws fewer random numbers. All figures are simulated.
 

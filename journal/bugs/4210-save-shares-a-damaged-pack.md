@@ -1,10 +1,10 @@
 # A series passes a damaged pack on, and removes its last good snapshot
 
-Rank: 1. Status: fixed. Tests: `snapshot.Sharing.UnseenDamageDoesNotPassIntoTheNextSnapshot`.
+Rank: 1. Status: fixed. Tests: `snapshot.Sharing.UnseenDamageDoesNotPassIntoTheNextSnapshot`, `snapshot.Sharing.AHastySaveSharesNothingAndIsNotShared`.
 
 **Found** by a model testing shared snapshots, before any release had them. It changed one byte of a pack and kept the file's date, as a fault of the disk would.
 The job, whose memory had the right value, reported four more saves and closed with 0. Neither of the two snapshots that it kept could be read. Before packs, the next save was whole.
 
 **Cause.** A pack was shared on the strength of its length and date.
 
-**Fix.** A writer reads each block back before it shares it, and writes it anew if its checksum fails. A hasty save does not: see [the decision](../shared-snapshots.md#a-second-reading).
+**Fix.** A writer reads each block back before it shares it, and writes it anew if its checksum fails. A hasty save has no time for that, so it shares nothing. See [the decision](../shared-snapshots.md#a-second-reading).

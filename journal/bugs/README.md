@@ -71,6 +71,7 @@ Numbers are not consecutive. All testers were models.
 | [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
 | [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 | [3922](3922-mended-link-stays-unused-behind-slow-hop.md) | 3 | A mended link stays unused if its hop is no longer quick, and a range then stays out of place |
+| [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
 | [4041](4041-leaver-and-floor-wait-for-each-other.md) | 3 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
 | [4191](4191-looping-process-hides-before-the-save.md) | 3 | A member is not restarted if one process loops while another waits, before either has saved the step |
 
@@ -1080,7 +1081,6 @@ Numbers are not consecutive. All testers were models.
 | [3962](3962-later-exit-hides-first.md) | 1 | After a SIGTERM, a thread's later `_exit(0)` hides another's failure |
 | [4000](4000-repeated-read-keeps-its-cut-hop.md) | 3 | Every repeat of a read takes the same hop, though that is cut off from the primary too |
 | [4020](4020-former-primary-loses-row-of-its-cut.md) | 1 | A snapshot could lack a block, if its range's former primary was catching up while that block was rewritten |
-| [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
 | [4042](4042-storm-of-suspensions-rewrites-blocks.md) | 3 | In a storm of suspensions, a job rewrites over 1 GB of blocks that lack nothing |
 | [4043](4043-lasting-queue-keeps-blocks-unsafe.md) | 2 | On crowded processors, unsafe blocks waited over 45 s for their rewrite, and a second fault took them |
 | [4100](4100-quick-second-failure-is-judged-at-once.md) | 3 | A member that failed again within a round was judged before its nodes had reported |

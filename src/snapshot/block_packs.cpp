@@ -97,9 +97,9 @@ bool BlockPacks::share(const Item& listed) {
 }
 
 // Unseen damage would pass into each new snapshot, while a series removed its last good one. What
-// is in the partial directory has been written or read by this save. A hasty save has no time.
+// is in the partial directory has been written or read by this save.
 bool BlockPacks::is_intact(const SavedRow& row, Pack& pack) const {
-  if (pack.source.empty() || is_hasty(staging_)) return true;
+  if (pack.source.empty()) return true;
   try {
     if (!pack.file)
       pack.file = std::make_unique<File>(staging_ / pack.saved.name, File::Mode::kRead);

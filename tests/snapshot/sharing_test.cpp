@@ -157,7 +157,7 @@ TEST_F(Sharing, WritesWhatItCannotLink) {
   EXPECT_EQ(save("second"), kBlocks);
 }
 
-TEST_F(Sharing, AHastySaveSharesButIsNotSharedAsItMayNotBeSynced) {
+TEST_F(Sharing, AHastySaveSharesNothingAndIsNotShared) {
   save("first");
   job.last_save.stage = LastSave::Stage::kSealed;
   job.intercept = [&](const Call& call) -> std::optional<Outcome> {
@@ -170,7 +170,7 @@ TEST_F(Sharing, AHastySaveSharesButIsNotSharedAsItMayNotBeSynced) {
   overwrite(1);
   fetched = 0;
   take_snapshot(job, root / "hasty", kSavePatience, {.is_hasty = true});
-  EXPECT_EQ(fetched, 1);
+  EXPECT_EQ(fetched, kBlocks);
   EXPECT_TRUE(contents_of(root / "hasty") == job.contents());
   EXPECT_EQ(save("third"), 1);
 }

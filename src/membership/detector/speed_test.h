@@ -39,7 +39,7 @@ class SpeedTest {
     Members panel;                // On different nodes.
     std::optional<HoldUp> tried;  // The one that gets step 2.
     uint32_t prompt_periods = 0;  // For a return: `tried` must be prompt in so many. Else zero.
-    double failing_rate = 0;      // For a return: its bytes a second when this rank found it slow.
+    double failing_rate = 0;      // For a return: its rate when this rank found it slow.
     bool is_routine = false;      // The survey is short, unless it finds a node late.
     bool is_sparse = false;       // It sends few probes until then.
   };
