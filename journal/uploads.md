@@ -318,3 +318,22 @@ The burst under a delay was to take 9 s, takes 9.05, and is held to 12.
 Seed 447 of `--overload-alone` failed again once other changes had shifted it. A put's upload waited at its primary through all of its call, and began to move 0.8 s after that had ended, when its node's line was no longer overloaded.
 So the short wait for a repeat now also applies to an upload that has moved nothing, and so has nothing to lose.
 My first guess, to go by whether the rank's last failed put was repeated, changed nothing: this was its first.
+
+## What calm calls pay
+
+`holdfast bench --ranks 64 --ranks-per-node 4 --seconds 3` ran on 32 idle cores, three times in turn for each commit. Blocks had one call in flight and uniform keys. Figures are calls a second: the median, and the range.
+40235624 also has the work on repair, overload and snapshots.
+
+| Load | 3d83c52e | 40235624 | Change |
+|---|---|---|---|
+| Small calls, 80% gets | 715,000 (688,000 to 718,000) | 700,000 (671,000 to 748,000) | -2% |
+| Puts of 256 KiB | 9,725 (9,637 to 10,112) | 9,403 (9,154 to 9,601) | **-3%** |
+| Puts of 1 MiB | 6,252 (6,040 to 6,329) | 5,758 (5,754 to 5,888) | **-8%** |
+| Puts of 8 MiB | 940 (936 to 968) | 943 (925 to 959) | 0% |
+| Gets of 1 MiB | 16,252 (15,925 to 16,658) | 16,313 (15,781 to 16,677) | 0% |
+| Gets of 8 MiB | 2,313 (2,299 to 2,385) | 2,195 (2,190 to 2,321) | -5% |
+
+The ranges of the bold rows do not overlap. The commit's extra round trip is the likely cause, which was not measured apart.
+
+Pacing has not shrunk. With the uploads and the guests' two files it has 7,028 lines and 166 named constants, against 6,183 and 158 at 3d83c52e, though that count leaves out what uploads replaced in `Origin`.
+The detector has 4,010 and 111, against 3,902 and 109.
