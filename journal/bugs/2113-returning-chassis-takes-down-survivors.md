@@ -1,6 +1,6 @@
 # When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s
 
-Rank: 2. Status: fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`.
+Rank: 2. Status: partly fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -16,4 +16,6 @@ Then the chassis dialed at full speed, and returned after 2 s with most links st
 **Cost.** A rewrite that is not critical begins up to 50 ms later for each rank of the job, and 8 s at most. Through a full uplink, a rank that the job can do without returns up to 25 s later. Its own calls work meanwhile.
 
 **With three chassis** the return still left the others none of their calls. Copies, polls of needs and link checks added up. They now share [one budget](../repair.md#the-return), which also replaces the pacing of rewrites above.
-Three runs of three pass. Critical rewrites still keep to no pace.
+Three runs of three passed, and a fourth after the fix of bug 4043. Critical rewrites still keep to no pace.
+
+**It still shows.** In a whole test run of 40235624, 7% of the others' calls were served in the worst 5 s, and two healthy nodes were suspended about 5 s after the return. That run was not traced or repeated, and the case has its mark again.

@@ -23,6 +23,7 @@ Numbers are not consecutive. All testers were models.
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
@@ -780,7 +781,6 @@ Numbers are not consecutive. All testers were models.
 | [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
 | [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
 | [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
-| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
 | [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
 | [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
