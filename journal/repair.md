@@ -133,3 +133,7 @@ No fault was found in these:
 - `holdfast chaos` on 16 nodes, through a chassis's restart and then the loss of another and two more nodes; and in 64 MiB a rank, with 390 MB, through two chassis in turn. With 490 MB the audit read no key, before this work too: the survivors are probably too full for its counters.
 
 Seed 3000000000001322 failed before this work too. Its primary has no memory at all, and gave up each cut, as the cut held a tail. A real saver then asks for patience, which the trial never did. Now it does.
+
+## The return is not cured
+
+The case with three chassis failed in the first whole test run after all of the above, with 7% served. See [bug 2113](bugs/2113-returning-chassis-takes-down-survivors.md).
