@@ -1,6 +1,6 @@
 # A rank 0 that woke beside its heir's store took the series from it
 
-Rank: 2. Status: fixed. Tests: `cases.series.woken_rank_0_ousts_its_heirs_store`.
+Rank: 2. Status: partly fixed. Tests: `cases.series.woken_rank_0_ousts_its_heirs_store`.
 
 **Found by** a model testing [the heir](../heir-of-rank-0.md), which caused it. It was in no release.
 
