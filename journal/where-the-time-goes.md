@@ -85,7 +85,7 @@ Storing cost 37 core-seconds a GB, where its fragments on plain TCP cost 6.6. Th
 ### What follows
 
 1. **The machines are busy, so each needs less to do.** Blocks take 4 to 8 times the limit, and the cost is in messages and wake-ups, not in bytes. The mean block has 1.7 MB, so its 20 fragments have about 130 KB each, and each takes several messages.
-   Half of all scatters were by a primary, and nearly all gathers, which sends the bytes once more.
+   In run B a primary coded 36% of the puts and gathered 42% of the gets, which sends the bytes once more.
 2. A weak machine's own blocks are the tail. Lines made the median machine quicker, and the weakest slower.
 3. Calls need more slack under their 2 s, as a host can take hundreds of ms at a time.
 
