@@ -48,7 +48,9 @@ On real processes, rank 0 of six was killed; and the node of ranks 0 and 1, of t
 | It woke and took the series from the running store ([4162](bugs/4162-woken-rank-0-ousts-its-heirs-store.md)) | Its proof that the directory was free could not expire |
 | A launcher called the start off 1 s after rank 0's exit. From about 2,000 ranks on, an heir polls less often than that | The launcher knew of no heir. The meeting now names it |
 
-It found no way to two stores. In 24 starts from a snapshot under `run --respawn`, rank 0 was killed or paused within 0.6 s of the last arrival, and a killed one came back within 1.5 s.
+A third reading found that the first fix left out stores that had finished or lost their record, and that only rank 0 left a report for a launcher out of reach ([4174](bugs/4174-launcher-ignores-unsaved-store-in-its-directory.md)).
+
+The second found no way to two stores. In 24 starts from a snapshot under `run --respawn`, rank 0 was killed or paused within 0.6 s of the last arrival, and a killed one came back within 1.5 s.
 The heir launched five of them, and each start had the last one's data. That was before these fixes. After them, 36 more did too, 7 of them by the heir.
 
 With 132 ranks on 12 hosts, the others opened within 7 s of losing rank 0 or its host, whether the heir was a collector or behind one (three runs).

@@ -1,6 +1,6 @@
 # A launcher exits with 0 though its emptied directory shows a store that ended unsaved
 
-Rank: 1. Status: partly fixed. Tests: `cases.startup.run_misses_wrapped_store_after_tidying`.
+Rank: 1. Status: fixed. Tests: `cases.startup.run_misses_wrapped_store_after_tidying`.
 
 **Found by** a model testing the fix of [bug 3943](3943-unmarked-record-passes-for-launchers-own.md), whose proof it refutes in part.
 
@@ -11,4 +11,6 @@ Rank: 1. Status: partly fixed. Tests: `cases.startup.run_misses_wrapped_store_af
 **Fix.** If no launcher's folder is whole, the record counts. A rank 0 that reaches nobody leaves its report in a common folder until its store is saved, and a launcher that has lost its own reads that.
 Another job that has taken the directory with no launcher, and is not yet saved, now fails this one too. It did so already if the folder was whole.
 
-**Reopened.** If a wrapped store's rank 0 dies in `open`, nobody leaves a report. And a store puts back its removed record, but not its report. Once a later store has replaced the record, `run` exits with 0: `cases.startup.run_misses_wrapped_store_without_report`.
+**Second fix.** A model reading this found two ways to lose that report, after which a later store replaced the record and `run` exited with 0.
+Rank 0 died in `open`, and nobody else wrote one. Or the directory was emptied, and the store put back only its record.
+Now whoever launched the store writes the report, and so does each seat of the council, as the former may die first. All ranks would be thousands of writers to one file. A rank that puts the record back writes the report first.

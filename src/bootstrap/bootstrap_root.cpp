@@ -258,6 +258,8 @@ std::string BootstrapRoot::exit_before_arrival() const {
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
 void BootstrapRoot::check_meeting_is_ours() {
   const auto published = start_.directory.read_meeting();
+  // The heir may have launched a store, and then what the ranks have told this one is out of date.
+  if (!published && may_have_heir() && meeting_.heir != Rank{0}) throw Displaced();
   if (!published || meeting_.batch_job.supersedes(published->batch_job) ||
       (!is_heir() && published->root != Rank{0}) ||
       (published->secret == meeting_.secret && published->heir != meeting_.heir)) {
@@ -338,8 +340,6 @@ std::optional<DeadJob> BootstrapRoot::dead_job() const {
     return std::nullopt;
   }
   const std::optional<JobRecord> job = start_.directory.read_job();
-  // A rank 0 in its first life may itself have closed the last store.
-  if (restarts == 0 && (!job || job->finished)) return std::nullopt;
   if (!job) return DeadJob{.restarts = restarts};
   const JobIdentity identity = job->identity.value_or(JobIdentity{meeting_.batch_job});
   if (identity.batch_job != meeting_.batch_job) return std::nullopt;

@@ -75,6 +75,8 @@ struct RankConfig {
   std::function<void(std::string_view line)> log;
   // Likewise, once a view has let this rank go, whether it has left or was drained.
   std::function<void(uint64_t launch, Incarnation)> on_released;
+  // Likewise, before this rank puts back the job's record, which has been removed.
+  std::function<void()> on_record_lost;
 
   [[nodiscard]] uint64_t fixed_budget() const {
     return has_default_budget ? 0 : settings.memory_budget;

@@ -264,10 +264,13 @@ ViewPtr Startup::start_as_root() {
   }
   if (!root_) root_.emplace(start_);
   if (search_) dead_ = search_->job();
+  const Secret known = recorded_;
   ViewPtr view = root_->run(
       [&] {
         review_record();
-        return gateway_ || (search_ && search_->job() != dead_);
+        const bool has_missed_store =
+            !start_.rendezvous && recorded_ != Secret{} && recorded_ != known;
+        return gateway_ || has_missed_store || (search_ && search_->job() != dead_);
       },
       [&](const JobRecord& job) { return may_replace(job); });
   root_.reset();

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 
 #include "base/checksum.h"
@@ -35,6 +36,9 @@ std::string member_marks(uint64_t launch, uint32_t member) {
   return fmt::format("member.{:016x}.{}.", launch, member);
 }
 std::string lost_mark(uint64_t launch) { return fmt::format("lost.{:016x}", launch); }
+
+// The last launch that this process has been in as rank 0. Its program may remove the mark.
+std::atomic<uint64_t> last_lived = 0;
 
 }  // namespace
 
@@ -159,10 +163,11 @@ bool LauncherMarks::has_found_dead(Rank rank) const { return is_marked(found_dea
 void LauncherMarks::forget_found_dead(Rank rank) const { forget(found_dead_mark(rank)); }
 
 void LauncherMarks::mark_lived(uint64_t launch, uint32_t restarts) const {
+  last_lived = launch;
   mark(lived_mark(launch, restarts));
 }
 bool LauncherMarks::has_lived(uint64_t launch, uint32_t restarts) const {
-  return is_marked(lived_mark(launch, restarts));
+  return last_lived == launch || is_marked(lived_mark(launch, restarts));
 }
 
 void LauncherMarks::mark_lost(uint64_t launch) const { mark(lost_mark(launch)); }

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <tuple>
+
 #include "config/launch_variables.h"
 #include "directory/directory.h"
 #include "runtime/kin.h"
@@ -41,14 +43,14 @@ bool LauncherReporter::send(StoreReport report) const {
 }
 
 // Nothing shows whose rank this is, so it is for every launcher that may be its own.
-bool LauncherReporter::leave_in_folders(StoreReport report) const {
+bool LauncherReporter::leave_in_folders(StoreReport report, bool is_witness) const {
   bool has_left = false;
   const auto leave_in = [&](const std::string& directory) {
     if (directory.empty()) return;
     for (const ReportFolder& folder : ReportFolder::all_in(directory)) {
       has_left |= folder.add(report);
     }
-    if (!has_left && is_first_rank_) ReportFolder::of_unheard(directory).keep_while_unsaved(report);
+    if (!has_left && is_witness) ReportFolder::of_unheard(directory).keep_while_unsaved(report);
   };
   leave_in(launchers_directory_);
   report.size_of_job = 0;
@@ -56,7 +58,7 @@ bool LauncherReporter::leave_in_folders(StoreReport report) const {
   return has_left;
 }
 
-void LauncherReporter::tell(StoreReport report, bool has_launched) const {
+void LauncherReporter::tell(StoreReport report, bool has_launched, bool is_seated) const {
   const bool has_reached = send(report);
   const bool has_closed = report.stage == StoreReport::Stage::kClosed;
   if (has_reached) {
@@ -67,12 +69,26 @@ void LauncherReporter::tell(StoreReport report, bool has_launched) const {
     report.is_direct = true;
     const ReportFolder folder(directory_, turn_of_launch_);
     if (is_same_place(directory_, launchers_directory_) || folder.exists()) folder.add(report);
-  } else if (!leave_in_folders(std::move(report)) && !has_closed && !inbox_.empty() &&
-             std::ranges::count(users_with_name(inbox_), geteuid()) > 0) {
+    return;
+  }
+  const std::lock_guard lock(unheard_->mutex);
+  // Whoever has launched the store may die before it says so, and the council then speaks for it.
+  unheard_->is_witness |= is_first_rank_ || has_launched || is_seated;
+  unheard_->open_store.reset();
+  if (report.stage == StoreReport::Stage::kOpen) unheard_->open_store = report;
+  if (!leave_in_folders(std::move(report), unheard_->is_witness) && !has_closed &&
+      !inbox_.empty() && std::ranges::count(users_with_name(inbox_), geteuid()) > 0) {
     throw StartError(
         "this rank cannot tell its launcher of the store, which could then end unsaved without an "
         "error; check that the launcher is not stopped, and that files and sockets can be opened");
   }
+}
+
+void LauncherReporter::leave_again() const {
+  const std::lock_guard lock(unheard_->mutex);
+  if (!unheard_->open_store) return;
+  unheard_->is_witness = true;
+  std::ignore = leave_in_folders(*unheard_->open_store, /*is_witness=*/true);
 }
 
 }  // namespace holdfast::core

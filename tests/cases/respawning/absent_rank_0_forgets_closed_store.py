@@ -1,6 +1,5 @@
 """A rank 0 that slept through its heir's store, which was closed, makes the restarts start empty."""
 
-# Expected to fail: bug 4160.
 # Needs: root.
 # In the control rank 0 is restarted with the others.
 

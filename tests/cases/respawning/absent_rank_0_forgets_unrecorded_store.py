@@ -1,6 +1,5 @@
 """A rank 0 that slept through its heir's store, whose record is gone, makes the restarts start empty."""
 
-# Expected to fail: bug 4160.
 # Needs: root.
 # With no launcher nothing shows whose the snapshot is, so `open` must fail and name it. In the
 # control rank 0 is restarted with the others.

@@ -4,7 +4,6 @@ The directory is emptied while that store runs, or its rank 0 dies in `open`, be
 after it. A later store then replaces the record. In the control every store is closed.
 """
 
-# Expected to fail: bug 4174.
 # Needs: root.
 
 import os
