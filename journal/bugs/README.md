@@ -13,9 +13,6 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [3943](3943-unmarked-record-passes-for-launchers-own.md) | 1 | A launcher whose directory was emptied accepts a record that has no mark, or no record |
-| [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
-| [4174](4174-launcher-ignores-unsaved-store-in-its-directory.md) | 1 | A launcher exits with 0 though its emptied directory shows a store that ended unsaved |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -1079,6 +1076,7 @@ Numbers are not consecutive. All testers were models.
 | [3940](3940-requeue-saves-over-work-outside-slurm.md) | 1 | A requeued job saved over the work of a store that had no batch job's ID |
 | [3941](3941-respawn-without-record-saves-over-successor.md) | 1 | A respawn whose record was gone saved over the work of a job that had run meanwhile |
 | [3942](3942-launcher-judges-by-another-jobs-record.md) | 1 | A launcher judges its job by the record of another job that has taken its directory |
+| [3943](3943-unmarked-record-passes-for-launchers-own.md) | 1 | A launcher whose directory was emptied accepts a record that has no mark, or no record |
 | [3960](3960-tracing-interrupts-calls.md) | 2 | After a warning SIGTERM, calls fail with `EINTR` in threads that block every signal |
 | [3961](3961-tracing-sends-signals-to-other-threads.md) | 2 | After a SIGTERM, a rank's signals go to threads other than its first |
 | [3962](3962-later-exit-hides-first.md) | 1 | After a SIGTERM, a thread's later `_exit(0)` hides another's failure |
@@ -1088,10 +1086,12 @@ Numbers are not consecutive. All testers were models.
 | [4043](4043-lasting-queue-keeps-blocks-unsafe.md) | 2 | On crowded processors, unsafe blocks waited over 45 s for their rewrite, and a second fault took them |
 | [4100](4100-quick-second-failure-is-judged-at-once.md) | 3 | A member that failed again within a round was judged before its nodes had reported |
 | [4101](4101-operator-is-told-to-open-the-directory.md) | 3 | `status` under another account gave advice that could not help |
+| [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
 | [4161](4161-requeue-misses-series-of-heirs-store.md) | 1 | A requeued job started empty if rank 0 had died in `open` |
 | [4170](4170-gate-stops-rank-in-a-call.md) | 1 | The gate for SIGTERM stops a rank whose program is in a call |
 | [4171](4171-earlier-hold-passes-for-this-signals.md) | 1 | After a warning, Slurm's SIGTERM passes the gate before the rank is guarded |
 | [4172](4172-warning-blocks-failed-calls.md) | 2 | Where `ptrace` is forbidden, a call that fails after a mere warning blocks through the hold |
 | [4173](4173-gate-loses-swapped-handler.md) | 2 | The gate for SIGTERM loses a handler that the program swaps out and back |
+| [4174](4174-launcher-ignores-unsaved-store-in-its-directory.md) | 1 | A launcher exits with 0 though its emptied directory shows a store that ended unsaved |
 | [4190](4190-waiting-members-are-ended-unsaved.md) | 1 | Members that waited for one whose node was lost were ended, and their work was not saved |
 | [4210](4210-save-shares-a-damaged-pack.md) | 1 | A series passes a damaged pack on, and removes its last good snapshot |

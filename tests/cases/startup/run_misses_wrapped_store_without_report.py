@@ -29,15 +29,18 @@ RESTORED = """os.system('rm -r \\$HOLDFAST_DIR/*')
 while not os.path.exists(os.environ['HOLDFAST_DIR'] + '/holdfast.job'): time.sleep(0.05)"""
 THIRD = 'rm "$HOLDFAST_DIR"/holdfast.job; first'
 WITHOUT_ZERO = f'first; rm -r "$HOLDFAST_DIR"/*; apart "{__file__}" {"--control" * CONTROL}'
+# At its first look for the folder, which another rank may have made.
 DIE_AT_REPORT = """
 #include <fcntl.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/stat.h>
-int mkdir(const char* path, mode_t mode) {
+static int look(const char* path, struct stat* status, int flags) {
   if (strstr(path, "/unheard")) raise(SIGKILL);
-  return mkdirat(AT_FDCWD, path, mode);
+  return fstatat(AT_FDCWD, path, status, flags);
 }
+int stat(const char* path, struct stat* status) { return look(path, status, 0); }
+int lstat(const char* path, struct stat* status) { return look(path, status, AT_SYMLINK_NOFOLLOW); }
 """
 SCRIPTS = {
     "twice": f'''first; afar "{RESTORED}\n{ENDING}"; {THIRD}''',
