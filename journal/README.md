@@ -169,6 +169,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [checkpoint-going-back](checkpoint-going-back.md) | How a model goes back past a bad checkpoint | |
 | [zarr](zarr.md) | The store for Zarr, xarray and Dask, and the assimilation example | |
 | [zarr-versions](zarr-versions.md) | A Zarr write replaces only the chunks and metadata that it began with | |
+| [pytorch](pytorch.md) | PyTorch's checkpoints and rendezvous | |
 | [slices](slices.md) | `stat`, byte ranges, and slices that are cut where the bytes are | |
 | [confined-handles](confined-handles.md) | Handles with a prefix, or that only read | |
 | [freeing-chunks](freeing-chunks.md) | A guarded put commits a large array, and one sweep frees chunks | |

@@ -45,7 +45,7 @@ except BaseException:
 
 
 def lacks(need):
-    if need in ("zarr", "conda", "scrontab"):
+    if need in ("zarr", "conda", "scrontab", "torch"):
         return f"CASES_{need.upper()}_PATH" not in os.environ
     if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"]).returncode != 0:
         return True
@@ -115,7 +115,7 @@ def judge(code, mark):
 def main(name, *arguments):
     script = (CASES / name).with_suffix(".py")
     text = script.read_text()
-    needs = re.findall(r"^# Needs: (root|slurm|zarr|conda|scrontab)\.$", text, re.MULTILINE)
+    needs = re.findall(r"^# Needs: (root|slurm|zarr|conda|scrontab|torch)\.$", text, re.MULTILINE)
     if missing := [need for need in needs if lacks(need)]:
         print(f"Not run: it needs {' and '.join(missing)}. See tests/cases/README.md.")
         return SKIPPED

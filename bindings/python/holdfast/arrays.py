@@ -10,6 +10,16 @@ from typing import Any, NamedTuple
 
 from .errors import InvalidArgument
 from .exact import exact_array
+from .tensors import (
+    array_of,
+    array_type_of,
+    is_in_plain_memory,
+    is_tensor,
+    is_tensor_type,
+    label_of,
+    labelled,
+    tensor_of,
+)
 
 Array = Any
 Description = tuple[int, str, int, list[int]]  # Address, type, order and shape.
@@ -55,13 +65,28 @@ def described(array: Array) -> Description:
 
 
 def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Array | None:
+    """Gives a tensor if `out` is one, or if `dtype` is one of PyTorch's."""
+    wanted = array_type_of(dtype) if is_tensor_type(dtype) else dtype
+    if is_tensor(out) and not is_in_plain_memory(out):
+        raise InvalidArgument("out must be a contiguous tensor in the processor's memory")
+    array = _read_array(read, index, wanted, array_of(out) if is_tensor(out) else out)
+    if array is None:
+        return None
+    if out is not None:
+        return out
+    return tensor_of(array) if is_tensor_type(dtype) else array
+
+
+def _read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Array | None:
     import numpy
 
     wanted = "" if dtype is None else _type_of(numpy.dtype(dtype))
     into: Description = (0, wanted, ANY_ORDER, [])
     if out is not None:
         is_fit = isinstance(out, numpy.ndarray) and out.flags.writeable
-        if not is_fit or (dtype is not None and out.dtype != dtype):
+        if not is_fit or (
+            dtype is not None and (out.dtype != dtype or _type_of(out.dtype) != wanted)
+        ):
             raise InvalidArgument("out must be a writable, contiguous NumPy array of that dtype")
         into = described(exact_array(out))
     found = read(_slices_of(index), into)
@@ -76,7 +101,9 @@ def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arra
         "shape": tuple(shape if is_c else reversed(shape)),
     }
     array = numpy.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
-    if dtype is not None:
+    if name.startswith("V"):
+        array = array.view(_dtype_of(name) if dtype is None else dtype)
+    elif dtype is not None:
         array = array.astype(dtype, copy=False)  # Only the byte order can differ.
     return array if is_c else array.T
 
@@ -88,6 +115,8 @@ def whole_number(number: Any, name: str) -> int:
 
 
 def _type_of(dtype: Any) -> str:
+    if label := label_of(dtype):
+        return f"V{dtype.itemsize}[{label}]"
     name = f"{dtype.kind}{dtype.itemsize}{dtype.str[3:] if dtype.kind in 'mM' else ''}"
     if dtype.kind not in "biufcmMSU" or dtype.itemsize == 0 or len(name) > LONGEST_TYPE:
         raise InvalidArgument(f"an array holds numbers, times or strings of one size, not {dtype}")
@@ -101,8 +130,8 @@ def _dtype_of(name: str) -> Any:
         name = f"U{int(text[1]) // 4}"
     elif re.fullmatch(r"b[248]", name):  # Fortran's wider logicals.
         name = f"i{name[1]}"
-    elif name.startswith("V"):
-        name = name.partition("[")[0]
+    elif raw := re.fullmatch(r"V(\d+)\[(.+)\]", name):
+        return labelled(int(raw[1]), raw[2])
     if not re.fullmatch(r"[biufcSUV]\d+|[mM]8(\[\w+\])?", name):
         raise InvalidArgument(f"the array's type is {name!r}, which NumPy does not have")
     return numpy.dtype(name)

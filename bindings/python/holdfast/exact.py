@@ -10,6 +10,7 @@ from typing import Any
 
 from . import _native
 from .errors import InvalidArgument
+from .tensors import array_of, is_tensor
 
 MOST_AXES = 32
 SEQUENCE_METHODS = "__len__", "__getitem__"
@@ -22,6 +23,8 @@ def exact_array(values: Any) -> Any:
 
     if type(values) is numpy.ndarray:
         return values
+    if is_tensor(values):
+        return array_of(values)
     elements = _unwrapped(values)
     try:
         array = numpy.asarray(elements)
