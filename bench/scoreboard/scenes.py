@@ -80,6 +80,31 @@ BLOCKS = [
         "As cost, in four whole copies",
         replace(COST, settings={"copies": 4}),
     ),
+    Scene(
+        "cost-1m",
+        "blocks",
+        "As cost, with 64 blocks of 1 MiB",
+        replace(COST, sizes=(MIB, MIB), blocks_each=64),
+    ),
+    Scene(
+        "cost-256k",
+        "blocks",
+        "As cost, with 128 blocks of 256 KiB",
+        replace(COST, sizes=(256 * KIB, 256 * KIB), blocks_each=128),
+    ),
+    Scene(
+        "cost-busy",
+        "blocks",
+        "As cost-1m, by 128 ranks with eight blocks each",
+        replace(COST, per_node=8, sizes=(MIB, MIB)),
+    ),
+    Scene(
+        "burst-mixed",
+        "blocks",
+        "As burst-busy, with four blocks of 64 KiB to 8 MiB each",
+        Real("burst", 40, 6, 5, cores=2, small_rate=3, sizes=(64 * KIB, 8 * MIB), blocks_each=4),
+        LONGEST,
+    ),
 ]
 
 NOISY = Real(
