@@ -1,4 +1,6 @@
 // Puts and gets of coded blocks, by the caller and by the primary.
+#include <gmock/gmock.h>
+
 #include <nlohmann/json.hpp>
 
 #include "sim/measures/overload.h"
@@ -150,6 +152,29 @@ TEST_P(CodedCalls, AHotBlockIsServedWholeByItsPrimary) {
   EXPECT_LE(job.count("gather_by_reader") + job.count("gather_by_primary"), 3);
   ASSERT_EQ(job.put(second).status, Status::kOk);
   EXPECT_TRUE(job.reads(job.client(), second));
+}
+
+// Counts what the ranks send, by kind. It must outlive the job that it watches.
+class MessageCounts : public Observer {
+ public:
+  void on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) override {
+    ++of[kind_of(envelope.message)];
+  }
+
+  std::map<std::string_view, int> of;
+};
+
+TEST(Coding, ASmallFragmentIsReadWithTwoMessages) {
+  MessageCounts sent;
+  CodedScript job;
+  const std::string block = CodedScript::block(1);
+  ASSERT_EQ(job.put(block).status, Status::kOk);
+  job.cluster.watch(sent);
+  EXPECT_TRUE(job.reads(job.client(), block));
+  job.pass(10ms);
+  EXPECT_THAT(sent.of["Pull"], testing::AnyOf(9, 10));  // The reader may keep a data row.
+  EXPECT_EQ(sent.of["Piece"], sent.of["Pull"]);
+  EXPECT_EQ(sent.of["Release"], 0);
 }
 
 TEST(Coding, AGetThatItsPrimaryIsGatheringOutlastsANewGeneration) {
