@@ -117,6 +117,7 @@ void Scatters::forget_unwanted() {
       straggler_bytes += scatter->head().size;
       return false;
     }
+    sender_.cancel_pushes(scatter->head().name);
     by_name_.erase(scatter->head().name);
     return true;
   });
@@ -135,7 +136,7 @@ Time Scatters::tick() {
   }
   for (auto& [id, order] : orders_) report(id, order);
   // Owners drop their scatters without a word, so look again even if nothing is due.
-  return std::min(next, parts_.context.now + kSetbackPause);
+  return std::min({next, sender_.due(), parts_.context.now + kSetbackPause});
 }
 
 }  // namespace holdfast::core

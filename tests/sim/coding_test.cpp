@@ -177,6 +177,19 @@ TEST(Coding, ASmallFragmentIsReadWithTwoMessages) {
   EXPECT_EQ(sent.of["Release"], 0);
 }
 
+// After the rest the coder's window holds only two of the fragments.
+TEST(Coding, ASmallFragmentReachesAPromptKeeperWithTwoMessages) {
+  MessageCounts sent;
+  CodedScript job;
+  ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+  job.pass(5s);
+  job.cluster.watch(sent);
+  ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+  EXPECT_EQ(sent.of["Keep"], 15);
+  EXPECT_EQ(sent.of["Kept"], 15);
+  EXPECT_EQ(sent.of["Pull"], 0);
+}
+
 TEST(Coding, AGetThatItsPrimaryIsGatheringOutlastsANewGeneration) {
   Job slow = CodedScript::job(/*has_few_links=*/true);
   slow.model.node_bytes_per_second = 1.8e6;
