@@ -8,6 +8,8 @@ namespace {
 
 // A primary that does not answer a request for room by then is not waited for.
 constexpr Duration kAwaitRoom = kHoldUp / 2;
+// A fragment's first pull tells the coder that its keeper runs, so no report is sent this soon.
+constexpr Duration kAwaitFirstPull = kWaitingReportPeriod / 16;
 constexpr Duration kRoomReviewPeriod = milliseconds(5);
 // Only rewrites that do not grow may use this last part of a budget. Without it, keepers that have
 // filled up during a failure could not make their blocks safe once the others are back.
@@ -118,7 +120,8 @@ void Keeper::take(Arrivals::iterator arrival) {
   if (keep.bytes.size() == keep.size) {
     return on_pulled(name, keep.bytes, BlockReceiver::Arrival::kWhole);
   }
-  report_at = review_at_ = parts_.context.now;
+  report_at = parts_.context.now + kAwaitFirstPull;
+  review_at_ = std::min(review_at_, report_at);
   // It has no deadline, and ends when its coder no longer has it. After a late block the receiver
   // would take the oldest first, and so all keepers would wait for the same coder's link.
   using enum BlockReceiver::Priority;
@@ -198,7 +201,7 @@ Time Keeper::review_held() {
 
 Time Keeper::tick() {
   const Time now = parts_.context.now;
-  if (now >= review_at_) {
+  if (now >= review_at_ || arrivals_.empty()) {
     review_at_ = kNever;
     for (auto next = arrivals_.begin(); next != arrivals_.end();) review(next++);
   }
