@@ -4,11 +4,13 @@ namespace holdfast::core {
 
 // In a small job a caller can keep a link to every rank. In a large one each fragment may cost it a
 // dial, which takes processor time but few bytes. So it dials more readily while links are full.
+// Busy processors delay pieces as a full link does, but there the dials are the greater cost.
 bool Coding::suits(Member caller, size_t fragment_bytes) const {
   constexpr size_t kBytesWorthADial = size_t{256} << 10;
   const Context& context = parts_.context;
-  const bool are_links_full = parts_.receiver.usual_wait(caller) >
-                              kLeastQueueDelay + 2 * context.lateness.when_busy(context.now);
+  const bool are_links_full = !context.lateness.is_short_of_processors(context.now) &&
+                              parts_.receiver.usual_wait(caller) >
+                                  kLeastQueueDelay + 2 * context.lateness.when_busy(context.now);
   return context.can_link_all_ranks() ||
          fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial);
 }
