@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/digest.h"
+#include "base/row_sums.h"
 
 namespace holdfast::core {
 namespace {
@@ -88,12 +89,11 @@ void RowProduct::compute(size_t offset, size_t size) {
   const auto start_of = [&](const Row& row) {
     return reinterpret_cast<uint8_t*>(const_cast<char*>(row.bytes)) + offset;
   };
-  std::array<const uint8_t*, kMostRows> starts{};
-  std::ranges::transform(sources_, starts.begin(), start_of);
-  for (size_t target = 0; target < targets_.size(); ++target) {
-    sum_of_products(std::span(tables_).subspan(target * sources_.size(), sources_.size()),
-                    starts.data(), {start_of(targets_[target]), size});
-  }
+  std::array<const uint8_t*, kMostRows> from{};
+  std::array<uint8_t*, kMostRows> to{};
+  std::ranges::transform(sources_, from.begin(), start_of);
+  std::ranges::transform(targets_, to.begin(), start_of);
+  sum_rows({tables_, {from.data(), sources_.size()}, {to.data(), targets_.size()}, size});
 }
 
 FragmentEncoder::FragmentEncoder(const Value& value, Code code) : data_rows_(code.data) {

@@ -19,8 +19,4 @@ struct FactorTable {
   std::array<uint8_t, 16> high{};
 };
 
-// Sets `target` to the sum of each source times its factor.
-void sum_of_products(std::span<const FactorTable> factors, const uint8_t* const* sources,
-                     std::span<uint8_t> target);
-
 }  // namespace holdfast::core

@@ -8,6 +8,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/row_sums.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -87,6 +89,35 @@ TEST(Erasure, ParityIsThatOfACauchyMatrix) {
         }
         ASSERT_EQ(static_cast<uint8_t>(rows[row].bytes()[at]), sum);
       }
+    }
+  }
+}
+
+TEST(Erasure, EveryKernelGivesTheSumsOfProducts) {
+  constexpr size_t kSources = 16;
+  constexpr size_t kSize = 3 * 64 + 37;
+  const Value noise = noise_of(kSources * kSize);
+  std::vector<const uint8_t*> sources(kSources);
+  for (size_t row = 0; row < kSources; ++row) {
+    sources[row] = reinterpret_cast<const uint8_t*>(noise.bytes().data()) + row * kSize;
+  }
+  for (size_t count = 1; count <= 19; ++count) {
+    std::vector<FactorTable> factors;
+    std::vector<uint8_t> expected(count * kSize);
+    for (size_t each = 0; each < count * kSources; ++each) {
+      const auto factor = static_cast<uint8_t>(each);
+      factors.emplace_back(factor);
+      for (size_t at = 0; at < kSize; ++at) {
+        expected[each / kSources * kSize + at] ^= gf_mul(factor, sources[each % kSources][at]);
+      }
+    }
+    for (const SumKernel kernel : {SumKernel::kBytes, SumKernel::kShuffles, SumKernel::kAffine}) {
+      if (kernel > best_sum_kernel()) continue;
+      std::vector<uint8_t> sums(expected.size(), 0xa5);
+      std::vector<uint8_t*> targets(count);
+      for (size_t row = 0; row < count; ++row) targets[row] = &sums[row * kSize];
+      sum_rows({factors, sources, targets, kSize}, kernel);
+      EXPECT_EQ(sums, expected) << count << " targets, kernel " << static_cast<int>(kernel);
     }
   }
 }
