@@ -25,7 +25,7 @@ Messages for one block of 13+7, by reading the code. The window is the receiver'
 |---|---|---|---|---|
 | 256 KiB | 20 KB | 1; 1 | 115; 47 | 41; 28 |
 | 1 MiB | 79 KiB | 2; 1 | 187; 47 | 67; 28 |
-| 8 MiB | 630 KiB | 19; 3 | 1,207; 607 | 509; 249 |
+| 8 MiB | 630 KiB | 19; 3 | 1,207; 647 | 509; 275 |
 
 The last two columns are for busy processors, windows of 128 KiB at keepers and readers and of 64 KiB at the coder, and keepers that were prompt. They leave out the log, inventories and dials.
 
