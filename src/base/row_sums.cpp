@@ -130,7 +130,8 @@ template <template <size_t> class Pass>
 size_t run_pass(const RowSums& sums) {
   static constexpr auto kByTargets = []<size_t... kLess>(std::index_sequence<kLess...>) {
     return std::array{&Pass<kLess + 1>::run...};
-  }(std::make_index_sequence<kMostTargetsInAPass>());
+  }
+  (std::make_index_sequence<kMostTargetsInAPass>());
   return kByTargets[sums.targets.size() - 1](sums);
 }
 

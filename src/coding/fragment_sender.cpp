@@ -31,8 +31,8 @@ void FragmentSender::offer(Member keeper, Keep&& keep) const {
   context_.send(keeper, std::move(keep));
 }
 
-// If it were offered while the window is full, its piece would only wait in the same line. But where
-// links are full, the keepers' pulls keep them busier than pushes do.
+// If it were offered while the window is full, its piece would only wait in the same line. But
+// where links are full, the keepers' pulls keep them busier than pushes do.
 void FragmentSender::push(Member keeper, Keep&& keep) {
   window_.review(context_.now);
   if (!may_push(keeper, keep.size)) return offer(keeper, std::move(keep));
