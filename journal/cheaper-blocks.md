@@ -15,19 +15,19 @@ Messages for one block of 13+7, by reading the code. The window is the receiver'
 |---|---|---|
 | A put's own: `Offer`, `Release` with `ScatterOrder`, `Scattered`, `kUploaded`, commit, answer | 7 | 6, and the log's round |
 | A fragment that is pushed: `Keep`, `Kept` | 2 | 2 |
-| One that is pulled in p pieces: `Keep`; `Pull`, `Piece` and `Kept` for each; `Release`, `Kept` | 3p + 3 | 2p + 2 to 3p + 1 |
+| One that is pulled in p pieces: `Keep`; `Pull`, `Piece` and `Kept` for each; `Kept` | 3p + 2 | 2p + 2 to 3p + 1 |
 | If its keeper's window is full, a `Kept` that says so | 1 | 1 |
 | A second later, `Inventory` and `Drop`, shared by a range's fragments of that second | Up to 2 | Up to 2 |
-| A row of a get: `Pull` and `Piece` for each piece, `Release` | 2p + 1 | 2p + 1 |
+| A row of a get: `Pull` and `Piece` for each piece | 2p | 2p |
 | A dial and its goodbye, where the caller has no link to the keeper | | About 12 |
 
 | Block | Fragment | Pieces, with a window of 128 KiB; of 1 MiB | Put: before; now | Get: before; now |
 |---|---|---|---|---|
-| 256 KiB | 20 KB | 1; 1 | 115; 47 | 41; 28 |
-| 1 MiB | 79 KiB | 2; 1 | 187; 47 | 67; 28 |
-| 8 MiB | 630 KiB | 19; 3 | 1,207; 647 | 509; 275 |
+| 256 KiB | 20 KB | 1; 1 | 98; 47 | 28; 28 |
+| 1 MiB | 79 KiB | 2; 1 | 167; 47 | 54; 28 |
+| 8 MiB | 630 KiB | 19; 3 | 1,187; 647 | 496; 262 |
 
-The last two columns are for busy processors, windows of 128 KiB at keepers and readers and of 64 KiB at the coder, and keepers that were prompt. They leave out the log, inventories and dials.
+The last two columns are for busy processors, windows of 128 KiB at keepers and readers and of 64 KiB at the coder, keepers that were prompt, and links that are not full. They leave out the log, inventories and dials.
 
 So the costs are, in order: dials, pieces of 32 KiB, pulls of small fragments, and only then the put's own messages.
 
@@ -41,17 +41,21 @@ Each is one commit.
 
 | | Change | Why it is safe |
 |---|---|---|
-| Release | None is sent for a scattered fragment, or one of up to 128 KiB | Nobody acted on it. It carried the receipt for lent pages. Without one, a fragment's pages are given back when it is freed, and not used again |
-| Push | A small fragment for a prompt keeper waits for the coder's window, and is not offered | The same window and the same test of promptness hold. It is offered after all if its keeper has become slow or stuck, or the window silent |
+| Push | A small fragment for a prompt keeper waits for the coder's window, and is not offered, unless that window's delay shows full links | The same window and the same test of promptness hold. It is offered after all if its keeper has become slow or stuck, or the window silent |
 | Report | A keeper says that a fragment waits only after 25 ms | The coder waits at least 100 ms for a silent keeper |
 | Pieces | On busy processors a piece is half of the window, not a quarter | The window bounds the same bytes |
 | Dials | Links do not count as full while processors are short | It only chooses between two ways that exist |
-| Pages | A value of 16 KiB to 1 MiB gets its fresh pages by one `MADV_POPULATE_WRITE` | They were about to be filled. A kernel that refuses it faults them in |
 | Parity | Up to nine rows in one pass, with GFNI where it exists | A test compares each kernel with ISA-L's products |
 
 ## Measured
 
 Nothing has been built or run yet.
+
+## What failed
+
+- **Pushes that always wait for the window.** A simulated overload of puts of 1 MB on full links then served 649 a second, where its test asks for 750. So on full links a fragment is offered, as before.
+- **Fresh pages by `MADV_POPULATE_WRITE`,** for each value of 16 KiB to 1 MiB. In a loop on 128 KiB, fresh pages cost 0.42 to 0.44 s/GB instead of 0.58 to 0.61, but used ones 0.17 to 0.20 instead of 0.05. It was removed. It needs a pool that knows which pages are fresh.
+- **No `Release` for fragments.** I counted it as a third of a get's packets, and took it out. Its test passed on the old build too: `RankTransferHost` drops those already.
 
 ## Weighed, and not built
 
@@ -65,8 +69,10 @@ Nothing has been built or run yet.
 
 ## What is left
 
-1. Measure the dials' rule on real machines. It assumes that ranks there see themselves as short of processors, which that run did not record.
-2. Inventories cost a pushed fragment as many packets as its push. The primary could confirm its committed stripes on messages that it sends anyway, so that only rows that were left out are listed.
-3. The commit with the report. Let the commit carry the head, as `Scattered` and the commit are on different lanes. `Primary::take_commit` must take the head out first, pass it to `CodedWrites::on` as a report, and then claim as now. Send `Scattered` only if no call waits.
-4. Narrower codes up to 512 KiB. `plan`, `Services::share_of`, `Rewrites::gain_from` and the odds must all know of two codes, and the narrow one needs a fixed part of each crew.
-5. A thread for bulk at nice 5, and the comparison with Valkey.
+1. Build the last commit, which was only checked for syntax. Run the lint, the whole suite, the seeds and the scoreboard's `blocks` group, above all its floods. Then measure each change by itself on an idle machine, and drop any that gains nothing. Report, Pieces and Dials have no test of their own.
+2. Measure the dials' rule on real machines. It assumes that ranks there see themselves as short of processors, which that run did not record.
+3. Inventories cost a pushed fragment as many packets as its push. The primary could confirm its committed stripes on messages that it sends anyway, so that only rows that were left out are listed.
+4. The commit with the report. Let the commit carry the head, as `Scattered` and the commit are on different lanes. `Primary::take_commit` must take the head out first, pass it to `CodedWrites::on` as a report, and then claim as now. Send `Scattered` only if no call waits.
+5. Narrower codes up to 512 KiB. `plan`, `Services::share_of`, `Rewrites::gain_from` and the odds must all know of two codes, and the narrow one needs a fixed part of each crew.
+6. A reader sends nothing after a fragment's last piece, so pages that were lent for it often get no receipt, and are not used again. Try lending only from 128 KiB, pieces of 1 MiB, and populating only fresh pages.
+7. A thread for bulk at nice 5, and the comparison with Valkey.
