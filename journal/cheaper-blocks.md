@@ -49,7 +49,27 @@ Each is one commit.
 
 ## Measured
 
-Nothing has been built or run yet.
+**No gain has been shown on real processes.** The runs had two cores of a machine with a load average of 140 to 230, and runs of one build differ by up to 1.5 times.
+They are core-seconds for a GB, from the scoreboard. "Before" is 40235624. "Now" has all five changes, but with the first form of Push, and was built with switches to turn each off.
+
+| Scene | | Put | Overwrite | Get |
+|---|---|---|---|---|
+| `cost`, 8 MiB | Before | 3.70, 3.01, 3.69, 3.90 | 2.63, 2.03, 2.55, 2.64 | 0.79, 0.58, 0.83, 0.92 |
+| | Now | 3.63, 3.71 | 2.46, 2.41 | 0.86, 0.82 |
+| `cost-1m` | Before | 4.28, 3.67, 4.64, 4.97 | 2.97, 2.43, 3.48, 3.43 | 1.40, 1.28, 1.93, 1.64 |
+| | Now | 3.76, 4.54, 5.19 | 2.62, 3.61, 3.28 | 1.51, 1.96, 1.28 |
+| `cost-256k` | Before | 7.52, 8.60, 11.75, 8.68 | 7.45, 7.88, 8.80, 8.03 | 3.79, 4.14, 4.07, 4.12 |
+| | Now | 9.00, 10.34, 8.84 | 6.81, 8.04, 7.58 | 3.73, 4.31, 3.63 |
+| `cost-busy` | Before | 10.72 | 7.96 | 5.28 |
+| | Now | 9.68 | 7.35 | 4.43 |
+
+The target of 3 for a put of 8 MiB is **missed**. That of 1 for a get was met before. Only `cost-busy` has the busy processors that most of the changes are for, and it ran once.
+Two earlier runs of each old scene, beside more compilers, cost 6.6 to 8.4 for a put of 1 or 8 MiB. `burst-mixed` ran once, at 28 core-seconds a GB, with nothing to compare it to.
+
+Simulated, a put of 300 KB after a rest takes 30 messages for its fragments instead of 63.
+
+With the final form of Push, 213 simulated tests of blocks passed, and so did the coded seeds, the tests of overload and over 250 others. None failed. The rest of that suite did not run.
+These builds still had the switches, and the advice for fresh pages.
 
 ## What failed
 
