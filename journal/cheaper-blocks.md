@@ -64,7 +64,8 @@ They are core-seconds for a GB, from the scoreboard. "Before" is 40235624. "Now"
 | | Now | 9.68 | 7.35 | 4.43 |
 
 The target of 3 for a put of 8 MiB is **missed**. That of 1 for a get was met before. Only `cost-busy` has the busy processors that most of the changes are for, and it ran once.
-Two earlier runs of each old scene, beside more compilers, cost 6.6 to 8.4 for a put of 1 or 8 MiB. `burst-mixed` ran once, at 28 core-seconds a GB, with nothing to compare it to.
+Two earlier runs of each old scene, beside more compilers, cost 6.6 to 8.4 for a put of 1 or 8 MiB.
+In one pair of `burst-mixed`, the burst took 24.3 s before and 22.7 now, at 29.5 and 28.0 core-seconds a GB, and 52 and 9 small calls failed. Over plain TCP its time rose from 3.95 to 4.62, as that ran faster.
 
 Simulated, a put of 300 KB after a rest takes 30 messages for its fragments instead of 63.
 
