@@ -1,7 +1,8 @@
 # A .mod file serves only the compiler that made it, so the sources are installed as well.
 add_library(holdfast_fortran STATIC
   holdfast_raw.f90 holdfast_raw_ensemble.f90 holdfast_numbers.f90 holdfast_handles.f90
-  holdfast_logs.f90 holdfast_ensemble.f90 holdfast.F90 holdfast_matrices.F90 holdfast_bytes.c)
+  holdfast_elements.F90 holdfast_logs.f90 holdfast_ensemble.f90 holdfast.F90
+  holdfast_matrices.F90 holdfast_bytes.c)
 add_library(Holdfast::fortran ALIAS holdfast_fortran)
 set_target_properties(holdfast_fortran PROPERTIES
   EXPORT_NAME fortran Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)

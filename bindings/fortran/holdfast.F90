@@ -35,7 +35,6 @@
 !   array.
 !
 ! gfortran 12 crashes while it compiles put_array(key, z%im). Pass aimag(z).
-#include "holdfast_elements.inc"
 #include "holdfast_fields.inc"
 #include "holdfast_checkpointing.inc"
 
@@ -80,7 +79,9 @@ module holdfast
             holdfast_ledger, holdfast_ledger_open, holdfast_ledger_claim, holdfast_ledger_result, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed, &
-            holdfast_claim, holdfast_claim_renew, holdfast_claim_finish
+            holdfast_claim, holdfast_claim_renew, holdfast_claim_finish, holdfast_claim_payload, &
+            holdfast_ledger_open_growing, holdfast_ledger_add, holdfast_ledger_seal, &
+            holdfast_ledger_payload
   public :: holdfast_checkpoints_put_fields, holdfast_checkpoints_put_file, &
             holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
             holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
@@ -112,7 +113,8 @@ module holdfast
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
       array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
-      checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open
+      checkpoints => holdfast_checkpoints_open, ledger => holdfast_ledger_open, &
+      growing_ledger => holdfast_ledger_open_growing
     procedure :: confined => holdfast_confined, stat => holdfast_stat, &
       get_range => holdfast_get_range, wait_version => holdfast_wait_version
     procedure :: log => holdfast_log_open, alive => holdfast_alive, members => holdfast_members
@@ -624,11 +626,26 @@ contains
     class(*), intent(in) :: count
     type(holdfast_ledger), intent(out) :: ledger
     class(*), intent(in), optional :: lease
-    real(c_double) :: length
-    length = 60
-    if (present(lease)) length = seconds(lease)
     call adopt(raw_ledger_open(store%raw, name, len_trim(name, c_size_t), whole(count), &
-                               length, ledger%raw), outcome)
+                               lease_of(lease), ledger%raw), outcome)
+  end function
+
+  ! It begins with `count` tasks, which may be 0.
+  type(holdfast_result) function holdfast_ledger_open_growing(store, name, count, ledger, lease) &
+      result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: name
+    class(*), intent(in) :: count
+    type(holdfast_ledger), intent(out) :: ledger
+    class(*), intent(in), optional :: lease
+    call adopt(raw_ledger_open_growing(store%raw, name, len_trim(name, c_size_t), whole(count), &
+                                       lease_of(lease), ledger%raw), outcome)
+  end function
+
+  real(c_double) function lease_of(lease)
+    class(*), intent(in), optional :: lease
+    lease_of = 60
+    if (present(lease)) lease_of = seconds(lease)
   end function
 
   type(holdfast_result) function holdfast_log_open(store, name, log) result(outcome)

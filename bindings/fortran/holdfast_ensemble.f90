@@ -4,6 +4,7 @@ module holdfast_ensemble
   use holdfast_raw_ensemble
   use holdfast_numbers
   use holdfast_handles
+  use holdfast_elements
   use holdfast_logs
   implicit none
   private
@@ -16,7 +17,8 @@ module holdfast_ensemble
       progress => holdfast_ledger_progress, retire => holdfast_ledger_retire, &
       set_max_crashes => holdfast_ledger_set_max_crashes, failed => holdfast_ledger_failed, &
       retry_failed => holdfast_ledger_retry_failed, free => holdfast_ledger_free
-    procedure :: results => holdfast_ledger_results
+    procedure :: results => holdfast_ledger_results, add => holdfast_ledger_add, &
+      seal => holdfast_ledger_seal, payload => holdfast_ledger_payload
   end type
 
   type, public :: holdfast_claim
@@ -24,13 +26,16 @@ module holdfast_ensemble
     type(raw_claim), private :: raw = raw_claim()
     type(c_ptr), private :: ledger = c_null_ptr
   contains
-    procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish
+    procedure :: renew => holdfast_claim_renew, finish => holdfast_claim_finish, &
+      payload => holdfast_claim_payload
   end type
 
   public :: holdfast_ledger_claim, holdfast_ledger_result, holdfast_ledger_results, &
             holdfast_ledger_progress, holdfast_ledger_retire, holdfast_ledger_free, &
             holdfast_claim_renew, holdfast_claim_finish
   public :: holdfast_ledger_set_max_crashes, holdfast_ledger_failed, holdfast_ledger_retry_failed
+  public :: holdfast_ledger_add, holdfast_ledger_seal, holdfast_ledger_payload, &
+            holdfast_claim_payload
 
   interface
     type(raw_result) function raw_ledger_results(ledger, from, stop, records) &
@@ -85,14 +90,48 @@ contains
   end function
 
   ! outcome%number is 1 for the one claim that finishes the task. For numbers, use transfer().
-  type(holdfast_result) function holdfast_claim_finish(task, text) result(outcome)
+  ! That one also adds a task for each of more=holdfast_strings(payloads), with its trailing blanks.
+  type(holdfast_result) function holdfast_claim_finish(task, text, more) result(outcome)
     class(holdfast_claim), intent(inout) :: task
     character(*), intent(in), optional :: text
+    type(holdfast_string), intent(in), optional :: more(:)
+    type(holdfast_string), target :: joined
+    type(raw_bytes), allocatable :: payloads(:)
+    integer(c_size_t) :: count
+    count = 0
+    if (present(more)) count = size(more)
+    allocate (payloads(count))
+    if (present(more)) call join(more, size(more), joined, payloads)
     if (present(text)) then
-      call adopt(raw_ledger_finish(task%ledger, task%raw, text, len(text, c_size_t)), outcome)
+      call adopt(raw_ledger_finish(task%ledger, task%raw, text, len(text, c_size_t), payloads, &
+                                   count), outcome)
     else
-      call adopt(raw_ledger_finish(task%ledger, task%raw, "", 0_c_size_t), outcome)
+      call adopt(raw_ledger_finish(task%ledger, task%raw, "", 0_c_size_t, payloads, count), outcome)
     end if
+  end function
+
+  ! The payload comes back as outcome%value.
+  type(holdfast_result) function holdfast_claim_payload(task) result(outcome)
+    class(holdfast_claim), intent(in) :: task
+    call adopt(raw_ledger_payload(task%ledger, task%index), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_payload(ledger, index) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    class(*), intent(in) :: index
+    call adopt(raw_ledger_payload(ledger%raw, whole(index)), outcome)
+  end function
+
+  ! outcome%number is the new task's index.
+  type(holdfast_result) function holdfast_ledger_add(ledger, text) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    character(*), intent(in) :: text
+    call adopt(raw_ledger_add(ledger%raw, text, len(text, c_size_t)), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_ledger_seal(ledger) result(outcome)
+    class(holdfast_ledger), intent(in) :: ledger
+    call adopt(raw_ledger_seal(ledger%raw), outcome)
   end function
 
   type(holdfast_result) function holdfast_ledger_result(ledger, index) result(outcome)

@@ -101,6 +101,37 @@ module holdfast_raw_ensemble
       type(c_ptr), intent(out) :: ledger
     end function
 
+    type(raw_result) function raw_ledger_open_growing(store, name, length, count, lease, ledger) &
+        bind(c, name="holdfast_ledger_open_growing")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+      integer(c_int64_t), value :: count
+      real(c_double), value :: lease
+      type(c_ptr), intent(out) :: ledger
+    end function
+
+    type(raw_result) function raw_ledger_add(ledger, text, length) &
+        bind(c, name="holdfast_ledger_add")
+      import
+      type(c_ptr), value :: ledger
+      character(kind=c_char), intent(in) :: text(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_ledger_seal(ledger) bind(c, name="holdfast_ledger_seal")
+      import
+      type(c_ptr), value :: ledger
+    end function
+
+    type(raw_result) function raw_ledger_payload(ledger, index) &
+        bind(c, name="holdfast_ledger_payload")
+      import
+      type(c_ptr), value :: ledger
+      integer(c_int64_t), value :: index
+    end function
+
     type(raw_result) function raw_ledger_claim(ledger, claim) bind(c, name="holdfast_ledger_claim")
       import
       type(c_ptr), value :: ledger
@@ -113,13 +144,14 @@ module holdfast_raw_ensemble
       type(raw_claim), intent(in) :: claim
     end function
 
-    type(raw_result) function raw_ledger_finish(ledger, claim, text, length) &
-        bind(c, name="holdfast_ledger_finish")
+    type(raw_result) function raw_ledger_finish(ledger, claim, text, length, more, count) &
+        bind(c, name="holdfast_ledger_finish_with")
       import
       type(c_ptr), value :: ledger
       type(raw_claim), intent(inout) :: claim
       character(kind=c_char), intent(in) :: text(*)
-      integer(c_size_t), value :: length
+      integer(c_size_t), value :: length, count
+      type(raw_bytes), intent(in) :: more(*)
     end function
 
     type(raw_result) function raw_ledger_result(ledger, index) &

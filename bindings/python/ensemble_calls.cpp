@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "arguments.h"
 #include "ensemble_arguments.h"
@@ -72,9 +73,11 @@ std::vector<int> barrier(const py::capsule& store, py::handle name, py::handle t
 }
 
 struct Ledger {
-  static Ledger open(const py::capsule& store, py::handle name, int64_t count, py::handle lease) {
-    return {open_handle(holdfast_ledger_free, holdfast_ledger_open, store, name, count,
-                        seconds_of(lease))};
+  static Ledger open(const py::capsule& store, py::handle name, int64_t count, py::handle lease,
+                     bool grows) {
+    return {open_handle(holdfast_ledger_free,
+                        grows ? holdfast_ledger_open_growing : holdfast_ledger_open, store, name,
+                        count, seconds_of(lease))};
   }
 
   void set_max_crashes(int64_t count) const {
@@ -100,12 +103,43 @@ struct Ledger {
   }
 
   // A win is appended to `won`, as a pending signal's exception would drop a returned one.
-  void finish(holdfast_claim& claim, py::handle result, py::list won) const {
+  void finish(holdfast_claim& claim, py::handle result, const py::list& more, py::list won) const {
     const Argument value(HOLDFAST_PUT, py::bytes("result"), result, py::int_(0), py::none());
+    std::deque<Argument> held;
+    std::vector<holdfast_payload> payloads;
+    for (const py::handle each : more) {
+      const holdfast_call& call =
+          held.emplace_back(HOLDFAST_PUT, py::bytes("payload"), each, py::int_(0), py::none()).call;
+      payloads.push_back({call.value, call.value_size});
+    }
     const holdfast_result finished = without_gil([&] {
-      return holdfast_ledger_finish(raw.get(), &claim, value.call.value, value.call.value_size);
+      return holdfast_ledger_finish_with(raw.get(), &claim, value.call.value, value.call.value_size,
+                                         payloads.data(), payloads.size());
     });
     if (checked(finished).number != 0) won.append(true);
+  }
+
+  // The index goes in `given`, for the same reason.
+  void add(py::handle payload, py::list given) const {
+    const Argument bytes(HOLDFAST_PUT, py::bytes("payload"), payload, py::int_(0), py::none());
+    const holdfast_result added = without_gil(
+        [&] { return holdfast_ledger_add(raw.get(), bytes.call.value, bytes.call.value_size); });
+    given.append(checked(added).number);
+  }
+
+  void give_back_added(py::handle payload, int64_t index) const {
+    const Argument bytes(HOLDFAST_PUT, py::bytes("payload"), payload, py::int_(0), py::none());
+    checked(
+        holdfast_ledger_give_back_added(raw.get(), bytes.call.value, bytes.call.value_size, index));
+  }
+
+  void seal() const {
+    checked(without_gil([&] { return holdfast_ledger_seal(raw.get()); }));
+  }
+
+  [[nodiscard]] py::object payload(int64_t index) const {
+    return returned(HOLDFAST_GET,
+                    without_gil([&] { return holdfast_ledger_payload(raw.get(), index); }));
   }
 
   [[nodiscard]] py::object result(int64_t index) const {
@@ -165,6 +199,10 @@ void define_ensemble(py::module_& module) {
       .def("give_back", &Ledger::give_back)
       .def("renew", &Ledger::renew)
       .def("finish", &Ledger::finish)
+      .def("add", &Ledger::add)
+      .def("give_back_added", &Ledger::give_back_added)
+      .def("seal", &Ledger::seal)
+      .def("payload", &Ledger::payload)
       .def("result", &Ledger::result)
       .def("results", &Ledger::results)
       .def("progress", &Ledger::progress)

@@ -63,6 +63,10 @@ HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,
 /* Likewise for the position of a record. The store's next append of those bytes returns it. */
 HOLDFAST_API holdfast_result holdfast_log_give_back(holdfast_log* log, const void* record,
                                                     size_t size, int64_t position);
+/* Likewise for the index of a task. The store's next add of that payload returns it. */
+HOLDFAST_API holdfast_result holdfast_ledger_give_back_added(holdfast_ledger* ledger,
+                                                             const void* payload, size_t size,
+                                                             int64_t index);
 /* Another handle, which has read nothing. Each refuses a trim that the other would. */
 HOLDFAST_API holdfast_result holdfast_log_new_reader(holdfast_log* log, holdfast_log** reader);
 

@@ -171,6 +171,40 @@ HOLDFAST_API holdfast_result holdfast_ledger_retry_failed(holdfast_ledger* ledge
 HOLDFAST_API holdfast_result holdfast_ledger_retire(holdfast_ledger* ledger);
 HOLDFAST_API void holdfast_ledger_free(holdfast_ledger* ledger);
 
+/* ---- A ledger that grows. It takes all the calls above too. ---- */
+
+typedef struct holdfast_payload {
+  const void* data;
+  size_t size; /* Up to 64 MiB. */
+} holdfast_payload;
+
+/* It begins with the tasks 0 to count - 1, which may be none, and whose payloads are empty. Each
+ * later task gets a higher index. A call that fails, loses or is refused may leave some unused.
+ * Claims wait until it is sealed and all its tasks are finished, and come in no fixed order.
+ *
+ * After `holdfast recover --reset-lost` nothing could name a task that is gone. So a ledger that
+ * was made before it is LOST, except for retiring, and for single results that are still there. */
+HOLDFAST_API holdfast_result holdfast_ledger_open_growing(holdfast_store* store, const char* name,
+                                                          size_t name_size, int64_t count,
+                                                          double lease, holdfast_ledger** ledger);
+/* `number` is the new task's index. INVALID_ARGUMENT if the ledger is sealed, or RETIRED. After an
+ * error, the store takes its next add of the same bytes for the repeat, and there is then one task.
+ * A restarted process that adds them again adds another. */
+HOLDFAST_API holdfast_result holdfast_ledger_add(holdfast_ledger* ledger, const void* payload,
+                                                 size_t size);
+/* Like holdfast_ledger_finish. The one finish that wins adds a task for each of up to 2^20
+ * payloads, in the same step, even if the ledger is sealed. The others add none. */
+HOLDFAST_API holdfast_result holdfast_ledger_finish_with(holdfast_ledger* ledger,
+                                                         holdfast_claim* claim, const void* result,
+                                                         size_t result_size,
+                                                         const holdfast_payload* more,
+                                                         size_t count);
+/* No holdfast_ledger_add is to come, so that claims can end. Any processes may call it, at any
+ * time. */
+HOLDFAST_API holdfast_result holdfast_ledger_seal(holdfast_ledger* ledger);
+/* Like holdfast_get, for the payload of a task, finished or not. Else NOT_FOUND or RETIRED. */
+HOLDFAST_API holdfast_result holdfast_ledger_payload(holdfast_ledger* ledger, int64_t index);
+
 #ifdef __cplusplus
 }
 #endif

@@ -3,6 +3,7 @@
 
 #include <iterator>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "holdfast/array.h"
@@ -22,6 +23,17 @@ class Claim {
   Expected<bool> finish(Bytes result = "") {
     return truth(holdfast_ledger_finish(ledger_, &claim_, result.data, result.size));
   }
+  // `more` is a list of payloads, such as a std::vector<std::string>.
+  template <std::ranges::forward_range List = std::initializer_list<Bytes>>
+  Expected<bool> finish(Bytes result, const List& more) {
+    static_assert(std::is_lvalue_reference_v<std::ranges::range_reference_t<const List>>,
+                  "the list must hold its payloads");
+    std::vector<holdfast_payload> payloads;
+    for (const Bytes each : more) payloads.push_back({each.data, each.size});
+    return truth(holdfast_ledger_finish_with(ledger_, &claim_, result.data, result.size,
+                                             payloads.data(), payloads.size()));
+  }
+  Result payload() { return Result(holdfast_ledger_payload(ledger_, claim_.index)); }
 
  private:
   static Expected<bool> truth(const holdfast_result& raw) { return {Result(raw), raw.number != 0}; }
@@ -63,6 +75,12 @@ class Ledger {
   }
   // The tasks that were put back are number().
   Result retry_failed() { return Result(holdfast_ledger_retry_failed(raw_.get())); }
+  // For a ledger that grows. The new task's index is number().
+  Result add(Bytes payload) {
+    return Result(holdfast_ledger_add(raw_.get(), payload.data, payload.size));
+  }
+  Result seal() { return Result(holdfast_ledger_seal(raw_.get())); }
+  Result payload(std::int64_t index) { return Result(holdfast_ledger_payload(raw_.get(), index)); }
   Result retire() { return Result(holdfast_ledger_retire(raw_.get())); }
 
   class Iterator {

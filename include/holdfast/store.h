@@ -274,6 +274,13 @@ class Store {
       return holdfast_ledger_open(raw(), name.data(), name.size(), count, lease.count(), out);
     });
   }
+  Expected<Ledger> growing_ledger(std::string_view name, std::int64_t count = 0,
+                                  Seconds lease = Seconds(60)) {
+    return make<Ledger, holdfast_ledger>([&](auto** out) {
+      return holdfast_ledger_open_growing(raw(), name.data(), name.size(), count, lease.count(),
+                                          out);
+    });
+  }
 
   // The handle, for the C API. This object still owns it.
   [[nodiscard]] holdfast_store* raw() const { return store_.get(); }

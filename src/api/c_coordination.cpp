@@ -24,6 +24,24 @@ uint64_t id_of(const holdfast_claim* claim) {
   return __atomic_load_n(&required(claim, "the claim").id, __ATOMIC_RELAXED);
 }
 
+std::string_view bytes_at(const void* data, size_t size, const char* what) {
+  return {required(static_cast<const char*>(data), size, what).data(), size};
+}
+
+holdfast_result as_got(std::optional<Value> value, const char* if_absent) {
+  if (!value) return result_of(HOLDFAST_NOT_FOUND, if_absent);
+  return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = std::move(*value)});
+}
+
+holdfast_ledger* new_ledger(holdfast_store* store, const char* name, size_t name_size,
+                            int64_t count, double lease, bool grows) {
+  const std::optional<Duration> length = duration_of(lease);
+  if (!length || lease == 0) throw std::invalid_argument("a lease must be above 0 seconds");
+  return new holdfast_ledger{
+      session_of(store),
+      {client_of(store), name_in(store, name, name_size), count, *length, grows}};
+}
+
 }  // namespace
 
 holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t name_size,
@@ -40,12 +58,35 @@ holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t
 
 holdfast_result holdfast_ledger_open(holdfast_store* store, const char* name, size_t name_size,
                                      int64_t count, double lease, holdfast_ledger** ledger) {
-  return create(ledger, [&] {
-    const std::optional<Duration> length = duration_of(lease);
-    if (!length || lease == 0) throw std::invalid_argument("a lease must be above 0 seconds");
-    return new holdfast_ledger{session_of(store),
-                               {client_of(store), name_in(store, name, name_size), count, *length}};
+  return create(ledger, [&] { return new_ledger(store, name, name_size, count, lease, false); });
+}
+
+holdfast_result holdfast_ledger_open_growing(holdfast_store* store, const char* name,
+                                             size_t name_size, int64_t count, double lease,
+                                             holdfast_ledger** ledger) {
+  return create(ledger, [&] { return new_ledger(store, name, name_size, count, lease, true); });
+}
+
+holdfast_result holdfast_ledger_add(holdfast_ledger* ledger, const void* payload, size_t size) {
+  return guarded([&] {
+    return numbered(usable(ledger).ledger.growth().add(bytes_at(payload, size, "the payload")));
   });
+}
+
+holdfast_result holdfast_ledger_give_back_added(holdfast_ledger* ledger, const void* payload,
+                                                size_t size, int64_t index) {
+  return guarded([&] {
+    usable(ledger).ledger.growth().give_back(bytes_at(payload, size, "the payload"), index);
+  });
+}
+
+holdfast_result holdfast_ledger_seal(holdfast_ledger* ledger) {
+  return guarded([&] { usable(ledger).ledger.growth().seal(); });
+}
+
+holdfast_result holdfast_ledger_payload(holdfast_ledger* ledger, int64_t index) {
+  return guarded(
+      [&] { return as_got(usable(ledger).ledger.payload(index), "there is no such task"); });
 }
 
 holdfast_result holdfast_ledger_set_max_crashes(holdfast_ledger* ledger, int64_t count) {
@@ -77,17 +118,27 @@ holdfast_result holdfast_ledger_renew(holdfast_ledger* ledger, const holdfast_cl
   });
 }
 
-// After an error the claim stays valid, so that the caller can finish it again.
 holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* claim,
                                        const void* result, size_t result_size) {
+  return holdfast_ledger_finish_with(ledger, claim, result, result_size, nullptr, 0);
+}
+
+// After an error the claim stays valid, so that the caller can finish it again.
+holdfast_result holdfast_ledger_finish_with(holdfast_ledger* ledger, holdfast_claim* claim,
+                                            const void* result, size_t result_size,
+                                            const holdfast_payload* more, size_t count) {
   return guarded([&] {
     const uint64_t id = id_of(claim);
-    const auto bytes = required(static_cast<const char*>(result), result_size, "the result");
+    const std::string_view bytes = bytes_at(result, result_size, "the result");
+    std::vector<std::string_view> payloads;
+    for (const holdfast_payload& each : required(more, count, "the list of payloads")) {
+      payloads.push_back(bytes_at(each.data, each.size, "a payload"));
+    }
     if (id == 0) return numbered(0);
     bool is_untold = (id & kUnmarked) == 0;
     try {
-      const bool has_won = usable(ledger).ledger.finish({claim->index, id | kUnmarked},
-                                                        {bytes.data(), bytes.size()}, &is_untold);
+      const bool has_won =
+          usable(ledger).ledger.finish({claim->index, id | kUnmarked}, bytes, &is_untold, payloads);
       __atomic_store_n(&claim->id, 0, __ATOMIC_RELAXED);
       ledger->session->note_progress();
       return numbered(has_won ? 1 : 0);
@@ -100,9 +151,7 @@ holdfast_result holdfast_ledger_finish(holdfast_ledger* ledger, holdfast_claim* 
 
 holdfast_result holdfast_ledger_result(holdfast_ledger* ledger, int64_t index) {
   return guarded([&] {
-    std::optional<Value> result = usable(ledger).ledger.pages().result(index);
-    if (!result) return result_of(HOLDFAST_NOT_FOUND, "the task is not finished");
-    return translate(Shape(holdfast_call{.op = HOLDFAST_GET}), {.value = std::move(*result)});
+    return as_got(usable(ledger).ledger.pages().result(index), "the task is not finished");
   });
 }
 

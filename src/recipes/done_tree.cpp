@@ -61,7 +61,7 @@ std::optional<uint64_t> DoneTree::first_unmarked(size_t level, uint64_t index, u
   return std::nullopt;
 }
 
-std::vector<uint64_t> DoneTree::all_unmarked() {
+std::vector<uint64_t> DoneTree::all_unmarked(uint64_t end) {
   std::vector<uint64_t> unmarked(widths_.back(), 0);
   for (size_t level = widths_.size() - 1; level > 0; --level) {
     const std::vector<uint64_t> parents = std::exchange(unmarked, {});
@@ -77,6 +77,8 @@ std::vector<uint64_t> DoneTree::all_unmarked() {
             unmarked.push_back(parent * kDoneFanOut + std::countr_zero(rest));
           }
         });
+    const size_t bits_below = (level - 1) * std::countr_zero(kDoneFanOut);
+    std::erase_if(unmarked, [&](uint64_t index) { return index << bits_below >= end; });
   }
   return unmarked;
 }

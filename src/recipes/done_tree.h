@@ -25,7 +25,7 @@ class DoneTree {
   std::optional<uint64_t> first_unmarked(PageSpan span) {
     return first_unmarked(0, span.begin, span.end);
   }
-  std::vector<uint64_t> all_unmarked();
+  std::vector<uint64_t> all_unmarked(uint64_t end = UINT64_MAX);
 
  private:
   struct Node {

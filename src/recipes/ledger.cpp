@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "recipes/array_head.h"
-
 namespace holdfast::core {
 namespace {
 
-constexpr size_t kMostResultBytesInPage = 64;
 // A process looks at so many random pages for one of its own, before it shares another's.
 constexpr uint32_t kLooksForOwnPage = 3;
 // With nothing to claim, a process reads so many pages between pauses.
@@ -17,6 +14,11 @@ constexpr uint32_t kPagesPerSearch = 8;
 constexpr uint64_t kSharesInReach = 8;
 // Those who follow one lead spread out over so many pages.
 constexpr uint64_t kPagesPerLead = 32;
+// Of a ledger that grows, it tries so many pages that lie ever nearer to the end.
+constexpr uint32_t kJumpsToEnd = 4;
+// A brood is left to the process that made it for this long.
+constexpr Duration kBroodPatience = milliseconds(250);
+constexpr size_t kMostBroodsSeen = 1024;
 constexpr Duration kFirstClaimPause = milliseconds(5);
 constexpr Duration kLongestClaimPause = milliseconds(500);
 
@@ -27,9 +29,9 @@ void check_not_snapshot(const Client& client) {
 
 }  // namespace
 
-Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease)
+Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration lease, bool grows)
     : client_(client),
-      pages_(client, name, tasks),
+      pages_(client, name, tasks, grows),
       name_hash_(secret_hash_of({name})),
       lease_ms_(std::chrono::ceil<milliseconds>(lease).count()),
       self_(client.is_snapshot() ? Owner{} : client.self()),
@@ -37,7 +39,7 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
       page_(pages_.page(0)) {
   if (client.is_snapshot()) return;
   start_over();
-  if (is_over_) return;
+  if (is_over_ || pages_.count() == 0) return;
   here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
                         : client.random() % pages_.count();
   page_ = pages_.page(here_);
@@ -47,9 +49,10 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
 void Ledger::start_over() {
   const uint64_t losses = pages_.losses();
   SharedRecord<LedgerPages::Header> end = pages_.end(losses);
-  is_over_ = pages_.count() == 0 || pages_.is_over(end);
+  is_over_ = (pages_.count() == 0 && !pages_.grows()) || pages_.is_over(end);
   has_ended_well_ = false;
   page_ = pages_.page(here_);
+  first_open_ = 0;
   losses_ = losses;
 }
 
@@ -66,7 +69,7 @@ std::optional<TaskClaim> Ledger::claim() {
   while (true) {
     std::unique_lock lock(mutex_);
     if (const auto found = recover_claim()) return found;
-    if (const auto found = search_nearby()) return found;
+    if (const auto found = pages_.grows() ? search_grown() : search_nearby()) return found;
     if (pages_.losses() != losses_) {
       start_over();
       continue;
@@ -144,14 +147,42 @@ std::optional<TaskClaim> Ledger::search_nearby() {
   return std::nullopt;
 }
 
+// The oldest open pages have the tasks that are running, and the newest those that are free.
+std::optional<TaskClaim> Ledger::search_grown() {
+  if (is_over_) return std::nullopt;
+  if (const auto found = claim_here(); found || is_over_) return found;
+  mark_if_finished();
+  const bool is_sealed = pages_.read_extent().is_sealed;
+  const PageSpan open = open_pages();
+  uint64_t from = open.begin;
+  for (uint32_t jump = 0; jump < kJumpsToEnd && from + kPagesPerSearch < open.end; ++jump) {
+    if (!move_into({from + client_.random() / 2 % (open.end - from), open.end})) break;
+    if (const auto found = claim_here(); found || is_over_) return found;
+    mark_if_finished();
+    from = here_ + 1;
+  }
+  if (const uint64_t last = here_; move_on_in(open)) {
+    if (const auto found = search_part(open, last)) return found;
+  }
+  if (is_sealed) look_for_end(false);  // The watchers may be in a long pause.
+  return std::nullopt;
+}
+
+PageSpan Ledger::open_pages() {
+  const uint64_t count = pages_.count();
+  if (pages_.grows()) {
+    first_open_ = pages_.done(losses_).first_unmarked({first_open_, count}).value_or(count);
+  }
+  return {first_open_, count};
+}
+
 std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses,
                                                 std::optional<FailedEnd>& failed_end) {
-  const PageSpan all{0, pages_.count()};
+  LedgerPages::Extent extent;
   PageSpan part;
   std::optional<PageSpan> finished_part;
   for (uint32_t pauses = 0;; ++pauses) {
     const std::optional<LedgerSeat> end = watch.advance();
-    if (std::exchange(part, watch.part()) != watch.part()) pauses = 0;
     std::unique_lock lock(mutex_);
     if (losses != losses_ || losses != pages_.losses()) return std::nullopt;
     if (end) {
@@ -159,19 +190,42 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
       return std::nullopt;
     }
     if (const auto found = follow_lead(watch.take_lead())) return found;
-    if (!is_over_ && part != finished_part) {
-      if (const uint64_t last = here_; !move_on_in(part)) {
-        finished_part = part;
-      } else if (const auto found = search_part(part, last)) {
-        return found;
-      }
+    // Only the winners follow the ledger's growth. The others hear of it by their leads.
+    const bool follows = pages_.grows() && watch.has_won();
+    if (follows) {
+      const Version before = std::exchange(extent, pages_.read_extent()).version;
+      if (extent.version != before) pauses = 0;
+      if (const auto found = search_newest()) return found;
     }
-    if (part == all) failed_end = look_for_end(finished_part == all);
+    const PageSpan all = follows ? open_pages() : PageSpan{first_open_, pages_.count()};
+    if (std::exchange(part, watch.part(all)) != watch.part(all)) pauses = 0;
+    if (const auto found = search_watched(part, finished_part)) return found;
+    if (pages_.grows() ? follows : part == all) failed_end = look_for_end(finished_part == all);
     if (is_over_ || failed_end) return std::nullopt;
     lock.unlock();
     const Duration pause = doubled(kFirstClaimPause, pauses, kLongestClaimPause);
-    watch.wait(part == finished_part ? kNever : client_.now() + pause);
+    watch.wait(part == finished_part && !follows ? kNever : client_.now() + pause, extent);
   }
+}
+
+// It comes back to the page that it was on, or its round of the others might never end.
+std::optional<TaskClaim> Ledger::search_newest() {
+  const uint64_t count = pages_.count();
+  if (count - first_open_ <= kPagesPerSearch) return std::nullopt;
+  const uint64_t before = here_;
+  if (const auto found = follow_lead(count - kPagesPerSearch / 2)) return found;
+  here_ = before;
+  page_ = pages_.page(here_);
+  page_.read();
+  return std::nullopt;
+}
+
+std::optional<TaskClaim> Ledger::search_watched(PageSpan part,
+                                                std::optional<PageSpan>& finished_part) {
+  if (is_over_ || part == finished_part) return std::nullopt;
+  if (const uint64_t last = here_; move_on_in(part)) return search_part(part, last);
+  finished_part = part;
+  return std::nullopt;
 }
 
 std::optional<FailedEnd> Ledger::take_news(const LedgerSeat& end) {
@@ -183,6 +237,11 @@ std::optional<FailedEnd> Ledger::take_news(const LedgerSeat& end) {
 
 // For a process that watches all pages.
 std::optional<FailedEnd> Ledger::look_for_end(bool are_all_marked) {
+  if (!is_over_ && pages_.grows()) {
+    const std::optional<FailedEnd> end = growth_.find_end(losses_, first_open_);
+    if (!end || end->count > 0) return end;
+    announce_end();
+  }
   if (!is_over_ && are_all_marked) announce_end();
   if (is_over_ || page_->failed_places() == 0) return std::nullopt;
   return pages_.find_failed_end(losses_);
@@ -190,6 +249,7 @@ std::optional<FailedEnd> Ledger::look_for_end(bool are_all_marked) {
 
 std::optional<TaskClaim> Ledger::follow_lead(std::optional<uint64_t> lead) {
   if (!lead || is_over_) return std::nullopt;
+  if (*lead >= pages_.count()) pages_.read_extent();
   const PageSpan near{*lead, std::min(*lead + kPagesPerLead, pages_.count())};
   return move_on_in(near) ? search_part(near, near.end) : std::nullopt;
 }
@@ -207,8 +267,21 @@ std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last) {
   return std::nullopt;
 }
 
+// Their makers have died, or failed to.
+void Ledger::deliver_stale_broods() {
+  if (!page_->has_broods()) return;
+  const bool has_seen_many = broods_seen_.size() >= kMostBroodsSeen;
+  if (has_seen_many) broods_seen_.clear();
+  for (const Brood& brood : std::vector(page_->growth->broods)) {
+    const Time since = broods_seen_.try_emplace(brood.first, client_.now()).first->second;
+    if (!has_seen_many && client_.now() - since < kBroodPatience) continue;
+    if (growth_.deliver(brood)) LedgerGrowth::remove(page_, brood);
+  }
+}
+
 bool Ledger::mark_if_finished() {
-  if (page_->settled() != pages_.tasks_in(here_)) return false;
+  deliver_stale_broods();
+  if (page_->has_broods() || page_->settled() != pages_.tasks_in(here_)) return false;
   if (losses_ != 0) pages_.reopen_lost(here_, page_);
   if (page_->finished() != pages_.tasks_in(here_)) return false;
   pages_.check_not_erased();
@@ -218,7 +291,7 @@ bool Ledger::mark_if_finished() {
 
 // Moves to the part's next unfinished page, which may be this one. Returns false if it has none.
 bool Ledger::move_on_in(PageSpan part) {
-  if (part.begin == part.end) return false;
+  if (part.begin >= part.end) return false;
   const bool is_inside = here_ >= part.begin && here_ < part.end;
   const uint64_t from =
       is_inside ? here_ + 1 : part.begin + client_.random() / 2 % (part.end - part.begin);
@@ -253,6 +326,7 @@ std::optional<TaskClaim> Ledger::claim_here() {
   for (;; page_.read()) {
     is_over_ = !pages_.confirm(here_, page_);
     if (is_over_) return std::nullopt;
+    pages_.check_no_task_lost();
     const auto [place, verdict] = pick(*page_);
     if (verdict.action == kLeave) return std::nullopt;
     pages_.require_copies(here_);
@@ -301,35 +375,54 @@ std::optional<TaskClaim> Ledger::take(size_t place, TaskPage next, bool is_liste
 std::pair<size_t, Takeovers::Verdict> Ledger::pick(const TaskPage& page) {
   using enum Takeovers::Verdict::Action;
   for (size_t place = 0; place < page.slots.size(); ++place) {
+    if (!pages_.has_task(here_, page, place)) continue;
     Takeovers::Verdict verdict = takeovers_.judge(here_ * pages_.page_tasks() + place, page, place);
     if (verdict.action != kLeave) return {place, std::move(verdict)};
   }
   const bool is_anothers = !page.slots.empty() && !has_claimed_here_;
-  if (is_anothers && busy_pages_met_ < kLooksForOwnPage) return {};
-  if (page.slots.size() == pages_.tasks_in(here_)) return {};
-  return {page.slots.size(), {kTake}};
+  if (is_anothers && busy_pages_met_ < kLooksForOwnPage && !pages_.grows()) return {};
+  for (size_t place = page.slots.size(); place < pages_.tasks_in(here_); ++place) {
+    if (pages_.has_task(here_, page, place)) return {place, {kTake}};
+  }
+  return {};
+}
+
+// The page is as this handle last saw it, or else unread.
+void Ledger::on_page_of(int64_t task, absl::FunctionRef<void(LedgerPages::Page&)> use) {
+  const std::scoped_lock lock(mutex_);
+  const uint64_t number = task / pages_.page_tasks();
+  LedgerPages::Page elsewhere = pages_.page(number);
+  use(number == here_ ? page_ : elsewhere);
+}
+
+std::optional<Value> Ledger::payload(int64_t task) {
+  pages_.check_task(task);
+  TaskPage known;
+  on_page_of(task, [&](LedgerPages::Page& page) { known.growth = page->growth; });
+  return growth_.payload(task, std::move(known));
 }
 
 // Returns the slot as it is afterwards. That of a retired ledger is free.
-TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&)> edit, WriteFate* fate) {
-  const std::scoped_lock lock(mutex_);
-  const uint64_t number = task / pages_.page_tasks();
+TaskSlot Ledger::change(int64_t task, absl::FunctionRef<bool(TaskSlot&, TaskPage&)> edit,
+                        WriteFate* fate) {
   const uint64_t place = task % pages_.page_tasks();
-  LedgerPages::Page elsewhere = pages_.page(number);
-  LedgerPages::Page& page = number == here_ ? page_ : elsewhere;
   const auto edit_page = [&](TaskPage& state) {
     pages_.check_size(state);
     if (state.is_closed() || place >= state.slots.size()) return false;
-    const bool has_changed = edit(state.slots[place]);
+    const bool has_changed = edit(state.slots[place], state);
     if (state.slots[place].is_finished()) state.forget_tries(place);
     return has_changed;
   };
-  // Only a write proves that the page was still as this handle last saw it.
-  if (!page.update(edit_page, fate)) {
-    page.read();
-    page.update(edit_page, fate);
-  }
-  return place < page->slots.size() ? page->slots[place] : TaskSlot{};
+  TaskSlot after;
+  on_page_of(task, [&](LedgerPages::Page& page) {
+    // Only a write proves that the page was still as this handle last saw it.
+    if (!page.update(edit_page, fate)) {
+      page.read();
+      page.update(edit_page, fate);
+    }
+    if (place < page->slots.size()) after = page->slots[place];
+  });
+  return after;
 }
 
 bool Ledger::renew(TaskClaim claim) {
@@ -338,7 +431,7 @@ bool Ledger::renew(TaskClaim claim) {
   const auto stands = [&](const TaskSlot& slot) {
     return slot.stage == TaskSlot::Stage::kClaimed && slot.claim == claim.id;
   };
-  const TaskSlot found = change(claim.task, [&](TaskSlot& slot) {
+  const TaskSlot found = change(claim.task, [&](TaskSlot& slot, TaskPage&) {
     ++slot.renewals;
     return stands(slot);
   });
@@ -348,16 +441,10 @@ bool Ledger::renew(TaskClaim claim) {
 }
 
 // The first result wins, so a takeover never holds a slow task back.
-bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
+bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold, Payloads more) {
   pages_.check_task(claim.task);
-  if (result.size() > kMaxValueBytes) {
-    throw std::invalid_argument("a task's result has at most 64 MiB; put a larger one as an array");
-  }
-  if (ArrayHead::names_chunks(result)) {
-    throw std::invalid_argument(
-        "the result is only the head of an array above 8 MiB, without its elements; keep the array "
-        "under a key of its own, and finish with that key");
-  }
+  check_task_bytes(result, "result");
+  if (!more.empty()) growth_.check_payloads(more);
   // Threads may share a claim. The later one is then a repeat of the earlier, or comes too late.
   FinishTurns::Turn turn(client_.finish_turns(), claim.id);
   FinishTurns::Record& record = turn.record();
@@ -370,7 +457,7 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
   bool has_tried = false;
   try {
     SecondTries::leave(client_, claim.id);  // The task has run, whatever becomes of its result.
-    const bool has_won = decide_finish(claim, result, record, has_tried);
+    const bool has_won = decide_finish(claim, {result, more}, record, has_tried);
     record = {.has_failed = record.has_failed, .is_answered = true};
     client_.held_claims().remove(claim.id);
     return has_won;
@@ -382,14 +469,17 @@ bool Ledger::finish(TaskClaim claim, std::string_view result, bool* is_untold) {
 }
 
 TaskSlot Ledger::read_slot(int64_t task) {
-  const TaskPage page = pages_.page(task / pages_.page_tasks()).read();
-  pages_.check_size(page);
-  const uint64_t place = task % pages_.page_tasks();
-  return place < page.slots.size() ? page.slots[place] : TaskSlot{};
+  TaskSlot slot;
+  on_page_of(task, [&](LedgerPages::Page& page) {
+    pages_.check_size(page.read());
+    const uint64_t place = task % pages_.page_tasks();
+    if (place < page->slots.size()) slot = page->slots[place];
+  });
+  return slot;
 }
 
 // Two clients may repeat one finish, so a repeat is true only if it signs the slot.
-bool Ledger::decide_finish(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
+bool Ledger::decide_finish(TaskClaim claim, Yield yield, FinishTurns::Record& record,
                            bool& has_tried) {
   using enum FinishTurns::Record::FirstTry;
   if (client_.has_happened(record.fate)) {
@@ -399,7 +489,8 @@ bool Ledger::decide_finish(TaskClaim claim, std::string_view result, FinishTurns
     record.first_try = kUnknown;
   }
   if (record.first_try == kElsewhere && !pages_.note_passed_on(claim.id)) return false;
-  const TaskSlot slot = store_result(claim, result, record, has_tried);
+  LedgerGrowth::Birth birth(growth_, claim.id, yield.more);
+  const TaskSlot slot = store_result(claim, yield.result, birth, record, has_tried);
   // The page cannot tell, once the ledger is retired.
   if (!slot.has_had(claim.id)) return record.first_try == kWon && !pages_.was_passed_on(claim.id);
   if (!slot.is_finished() || slot.claim != claim.id) return false;
@@ -407,10 +498,21 @@ bool Ledger::decide_finish(TaskClaim claim, std::string_view result, FinishTurns
                           : record.fate.status == Status::kOk;
 }
 
+// The task is finished, and others do this if it fails here.
+void Ledger::deliver(int64_t parent, const Brood& brood) {
+  if (brood.count == 0) return;
+  try {
+    if (!growth_.deliver(brood)) return;
+    on_page_of(parent, [&](LedgerPages::Page& page) { LedgerGrowth::remove(page, brood); });
+  } catch (const CallFailed& failed) {
+    if (failed.is_interruption) throw_after_write(failed);
+  }
+}
+
 // Returns the slot as it is afterwards.
-TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, FinishTurns::Record& record,
-                              bool& has_tried) {
-  const bool is_apart = result.size() > kMostResultBytesInPage;
+TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, LedgerGrowth::Birth& birth,
+                              FinishTurns::Record& record, bool& has_tried) {
+  const bool is_apart = result.size() > LedgerPages::kMostBytesInPage;
   const TaskSlot finished{
       .stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
       .claim = claim.id,
@@ -421,11 +523,20 @@ TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, FinishTu
     return slot.has_had(claim.id) && !slot.is_finished();
   };
   // If an earlier call with this claim has won, its result must not be overwritten.
-  if (is_apart && is_open(read_slot(claim.task)))
-    client_.run({Op::kPut, apart, Value::copy_of(result)});
-  const auto finish_slot = [&](TaskSlot& slot) {
-    if (is_open(slot)) {
+  const bool is_prepared = (is_apart || birth.has_tasks()) && is_open(read_slot(claim.task));
+  Brood brood;
+  try {
+    if (is_prepared) brood = birth.prepare();
+  } catch (const LedgerRetired&) {
+    return {};
+  }
+  if (is_prepared && is_apart) client_.run({Op::kPut, apart, Value::copy_of(result)});
+  bool has_finished = false;  // By the last write that was tried.
+  const auto finish_slot = [&](TaskSlot& slot, TaskPage& page) {
+    has_finished = is_open(slot) && (is_prepared || !birth.has_tasks());
+    if (has_finished) {
       slot = finished;
+      if (brood.count > 0) page.grow().broods.push_back(brood);
     } else if (slot.claim != claim.id || slot.is_signed() ||
                record.first_try == FinishTurns::Record::FirstTry::kLost) {
       return false;
@@ -438,6 +549,12 @@ TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, FinishTu
   if (is_apart &&
       (after.stage != finished.stage || after.result_name() != finished.result_name())) {
     client_.run({Op::kErase, apart});
+  }
+  if (has_finished && record.fate.status == Status::kOk) {
+    birth.keep();
+    deliver(claim.task, brood);
+  } else {
+    birth.drop();
   }
   return after;
 }

@@ -40,7 +40,7 @@ void LedgerPages::set_aside(uint64_t task, Page& page, TaskPage next, std::strin
 // A reset may have taken the index.
 std::vector<uint64_t> LedgerPages::pages_that_may_have_failures() {
   std::vector<uint64_t> listed = failure_index().read().pages;
-  return losses() == 0 ? std::move(listed) : done(losses()).all_unmarked();
+  return losses() == 0 ? std::move(listed) : unmarked(losses());
 }
 
 std::vector<uint64_t> LedgerPages::failed() {

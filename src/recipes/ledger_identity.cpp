@@ -42,7 +42,8 @@ std::string LedgerPages::copy_key(const std::string& name, uint64_t number) {
 }
 
 uint64_t LedgerPages::copies() const {
-  return std::clamp(count() / kPagesPerHeaderCopy, kLeastHeaderCopies, kMostHeaderCopies);
+  return std::clamp(pages_for(shape_.tasks) / kPagesPerHeaderCopy, kLeastHeaderCopies,
+                    kMostHeaderCopies);
 }
 
 uint64_t LedgerPages::last_reset() const {

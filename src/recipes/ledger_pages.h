@@ -21,11 +21,44 @@ class LedgerPages {
   using Page = SharedRecord<TaskPage>;
   using Header = LedgerHeader;
 
-  LedgerPages(Client& client, const std::string& name, int64_t tasks);
+  static constexpr int64_t kMostTasks = int64_t{1} << 40;
+  static constexpr size_t kMostBytesInPage = 64;  // Of a result or a payload.
 
-  [[nodiscard]] uint64_t count() const { return (shape_.tasks + page_tasks() - 1) / page_tasks(); }
+  static constexpr std::string_view kPayloadFolder = "payload/";
+
+  // Of a ledger that grows: how many indices are in use or reserved.
+  struct Extent {
+    uint64_t tasks = 0;
+    bool is_sealed = false;
+    Version version = 0;
+  };
+
+  LedgerPages(Client& client, const std::string& name, int64_t tasks, bool grows = false);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] bool grows() const { return shape_.grows_since.has_value(); }
+  [[nodiscard]] uint64_t first_tasks() const { return shape_.tasks; }
+  // Of a ledger that grows, as far as this handle knows.
+  [[nodiscard]] uint64_t count() const { return pages_for(known_tasks_); }
+  [[nodiscard]] uint64_t pages_for(uint64_t tasks) const {
+    return (tasks + page_tasks() - 1) / page_tasks();
+  }
+  [[nodiscard]] std::string key_of(std::string_view rest) const {
+    return prefix_ + std::string(rest);
+  }
+  [[nodiscard]] std::string extent_key() const { return key_of("extent"); }
+  Extent read_extent();
+  Extent note_extent(int64_t counter, Version version = 0);
+  [[nodiscard]] bool has_task(uint64_t number, const TaskPage& page, size_t place) const {
+    return number * page_tasks() + place < shape_.tasks || page.has_added(place);
+  }
+  // Throws if the ledger grows, and a reset may have taken tasks. Nothing could name them again.
+  void check_no_task_lost() const;
+  [[noreturn]] void throw_retired() const;
+  // For a task or a page that is not there. Throws if that is because all are gone.
+  void check_in_use();
   [[nodiscard]] uint64_t page_tasks() const { return shape_.page_tasks; }
-  [[nodiscard]] uint64_t tasks_in(uint64_t page) const;
+  [[nodiscard]] uint64_t tasks_in(uint64_t page) const;  // Once it is full.
   [[nodiscard]] Page page(uint64_t number) const;
   [[nodiscard]] std::string result_key(uint64_t task, uint64_t name) const;
   [[nodiscard]] std::string seat_key(uint64_t losses, uint64_t width, uint64_t number) const;
@@ -126,17 +159,17 @@ class LedgerPages {
   std::optional<Header> read_header_unless_erased();
   Header read_own_header();
   Retirement retirement();
-  [[noreturn]] void throw_retired() const;
   bool is_sealed(uint64_t number);
-  static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks,
+  static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks, bool grows,
                                bool& has_made_header);
-  static Header make_header(Client& client, const std::string& name, uint64_t tasks);
+  static Header make_header(Client& client, const std::string& name, uint64_t tasks, bool grows);
   static void check_never_retired(const Crew& crew, const std::string& name);
   static std::vector<uint64_t> sizes_of_pages_left(Client& client, const std::string& name,
                                                    uint64_t tasks);
   static std::string seal_key(const std::string& name, uint64_t id, uint64_t number);
   [[nodiscard]] std::string summary_prefix(uint64_t losses) const;
   std::vector<size_t> lost_results(uint64_t number, const TaskPage& page);
+  std::vector<uint64_t> unmarked(uint64_t losses);
   uint64_t count_finished(uint64_t losses);
   [[nodiscard]] std::string passed_on_prefix() const { return prefix_ + "passed/"; }
   // The steps of retiring. They set `has_changed` once they change what a user can see.
@@ -160,6 +193,7 @@ class LedgerPages {
   std::atomic<uint64_t> unsealed_after_ = 0;  // These losses took no seal, as there was none.
   // Or it needs none for its results, as the pages of a ledger with no ID are found without them.
   std::atomic<bool> has_copies_ = shape_.has_copies || shape_.id == 0;
+  std::atomic<uint64_t> known_tasks_ = shape_.tasks;
   std::atomic<uint64_t> checked_page_ = UINT64_MAX;
 };
 

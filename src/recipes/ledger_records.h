@@ -1,15 +1,21 @@
 #pragma once
 
+#include <algorithm>
+
 #include "recipes/shared_record.h"
 
 // What a ledger stores. Snapshots hold these records, so a new field goes at the end, and must be
 // one whose default is encoded as a zero byte.
 namespace holdfast::core {
 
-// Decodes a record that an earlier release wrote without its last `missing` fields.
+// Decodes a record that earlier releases wrote without so many of its last fields.
 template <class Record>
-std::optional<Record> decode_shorter(const Value& value, size_t missing) {
-  return decode<Record>(std::string(value.bytes()).append(missing, '\0'));
+std::optional<Record> decode_shorter(const Value& value, std::initializer_list<size_t> missing) {
+  for (const size_t fields : missing) {
+    if (auto record = decode<Record>(std::string(value.bytes()).append(fields, '\0')))
+      return record;
+  }
+  return std::nullopt;
 }
 
 // One task's place in a page.
@@ -70,6 +76,35 @@ struct TaskTry {
   HOLDFAST_FIELDS(place, owner, group, has_crashed)
 };
 
+// A larger payload has a key of its own, and is nothing here.
+using SmallPayload = std::optional<std::string>;
+
+// The tasks that a finish has added, until their own pages have them.
+struct Brood {
+  uint64_t first = 0;
+  uint64_t count = 0;
+  std::vector<SmallPayload> payloads;  // Of the first few. The others have keys of their own.
+  HOLDFAST_FIELDS(first, count, payloads)
+};
+
+// What a page has only in a ledger that grows. journal/growing-ledger.md has the invariant.
+struct PageGrowth {
+  std::vector<std::pair<uint8_t, SmallPayload>> added;  // With their places.
+  std::vector<Brood> broods;
+  bool is_fenced = false;  // It takes children, but no task from an `add` that the seal overtook.
+
+  [[nodiscard]] const SmallPayload* find(size_t place) const {
+    const auto found = std::ranges::find(added, place, [](const auto& each) { return each.first; });
+    return found == added.end() ? nullptr : &found->second;
+  }
+  bool add(size_t place, const SmallPayload& payload) {  // Returns whether it is new.
+    if (find(place) != nullptr) return false;
+    added.emplace_back(place, payload);
+    return true;
+  }
+  HOLDFAST_FIELDS(added, broods, is_fenced)
+};
+
 // Some tasks under one key. Each claim and each finish is one conditional put of its page.
 struct TaskPage {
   // Not 0 once somebody has found the ledger in use after this key was made, so that retiring it
@@ -78,9 +113,10 @@ struct TaskPage {
   uint8_t confirmation = 0;
   std::vector<TaskSlot> slots;  // Up to the last that was ever claimed.
   std::vector<TaskTry> tries;   // Only of unfinished tasks, oldest first.
+  std::optional<PageGrowth> growth;
 
   static std::optional<TaskPage> from_first_format(const Value& value) {
-    return decode_shorter<TaskPage>(value, 1);
+    return decode_shorter<TaskPage>(value, {1, 2});
   }
   // What retiring makes of a page before it erases it. It is no longer than any page with a claim.
   [[nodiscard]] TaskPage closed() const {
@@ -92,10 +128,16 @@ struct TaskPage {
   [[nodiscard]] uint64_t finished() const;
   [[nodiscard]] uint64_t failed_places() const;  // As a mask.
   [[nodiscard]] uint64_t settled() const;        // Finished or failed.
+  [[nodiscard]] bool has_added(size_t place) const {
+    return growth && growth->find(place) != nullptr;
+  }
+  [[nodiscard]] bool has_broods() const { return growth && !growth->broods.empty(); }
+  [[nodiscard]] bool is_fenced() const { return growth && growth->is_fenced; }
+  PageGrowth& grow() { return growth ? *growth : growth.emplace(PageGrowth{}); }
   void forget_tries(size_t place) {
     std::erase_if(tries, [&](const TaskTry& each) { return each.place == place; });
   }
-  HOLDFAST_FIELDS(confirmation, slots, tries)
+  HOLDFAST_FIELDS(confirmation, slots, tries, growth)
 };
 
 struct LedgerHeader {
@@ -113,15 +155,14 @@ struct LedgerHeader {
   std::vector<uint64_t> passed_on_when_retired;  // See LedgerPages::note_passed_on.
   uint64_t stood_after = 0;  // In a copy: a Crew::last_reset that had not taken the header.
   bool has_copies = false;   // Enough are confirmed.
+  // Only of a ledger that grows, which begins with `tasks`: Crew::last_reset when it was made.
+  std::optional<uint64_t> grows_since;
 
   static std::optional<LedgerHeader> from_first_format(const Value& value) {
-    for (const size_t missing : {1, 2, 4, 5}) {
-      if (auto header = decode_shorter<LedgerHeader>(value, missing)) return header;
-    }
-    return std::nullopt;
+    return decode_shorter<LedgerHeader>(value, {1, 2, 3, 5, 6});
   }
   HOLDFAST_FIELDS(tasks, page_tasks, seals, is_over, finished_when_retired, failed_when_retired, id,
-                  passed_on_when_retired, stood_after, has_copies)
+                  passed_on_when_retired, stood_after, has_copies, grows_since)
 };
 
 // The news that all tasks which are left have failed. Putting them back makes it out of date, so it
@@ -143,7 +184,7 @@ struct LedgerSeat {
   std::optional<FailedEnd> failed_end;
 
   static std::optional<LedgerSeat> from_first_format(const Value& value) {
-    return decode_shorter<LedgerSeat>(value, 2);
+    return decode_shorter<LedgerSeat>(value, {2});
   }
   HOLDFAST_FIELDS(handle, holder, is_over, lead, has_ended_well, failed_end)
 };

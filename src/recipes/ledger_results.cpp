@@ -14,8 +14,12 @@ constexpr size_t kResultBatchBytes = size_t{64} << 20;
 
 std::optional<Value> LedgerPages::result(int64_t task) {
   check_task(task);
+  if (task >= 2 * kMostTasks) return std::nullopt;
   const std::vector<NumberedSlot> settled = settled_among(task, task + 1);
-  if (settled.empty()) return std::nullopt;
+  if (settled.empty()) {
+    check_no_task_lost();
+    return std::nullopt;
+  }
   if (settled.front().slot.has_failed()) throw_failed(task, 1);
   return std::move(results_of(settled).front());
 }
@@ -24,9 +28,11 @@ RecordBatch LedgerPages::results(int64_t first, int64_t end) {
   if (first < 0 || end < 0) check_task(std::min(first, end));
   const uint64_t page_limit = first / page_tasks() + kMostResultPages;
   RecordBatch batch{.next = first};
-  if (first >= end || std::cmp_greater_equal(first, shape_.tasks)) return batch;
+  const uint64_t tasks = read_extent().tasks;
+  if (grows()) check_in_use();  // Or the results would seem to end here.
+  if (first >= end || std::cmp_greater_equal(first, tasks)) return batch;
   batch.next = static_cast<int64_t>(
-      std::min({static_cast<uint64_t>(end), shape_.tasks, page_limit * page_tasks()}));
+      std::min({static_cast<uint64_t>(end), tasks, page_limit * page_tasks()}));
   std::vector<NumberedSlot> finished = settled_among(first, batch.next);
   std::erase_if(finished, [](const NumberedSlot& each) { return each.slot.has_failed(); });
 

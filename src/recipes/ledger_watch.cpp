@@ -74,17 +74,18 @@ std::optional<LedgerSeat> LedgerWatch::advance() {
   return pages_.is_over(end_) ? std::optional(over) : std::nullopt;
 }
 
-PageSpan LedgerWatch::part() const {
+PageSpan LedgerWatch::part(PageSpan all) const {
   const uint64_t parts = std::max<uint64_t>(widths_[held_] / kWatchersPerPart, 1);
   const uint64_t part = number_ % parts;
-  return {pages_.count() * part / parts, pages_.count() * (part + 1) / parts};
+  const uint64_t count = all.end - all.begin;
+  return {all.begin + count * part / parts, all.begin + count * (part + 1) / parts};
 }
 
-void LedgerWatch::wait(Time deadline) {
-  const Client::Watch next = has_won()
-                                 ? Client::Watch{end_.key(), end_.version()}
-                                 : Client::Watch{seats_[held_].key(), seats_[held_].version()};
-  client_.await({&next, 1}, std::min({deadline, expires_at_, held_ > 0 ? renew_at_ : kNever}),
+void LedgerWatch::wait(Time deadline, const LedgerPages::Extent& extent) {
+  std::vector next{has_won() ? Client::Watch{end_.key(), end_.version()}
+                             : Client::Watch{seats_[held_].key(), seats_[held_].version()}};
+  if (has_won() && pages_.grows()) next.push_back({pages_.extent_key(), extent.version});
+  client_.await(next, std::min({deadline, expires_at_, held_ > 0 ? renew_at_ : kNever}),
                 [&] { return !has_won() && is_free(*seats_[held_]); });
 }
 

@@ -19,10 +19,12 @@ class LedgerWatch {
 
   // Renews the seats that it has, and takes all that it can. Returns any news of the end.
   std::optional<LedgerSeat> advance();
-  // The pages to watch now. There may be none.
-  [[nodiscard]] PageSpan part() const;
-  // Waits until the deadline, or until there is a reason to call advance.
-  void wait(Time deadline);
+  // Those of `all` that it is to watch now. There may be none.
+  [[nodiscard]] PageSpan part(PageSpan all) const;
+  [[nodiscard]] bool has_won() const { return held_ == seats_.size(); }
+  // Waits until the deadline, or until there is a reason to call advance. For a winner, one is
+  // that the ledger has grown beyond `extent`.
+  void wait(Time deadline, const LedgerPages::Extent& extent);
   // A page on which another has found a task, since this was last asked. There may be more nearby.
   std::optional<uint64_t> take_lead() { return std::exchange(new_lead_, std::nullopt); }
   // Hands its seats on, with the page on which it found a task, or the news of the end. If that
@@ -32,7 +34,6 @@ class LedgerWatch {
  private:
   using Seat = LedgerSeat;
 
-  [[nodiscard]] bool has_won() const { return held_ == seats_.size(); }
   [[nodiscard]] bool is_free(const Seat& seat) const;
   [[nodiscard]] bool take(SharedRecord<Seat>& seat);
   void renew();

@@ -127,6 +127,27 @@ TEST_F(Ensemble, RanksWorkOffALedgerSaveTheirPartsAndMeet) {
   EXPECT_EQ(finished, 500);
 }
 
+TEST_F(Ensemble, RanksWorkOffALedgerThatGrows) {
+  Ledger first = stores_[0].growing_ledger("tree").value();
+  EXPECT_EQ(first.add("r").number(), 0);
+  ASSERT_TRUE(first.seal());
+  EXPECT_THAT(first.add("late").message(), HasSubstr("is sealed"));
+  on_all_ranks([&](Store& store) {
+    Ledger ledger = store.growing_ledger("tree").value();
+    for (Claim& task : ledger) {
+      const std::string word(task.payload().value());
+      if (word.size() == 1) {
+        EXPECT_TRUE(task.finish("", {"ra", "rb"}));
+      } else {
+        EXPECT_TRUE(task.finish(word, std::vector(word.size() < 6 ? 2 : 0, word + "x")));
+      }
+    }
+    EXPECT_EQ(ledger.progress().number(), 63);
+  });
+  EXPECT_EQ(first.payload(2).value(), "rb");
+  EXPECT_EQ(first.payload(1000).status(), Status::kNotFound);
+}
+
 TEST_F(Ensemble, ThreadsWithHandlesOfTheirOwnFinishCopiesOfAClaimOnce) {
   constexpr int kTasks = 200;
   std::vector<detail::Handle<holdfast_ledger>> handles;

@@ -296,6 +296,7 @@ TEST_P(OlderLedgerRecords, CarryOn) {
     if (key.find("done/") != std::string::npos || stored.value.size() == 0) continue;
     size_t added = key.find("seat/") != std::string::npos ? 2 : 1;
     if (GetParam()) added = 0;
+    if (key.find("seat/") == std::string::npos) ++added;  // For ledgers that grow.
     if (key.ends_with("/ledger") || key.find("/retired/") != std::string::npos) {
       LedgerHeader header = decode_value<LedgerHeader>(stored.value).value();
       header.id = 0;

@@ -11,6 +11,8 @@ program fortran_log
   type(holdfast_record), allocatable :: records(:)
   integer(int64) :: next, own, total
   integer :: i
+  integer, allocatable :: ranks(:)
+  character(:), allocatable :: word
 
   r = store%open(); call r%check()
   r = store%log("out", log); call r%check()
@@ -64,6 +66,31 @@ program fortran_log
   if (size(records) /= 2) error stop "stop is not obeyed"
   r = ledger%results(50, records)
   if (r%status /= HOLDFAST_NOT_FOUND) error stop "results past the end"
+  call ledger%free()
+
+  ! Each task of under three letters has two children.
+  r = store%growing_ledger("tree", 1, ledger); call r%check()
+  r = ledger%add("xyz"); call r%check()
+  r = ledger%payload(r%number); call r%check()
+  if (r%value /= "xyz") error stop "a wrong payload"
+  r = store%barrier("added", ranks); call r%check()
+  r = ledger%seal(); call r%check()
+  do
+    r = ledger%claim(task)
+    if (r%status == HOLDFAST_NOT_FOUND) exit
+    call r%check()
+    r = task%payload(); call r%check()
+    word = r%value
+    if (len(word) < 3) then
+      r = task%finish(word, more=holdfast_strings([word//"a", word//"b"]))
+    else
+      r = task%finish(word)
+    end if
+    call r%check()
+  end do
+  r = ledger%results(0, records); call r%check()
+  if (size(records) /= 15 + store%size) error stop "the tree is not whole"
+  if (count([(records(i)%value == "aba", i=1, size(records))]) /= 1) error stop "a wrong child"
   call ledger%free()
   print "(a)", "followed"
   r = store%close(); call r%check()

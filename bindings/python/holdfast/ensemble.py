@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Iterator
+
 from . import _native
 from .arrays import whole_number
 from .calls import Buffer
 from .checkpoints import Checkpoints as Checkpoints
+from .errors import InvalidArgument, Lost
 from .log import NO_END, Records
 
 
@@ -21,17 +24,35 @@ class Claim:
         self.index = claim.index
         self._untold: list[bool] = []
 
+    @property
+    def payload(self) -> bytes:
+        """What the task was added with. Empty for those with which the ledger began."""
+        item = self._ledger.payload(self.index)
+        if item is None:
+            raise Lost(f"task {self.index} is missing from its ledger")
+        return item.value
+
     def renew(self) -> bool:
         """Begins the lease afresh. False if the task has been taken over or finished."""
         return self._ledger.renew(self._claim)
 
-    def finish(self, result: Buffer = b"") -> bool:
-        """True for exactly one claim of each task: the first to get here."""
+    def finish(self, result: Buffer = b"", more: Iterable[Buffer] = ()) -> bool:
+        """True for exactly one claim of each task: the first to get here.
+
+        That one also adds a task for each payload in `more`, in the same step.
+        """
+        if isinstance(more, (str, bytes, bytearray, memoryview)):
+            raise InvalidArgument("`more` is a list of payloads; for one task, give [payload]")
+        # An iterator would be empty when the call is repeated.
+        if isinstance(more, Iterator):
+            raise InvalidArgument(
+                "`more` must be a list, as a finish that fails is to be repeated with it"
+            )
         # Python runs signal handlers as a native call returns, and one may raise.
         won, self._untold = self._untold, []
         try:
             if not won:
-                self._ledger.finish(self._claim, result, won)
+                self._ledger.finish(self._claim, result, list(more), won)
         except BaseException:
             self._untold += won
             raise
@@ -42,7 +63,7 @@ class Claim:
 
 
 class Ledger:
-    """From `store.ledger`. Iterating claims tasks until all are finished, by whichever ranks.
+    """From `store.ledger` or `growing_ledger`. Iterating claims tasks until all are finished.
 
     If any task has failed, the loop raises TaskFailed in place of ending.
     """
@@ -66,6 +87,26 @@ class Ledger:
                 self._ledger.give_back(won[0])
             raise
         raise StopIteration
+
+    def add(self, payload: Buffer) -> int:
+        """Adds a task, and gives its index. A repeat after an error adds it only once."""
+        given: list[int] = []
+        try:
+            self._ledger.add(payload, given)
+            return given[0]
+        except BaseException:
+            if given:
+                self._ledger.give_back_added(payload, given[0])
+            raise
+
+    def seal(self) -> None:
+        """No `add` is to come, so loops may end. A finish can still add tasks."""
+        self._ledger.seal()
+
+    def payload(self, index: int) -> bytes | None:
+        """What the task was added with. None if there is no such task."""
+        item = self._ledger.payload(whole_number(index, "index"))
+        return None if item is None else item.value
 
     def result(self, index: int) -> bytes | None:
         """What the task was finished with. None until then. Raises TaskFailed or Retired."""

@@ -246,7 +246,18 @@ class Store:
 
         One whose owners have crashed `max_crashes` times is set aside as failed.
         """
-        ledger = _native.Ledger(self._capsule, name, whole_number(count, "count"), lease)
+        return self._open_ledger(name, count, lease, max_crashes, grows=False)
+
+    def growing_ledger(
+        self, name: Key, count: int = 0, lease: float | None = 60, *, max_crashes: int = 2
+    ) -> Ledger:
+        """Like `ledger`, but `add` and `finish` give it more tasks. Loops end only after `seal`."""
+        return self._open_ledger(name, count, lease, max_crashes, grows=True)
+
+    def _open_ledger(
+        self, name: Key, count: int, lease: float | None, max_crashes: int, *, grows: bool
+    ) -> Ledger:
+        ledger = _native.Ledger(self._capsule, name, whole_number(count, "count"), lease, grows)
         ledger.set_max_crashes(whole_number(max_crashes, "max_crashes"))
         return Ledger(self, ledger)
 
