@@ -1,6 +1,9 @@
 #include "api/failure.h"
 
+#include <fmt/format.h>
+
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <new>
@@ -71,6 +74,27 @@ holdfast_result result_of(holdfast_status status) {
 
 holdfast_result result_of(holdfast_status status, const char* message) {
   return {.status = status, .message = message};
+}
+
+const char* message_of_limit(std::string_view reached) noexcept {
+  constexpr const char* kUnnamed =
+      "the key's prefix has reached its limit in HOLDFAST_LIMITS, and nothing changed";
+  static std::array<std::atomic<const std::string*>, 256> messages;
+  if (reached.empty()) return kUnnamed;
+  try {
+    auto text = std::make_unique<const std::string>(fmt::format(
+        "the prefix {} in this key's range, and nothing changed; erase keys under it, or raise it "
+        "in HOLDFAST_LIMITS",
+        reached));
+    for (std::atomic<const std::string*>& place : messages) {
+      const std::string* kept = nullptr;
+      if (place.compare_exchange_strong(kept, text.get())) return text.release()->c_str();
+      if (*kept == *text) return kept->c_str();
+    }
+  } catch (const std::exception&) {
+    return kUnnamed;
+  }
+  return kUnnamed;
 }
 
 const char* name_of(holdfast_status status) {

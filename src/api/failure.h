@@ -22,6 +22,8 @@ class Failure : public std::runtime_error {
 // A result with the status's standard message, or with another that is a literal.
 holdfast_result result_of(holdfast_status status);
 holdfast_result result_of(holdfast_status status, const char* message);
+// For a write that a prefix's limit has refused. It lasts, as a batch's results need.
+const char* message_of_limit(std::string_view reached) noexcept;
 const char* name_of(holdfast_status status);
 
 // The result for the exception being handled. Its message lasts until this thread's next one.

@@ -44,7 +44,8 @@ BootstrapMember::BootstrapMember(StartContext& start, Meeting meeting)
       .has_series = config.has_series,
       .restarts = config.restarts,
       .shares_directory =
-          !start.rendezvous && (!config.all_gather || holds_meeting(start.directory, meeting_))};
+          !start.rendezvous && (!config.all_gather || holds_meeting(start.directory, meeting_)),
+      .limits = config.hash_of_limits()};
   if (meeting_.host == host_name()) {
     std::stable_partition(dial_order_.begin(), dial_order_.end(), is_loopback);
   }

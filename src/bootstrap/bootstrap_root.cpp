@@ -213,6 +213,10 @@ std::string BootstrapRoot::disagreement(const Registration& theirs) const {
         "rank {} has HOLDFAST_COPIES {}, but rank 0 has {}; give every rank the same", rank,
         copies_text(theirs.copies), copies_text(config_.copies));
   }
+  if (theirs.limits != config_.hash_of_limits()) {
+    return fmt::format("rank {} and rank 0 differ in HOLDFAST_LIMITS; give every rank the same",
+                       rank);
+  }
   if (!may_restore_same(theirs, agreed_)) {
     return fmt::format(
         "rank {} and rank {} do not restore the same snapshot; give every rank the same "

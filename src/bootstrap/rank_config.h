@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/checksum.h"
 #include "base/errors.h"
 #include "membership/context.h"
 #include "runtime/address.h"
@@ -78,6 +79,14 @@ struct RankConfig {
   // Likewise, before this rank puts back the job's record, which has been removed.
   std::function<void()> on_record_lost;
 
+  [[nodiscard]] uint64_t hash_of_limits() const {
+    std::string text;
+    for (const PrefixLimit& limit : settings.limits) {
+      text +=
+          limit.prefix + '=' + std::to_string(limit.bytes) + '+' + std::to_string(limit.ppm) + ',';
+    }
+    return text.empty() ? 0 : hash_of(text);
+  }
   [[nodiscard]] uint64_t fixed_budget() const {
     return has_default_budget ? 0 : settings.memory_budget;
   }

@@ -10,6 +10,7 @@
 #include "bootstrap/memory_shares.h"
 #include "config/launch_variables.h"
 #include "config/memory.h"
+#include "config/prefix_limits.h"
 #include "config/site.h"
 #include "config/sources.h"
 #include "config/store_owner.h"
@@ -117,6 +118,7 @@ void read_budgets(const holdfast_options& options, const Sources& sources, RankC
   } else {
     config.has_default_budget = true;
   }
+  config.settings.limits = prefix_limits_in(sources.variable("HOLDFAST_LIMITS"));
 }
 
 std::function<bool()> interrupted_of(const holdfast_options& options) {

@@ -62,6 +62,7 @@ void refuse_misspelt_settings(const holdfast_options& options, const char* const
       {"HOLDFAST_DOMAIN", is_given(options.domain)},
       {"HOLDFAST_COPIES", options.copies != 0},
       {"HOLDFAST_RESTORE", is_given(options.restore)},
+      {"HOLDFAST_LIMITS", false},
       {"HOLDFAST_SNAPSHOT_DIR", false},
       {"HOLDFAST_SNAPSHOT_EVERY", false},
       {"HOLDFAST_SNAPSHOT_KEEP", false},

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <vector>
+
+#include "base/prefix_limit.h"
 #include "flow/deadlines.h"
 
 namespace holdfast::core {
@@ -23,6 +26,7 @@ struct Settings {
   Duration repair_delay = std::chrono::seconds(30);
   // The bytes a second that a rank sends for repair that is not urgent.
   uint64_t repair_rate = uint64_t{128} << 20;
+  std::vector<PrefixLimit> limits;
 };
 
 }  // namespace holdfast::core

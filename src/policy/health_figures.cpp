@@ -218,6 +218,14 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
                       {"fullest_rank_ratio", job.fullest_ppm / 1e6},
                       {"full_ranks", job.full_ranks},
                       {"full_writes_per_second", growth.rate(&Stats::full_writes)}};
+  health["limits"] = HealthReport::array();
+  for (const LimitUse& limit : total.limits) {
+    HealthReport row = {{"used_bytes", limit.used_bytes},
+                        {"allowed_bytes", limit.allowed_bytes},
+                        {"fullest_range_ratio", limit.fullest_ppm / 1e6}};
+    set_bytes(row, "key", limit.prefix);
+    health["limits"].push_back(std::move(row));
+  }
   health["calls"] = growth.calls();
   health["snapshots"] = assess_snapshots(now.view->plan().series, total.saves);
   health["slow_calls"] = assess_slow_calls(now, total);

@@ -11,6 +11,8 @@
 
 namespace holdfast::core {
 
+inline constexpr size_t kRowOverheadBytes = 32;
+
 // A key's place in every table's order. It is the same on all ranks.
 uint64_t position_of(std::string_view key);
 

@@ -216,6 +216,7 @@ std::optional<Row> Table::find(std::string_view key) const {
 
 void Table::store(std::string_view key, Version version, const Value& value) {
   touch_rows(1);
+  const auto change = tally_ ? change_of(key, &value) : PrefixTally::Change{};
   if (!state_) state_ = std::make_unique<State>();
   state_->index(key);
   state_->unindex_head(key);
@@ -235,18 +236,21 @@ void Table::store(std::string_view key, Version version, const Value& value) {
     key = key_copy = std::string(key);  // It may point into the leaf.
     state_->split(found);
   }
+  if (tally_) tally_->add(change);
   state_->defragment(key.size() + value.size());
 }
 
 bool Table::erase(std::string_view key) {
   touch_rows(1);
   if (!state_) return false;
+  const auto change = tally_ ? change_of(key, nullptr) : PrefixTally::Change{};
   state_->unindex(key);
   const uint64_t position = position_of(key);
   const auto found = state_->leaf_of({position, key});
   Leaf& leaf = *found->second;
   const size_t bytes_before = state_->data_bytes;
   if (!state_->change(leaf, [&] { return leaf.erase(position, key); })) return false;
+  if (tally_) tally_->add(change);
   state_->after_erasing(found, bytes_before);
   if (state_->size == 0) state_.reset();
   return true;
@@ -262,6 +266,7 @@ void Table::erase_all(std::span<const std::string_view> keys) {
     const size_t bytes_before = state_->data_bytes;
     state_->change(leaf, [&] {
       do {
+        if (tally_) tally_->add(change_of(at.key, nullptr));
         state_->unindex(at.key);
         leaf.remove(at.position, at.key);
         if (++key == keys.rend()) break;
@@ -297,6 +302,24 @@ bool Table::free_some() {
   while (state_->size > rows) state_->remove(state_->leaves.begin());
   if (state_->size == 0) state_.reset();
   return state_ != nullptr;
+}
+
+void Table::tally(std::span<const PrefixLimit> limits, uint32_t copies) {
+  if (tally_ || limits.empty()) return;
+  auto tally = std::make_unique<PrefixTally>(limits, copies);
+  walk(0, [&](uint64_t, const Row& row) {
+    tally->add({tally->prefixes_of(row.key()), tally->cost_of(row)});
+    return true;
+  });
+  tally_ = std::move(tally);
+}
+
+// Without `next`, the key is erased.
+PrefixTally::Change Table::change_of(std::string_view key, const Value* next) const {
+  const uint32_t prefixes = tally_->prefixes_of(key);
+  if (prefixes == 0) return {};
+  return {prefixes,
+          (next != nullptr ? tally_->cost_of(key, *next) : 0) - tally_->cost_of(find(key))};
 }
 
 size_t Table::size() const { return state_ ? state_->size : 0; }

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "base/value.h"
 #include "storage/head_index.h"
+#include "storage/prefix_tally.h"
 #include "storage/row.h"
 
 namespace holdfast::core {
@@ -42,6 +43,10 @@ class Table {
   // else. Freeing gigabytes at once would silence the rank.
   bool free_some();
 
+  // From now on it sums the rows under each of these prefixes, if there are any.
+  void tally(std::span<const PrefixLimit> limits, uint32_t copies);
+  [[nodiscard]] int64_t tallied(size_t prefix) const { return tally_ ? tally_->bytes(prefix) : 0; }
+
   [[nodiscard]] size_t size() const;
   [[nodiscard]] size_t data_bytes() const;    // Keys and values.
   [[nodiscard]] size_t memory_bytes() const;  // With all overhead.
@@ -52,6 +57,10 @@ class Table {
 
  private:
   struct State;
+
+  [[nodiscard]] PrefixTally::Change change_of(std::string_view key, const Value* next) const;
+
+  std::unique_ptr<PrefixTally> tally_;
   std::unique_ptr<State> state_;  // Null while the table is empty.
 };
 

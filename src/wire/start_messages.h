@@ -99,9 +99,10 @@ struct Registration {
   bool shares_directory = false;     // It has seen rank 0's meeting in its own HOLDFAST_DIR.
   std::optional<SeriesExtents> extents;
   std::optional<OutsetAnswer> answer;  // Once rank 0 has asked.
+  uint64_t limits = 0;                 // A hash of HOLDFAST_LIMITS, if that is set.
   HOLDFAST_FIELDS(rank, size, copies, first_generation, snapshot_id, batch_job, site, machine,
                   address, fixed, attachments, process, replaces, budget, has_series, restarts,
-                  shares_directory, extents, answer)
+                  shares_directory, extents, answer, limits)
 };
 
 // One try to launch the job, on one network.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -25,6 +26,15 @@ struct SaveStats {
 inline bool is_more_recent(std::optional<Duration> ago, std::optional<Duration> other) {
   return ago && (!other || *ago < *other);
 }
+
+// What some ranges take of a limit of HOLDFAST_LIMITS, in the job's memory.
+struct LimitUse {
+  std::string prefix;
+  uint64_t used_bytes = 0;
+  uint64_t allowed_bytes = 0;
+  uint32_t fullest_ppm = 0;  // Of a range's share.
+  HOLDFAST_FIELDS(prefix, used_bytes, allowed_bytes, fullest_ppm)
+};
 
 // One rank's figures. Counts run from the start of its process.
 struct Stats {
@@ -68,12 +78,21 @@ struct Stats {
   uint64_t latency_sum_us = 0;
   uint64_t served = 0;  // Users' requests that this rank has served, as primary or for a walk.
   BlockStats blocks;
+  std::vector<LimitUse> limits;  // Of the ranges whose primary this rank is.
+
+  void add_limit(const LimitUse& more) {
+    const auto same = std::ranges::find(limits, more.prefix, &LimitUse::prefix);
+    if (same == limits.end()) return limits.push_back(more);
+    same->used_bytes += more.used_bytes;
+    same->allowed_bytes += more.allowed_bytes;
+    same->fullest_ppm = std::max(same->fullest_ppm, more.fullest_ppm);
+  }
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, walks, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, live_bytes,
                   memory_budget, primary_keys, primary_bytes, learners, records, epoch, full_writes,
                   slow_sent, slow_unsent, slowest, slowest_range, events, saves, unknown_writes,
-                  lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks,
+                  lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks, limits,
                   ranges_without_room)
 };
 

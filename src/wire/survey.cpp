@@ -37,6 +37,7 @@ void add_stats(Stats& sum, const Stats& more) {
     sum.slowest_range = more.slowest_range;
   }
   sum.blocks.add(more.blocks);
+  for (const LimitUse& limit : more.limits) sum.add_limit(limit);
   add_save_news(sum.saves, more.saves);
 }
 

@@ -218,6 +218,7 @@ TEST(Start, BothSidesHearOfSettingsThatDiffer) {
   const std::vector<std::pair<Adjust, std::string>> cases{
       {[](RankConfig& config) { config.size = 9; }, "rank 1 has HOLDFAST_SIZE 9, but rank 0 has 2"},
       {[](RankConfig& config) { config.copies = 3; }, "HOLDFAST_COPIES 3, but rank 0 has unset"},
+      {[](RankConfig& config) { config.settings.limits = {{"a/"}}; }, "differ in HOLDFAST_LIMITS"},
       {[](RankConfig& config) { config.first_generation = {7}; }, "HOLDFAST_RESTORE"}};
   for (const auto& [spoil, text] : cases) {
     const TestJob job(2);

@@ -40,6 +40,30 @@ std::pair<uint32_t, uint32_t> place(Variables variables) {
   return {config.rank, config.size};
 }
 
+TEST(Options, LimitsAreSharesOrSizes) {
+  const auto limits = with({{"HOLDFAST_LIMITS", "tmp/=1MiB, member=3/ = 0.5%"}}).settings.limits;
+  ASSERT_EQ(limits.size(), 2);
+  EXPECT_EQ(std::tuple(limits[0].prefix, limits[0].ppm, limits[0].bytes),
+            std::tuple("member=3/", 5000, 0));
+  EXPECT_EQ(std::tuple(limits[1].prefix, limits[1].ppm, limits[1].bytes),
+            std::tuple("tmp/", 0, 1 << 20));
+  for (const auto& [text, advice] : Variables{{"diag/", "PREFIX=LIMIT"},
+                                              {"=10%", "PREFIX=LIMIT"},
+                                              {"a=1%,", "PREFIX=LIMIT"},
+                                              {"a=", "0% to 100%"},
+                                              {"a=10", "its unit"},
+                                              {"a=101%", "0% to 100%"},
+                                              {"a=-1%", "0% to 100%"},
+                                              {"a=nan%", "0% to 100%"},
+                                              {"a=1X", "its unit"},
+                                              {"a/*=1%", "no pattern"},
+                                              {"a=1%,a=2%", "only one limit"},
+                                              {std::string(256, 'a') + "=1%", "255 bytes"}}) {
+    EXPECT_THAT(refusal({{"HOLDFAST_LIMITS", text}}),
+                AllOf(HasSubstr("HOLDFAST_LIMITS"), HasSubstr(advice)));
+  }
+}
+
 TEST(Options, TheInnermostLauncherGivesThePlace) {
   Variables variables{{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "64"}};
   EXPECT_THAT(place(variables), Pair(0, 64));

@@ -106,6 +106,20 @@ void add_node_gauges(Exposition& out, const HealthReport& nodes) {
   }
 }
 
+void add_limit_gauges(Exposition& out, const HealthReport& limits) {
+  using Gauge = std::pair<const char*, const char*>;
+  if (limits.empty()) return;
+  for (const auto& [field, help] : {
+           Gauge{"used_bytes", "Memory that the keys under a limited prefix take"},
+           Gauge{"allowed_bytes", "Memory that they may take"},
+           Gauge{"fullest_range_ratio", "How much of its share their fullest range uses"},
+       }) {
+    out.family(fmt::format("limit_{}", field), "gauge", help);
+    for (const HealthReport& limit : limits)
+      out.sample(metric_label("prefix", key_in(limit)), limit[field]);
+  }
+}
+
 using LabelledSums = std::vector<std::pair<std::string, const Stats*>>;
 
 // A node's sums fall when one of its ranks stops answering, which Prometheus would take for a reset
@@ -190,6 +204,7 @@ std::string health_metrics(const HealthReport& health) {
     out.sample(metric_label("domain", domain["domain"].get<std::string>()),
                domain["silent"].size() + domain["dead"].size());
   }
+  add_limit_gauges(out, health["limits"]);
   out.family("hot_key_ratio", "gauge", "Share of all calls that a hot key has");
   for (const HealthReport& key : health["trouble"]["hot_keys"]) {
     out.sample(metric_label("key", key_in(key)), key["share"]);

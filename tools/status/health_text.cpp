@@ -209,6 +209,11 @@ std::string refusals(const HealthReport& health) {
   const uint64_t ranks = count(health, "memory", "full_ranks");
   const double rate = health["memory"]["full_writes_per_second"];
   if (ranks == 0 && rate == 0) return "";
+  if (ranks == 0 && !health["limits"].empty()) {
+    return fmt::format(
+        "\nFULL: {:.0f} writes/s are refused, though no rank is full. See the limits of prefixes.",
+        rate);
+  }
   const std::string nodes = some_names(health["trouble"]["full_nodes"]);
   return fmt::format(
       "\nFULL: {} ranks are at their limit, and {:.0f} writes/s are refused{}. See `holdfast du` "
@@ -325,6 +330,12 @@ std::string health_text(const HealthReport& health) {
        fmt::format("{} of {}; the fullest rank uses {:.0f}% of its budget",
                    in_bytes(of("memory", "used_bytes")), in_bytes(of("memory", "budget_bytes")),
                    100 * health["memory"]["fullest_rank_ratio"].get<double>()));
+  for (const HealthReport& limit : health["limits"]) {
+    line("limit", fmt::format("{} takes {} of {}; its fullest range uses {:.0f}% of its share",
+                              shown(key_in(limit)), in_bytes(limit["used_bytes"].get<uint64_t>()),
+                              in_bytes(limit["allowed_bytes"].get<uint64_t>()),
+                              100 * limit["fullest_range_ratio"].get<double>()));
+  }
   if (!health["snapshots"]["directory"].get<std::string>().empty()) {
     line("snapshot", last_snapshot(health));
   }
