@@ -37,7 +37,8 @@ class Pages(PageTest):
         self.assertEqual(run_job(self.scratch / "a.out").count("a block"), 6)
 
     def test_every_page_with_an_example_has_a_test(self):
-        tests = "".join(path.read_text() for path in SOURCE.glob("tests/*/test_*.py"))
+        scripts = *SOURCE.glob("tests/*/test_*.py"), *SOURCE.glob("tests/cases/*/*.py")
+        tests = "".join(path.read_text() for path in scripts)
         for page in SOURCE.glob("docs/**/*.md"):
             name = page.relative_to(SOURCE / "docs")
             if blocks(name, "(?:sh|python|console|json)"):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import textwrap
@@ -9,6 +10,8 @@ import textwrap
 from place import BUILD
 
 PREFIX = os.environ["CASES_TORCH_PATH"]
+with open(os.path.join(os.path.dirname(__file__), "../../../docs", "pytorch.md")) as page:
+    TRAINING_IN_MANUAL, TENSORS_IN_MANUAL = re.findall(r"(?ms)^```python\n(.*?)^```", page.read())
 
 
 class Program:
@@ -38,7 +41,11 @@ class Program:
     def failure(self, seconds=100):
         with contextlib.suppress(subprocess.TimeoutExpired):
             self.process.wait(seconds)
-        return None if self.process.poll() == 0 else f"exit code {self.process.poll()}:\n{self.output()}"
+        return (
+            None
+            if self.process.poll() == 0
+            else f"exit code {self.process.poll()}:\n{self.output()}"
+        )
 
     def kill(self):
         if self.process.poll() is not None:

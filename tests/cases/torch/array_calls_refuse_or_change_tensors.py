@@ -3,7 +3,7 @@
 # Needs: torch.
 
 from job import Job
-from pytorch import Program
+from pytorch import TENSORS_IN_MANUAL, Program
 
 CODE = """
 import holdfast, numpy, torch
@@ -56,7 +56,7 @@ assert refused(store.put_array, "a", torch.empty(3, device="meta"))
 
 def scenario(job):
     job.ranks(1)
-    return Program(job, "tensors", CODE).failure()
+    return Program(job, "tensors", CODE + TENSORS_IN_MANUAL + "assert rows.sum() == 8").failure()
 
 
 Job.play(scenario)

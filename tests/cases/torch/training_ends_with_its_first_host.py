@@ -9,28 +9,25 @@ Six hosts store, and four of them train. In the control no host is lost.
 from job import Job, opened
 from machines import Machines
 from place import CONTROL, until
-from pytorch import Program, torchrun
+from pytorch import TRAINING_IN_MANUAL, Program, torchrun
 
 TRAIN = """
 import datetime, time
-import holdfast, holdfast.torch, torch
-import torch.distributed as dist, torch.distributed.checkpoint as dcp
+import torch, torch.distributed as dist
 from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
 
 dist.init_process_group("gloo", timeout=datetime.timedelta(seconds=20))
 mesh = init_device_mesh("cpu", (dist.get_world_size(),))
 first = torch.arange(1200.0 * 512).reshape(1200, 512)
 state = {"w": distribute_tensor(first.clone(), mesh, [Shard(0)], src_data_rank=None)}
-saved = holdfast.torch.Checkpoints(holdfast.attach(), "job")
-last = saved.resume()
-if last is not None:
-    dcp.load(state, storage_reader=saved.reader(last))
-print(time.ctime(), "resumed from", last, "as", dist.get_world_size())
-for step in range((last or 0) + 1, 21):
+steps = 20
+
+def train(state, step):
     state["w"] += step
     time.sleep(0.2)
-    dcp.save(state, storage_writer=saved.writer(step))
-    print("saved", step)
+    print(time.ctime(), "step", step, "as", dist.get_world_size())
+"""
+CHECK = """
 assert state["w"].full_tensor().equal(first + 210)
 dist.destroy_process_group()
 """
@@ -46,9 +43,16 @@ def scenario(job):
             1, "--nnodes=3:4", "--max-restarts=3", timing, f"--local-addr={machines.ip(name)}"
         )
         agents.append(
-            Program(job, name, TRAIN, launcher, machines.inside(name), GLOO_SOCKET_IFNAME="eth0")
+            Program(
+                job,
+                name,
+                TRAIN + TRAINING_IN_MANUAL + CHECK,
+                launcher,
+                machines.inside(name),
+                GLOO_SOCKET_IFNAME="eth0",
+            )
         )
-    until(lambda: "saved 6" in agents[0].output(), "the sixth step", 240)
+    until(lambda: "step 7" in agents[0].output(), "six saved steps", 240)
     if not CONTROL:
         machines.power_off("n0")
         agents.pop(0).kill()
@@ -56,7 +60,7 @@ def scenario(job):
         if failure := agent.failure():
             return failure
     print(output := agents[0].output())
-    if output.count("saved 5\n") != 1:
+    if output.count("step 5 ") != 1:
         return "it began again"
 
 
