@@ -64,6 +64,8 @@ void declare_job(CLI::App& app, Options& options) {
       "Run a full ensemble's load through every kind of fault; pass or fail");
   app.add_option("--copies", plan.copies, "Copies of each key")->envname("HOLDFAST_COPIES");
   app.add_option("--links", plan.links, "Link budget of a rank")->envname("HOLDFAST_LINKS");
+  app.add_option("--storers", plan.storers, "Ranks of a node that store")
+      ->envname("HOLDFAST_STORERS");
   app.add_option("--fault", plan.faults, "KIND:VICTIMS@SECONDS[+SECONDS]; may be repeated");
   app.add_flag("--beyond-promises", plan.beyond_promises,
                "Let keys stay unusable; answers must still be right");

@@ -156,21 +156,25 @@ std::string describe_delay(const core::Drain& drain, const core::View& view) {
       ranges_left(drain, view));
 }
 
+core::Member as_launched(core::Member who, const core::View& view) {
+  return {{view.number_of(who.rank)}, who.incarnation};
+}
+
 // A launcher restarts the ranks that are noted as drained, and none that are being drained.
 void note_outcome(const tools::JobNotes& notes, const core::Drain& drain, const core::View& view) {
   const bool is_granted = core::is_granted(drain, view);
   for (const core::Member who : drain.members) {
     if (is_granted && view.is_current(who)) {
-      notes.note_drained(who);
+      notes.note_drained(as_launched(who, view));
     } else if (!view.state(who.rank).drained) {
-      notes.forget_drain(who);
+      notes.forget_drain(as_launched(who, view));
     }
   }
 }
 
 void note_timeout(const tools::JobNotes& notes, const core::Drain& drain, const core::View& view) {
   for (const core::Member who : drain.members) {
-    if (!view.state(who.rank).drained) notes.note_undecided(who);
+    if (!view.state(who.rank).drained) notes.note_undecided(as_launched(who, view));
   }
 }
 
@@ -186,7 +190,7 @@ int drain(const Arguments& arguments) {
   if (!view->can_grant(drain)) refuse(drain, *view);
   // A launcher must find these by the time that a rank exits.
   const tools::JobNotes notes(arguments.guest.dir);
-  for (const core::Rank rank : ranks) notes.note_draining(view->member(rank));
+  for (const core::Rank rank : ranks) notes.note_draining(as_launched(view->member(rank), *view));
 
   for (;; std::this_thread::sleep_for(poll_pause(*view))) {
     // The view shows how the request went, even if its answer is lost.
@@ -195,7 +199,7 @@ int drain(const Arguments& arguments) {
     }
     view = next_view(*job, view);
     for (const core::Rank rank : add_processes(drain, nodes, *view))
-      notes.note_draining(view->member(rank));
+      notes.note_draining(as_launched(view->member(rank), *view));
     if (core::is_granted(drain, *view)
             ? is_done(*job, drain, view) && !may_need_fragments(*job, drain, view) &&
                   have_all_heard(arguments.guest.dir, drain, *view)
@@ -219,11 +223,13 @@ int drain(const Arguments& arguments) {
   }
   if (arguments.guest.json) {
     Json numbers = Json::array();
-    for (const core::Rank rank : ranks) numbers.push_back(rank.value);
+    for (const core::Rank rank : ranks) numbers.push_back(view->number_of(rank));
     print_json({{"ranks", numbers}, {"seconds", seconds()}});
   } else {
     fmt::print("drained {} rank{} in {:.1f} s; their nodes can be switched off\n", ranks.size(),
                ranks.size() == 1 ? "" : "s", seconds());
+    if (view->numbering().has_thin_ranks())
+      fmt::print("their thin ranks hold no data, and work on until they are stopped\n");
   }
   return 0;
 }

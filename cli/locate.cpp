@@ -18,9 +18,9 @@ struct Arguments {
   std::optional<uint32_t> from;
 };
 
-std::vector<uint32_t> numbers_of(const std::vector<core::Rank>& ranks) {
+std::vector<uint32_t> numbers_of(const core::View& view, const std::vector<core::Rank>& ranks) {
   std::vector<uint32_t> numbers;
-  for (const core::Rank rank : ranks) numbers.push_back(rank.value);
+  for (const core::Rank rank : ranks) numbers.push_back(view.number_of(rank));
   return numbers;
 }
 
@@ -29,7 +29,7 @@ Json describe_fragments(const core::View& view, const core::Head& head) {
   Json keepers = Json::array();
   for (uint32_t row = 0; row < head.rows.size(); ++row) {
     const core::Member keeper = head.rows[row].keeper;
-    keepers.push_back({{"rank", keeper.rank.value},
+    keepers.push_back({{"rank", view.number_of(keeper.rank)},
                        {"node", layout.name_of(layout.node_of(keeper.rank))},
                        {"domain", layout.name_of(layout.domain_of(keeper.rank))},
                        {"state", view.is_gone(keeper)  ? "gone"
@@ -63,7 +63,7 @@ Json describe(core::Endpoint& job, const std::string& key) {
   for (const core::Member holder : state.list()) {
     const bool answers = view->is_up(holder) && answer++->status == core::Status::kOk;
     available = available && answers;
-    holders.push_back({{"rank", holder.rank.value},
+    holders.push_back({{"rank", view->number_of(holder.rank)},
                        {"id", id_of(holder.rank)},
                        {"node", layout.name_of(layout.node_of(holder.rank))},
                        {"domain", layout.name_of(layout.domain_of(holder.rank))},
@@ -80,8 +80,8 @@ Json describe(core::Endpoint& job, const std::string& key) {
              {"generation", state.generation.value},
              {"available", available},
              {"holders", holders},
-             {"route", numbers_of(found.route)},
-             {"closest", numbers_of(found.closest)}};
+             {"route", numbers_of(*view, found.route)},
+             {"closest", numbers_of(*view, found.closest)}};
   if (found.head) place["fragments"] = describe_fragments(*view, *found.head);
   return place;
 }

@@ -35,6 +35,7 @@ constexpr double kMebibyte = 1 << 20;
 struct Question {
   uint32_t nodes = 0;
   std::string ranks_per_node = "1";
+  uint32_t storers = core::kMaxRanks;
   uint32_t nodes_per_domain = 0;
   std::string topology;
   std::string hosts;
@@ -72,13 +73,14 @@ std::vector<uint32_t> ranks_by_node(const std::string& list, size_t nodes) {
   return counts;
 }
 
-std::vector<core::Site> sites_of(const Question& question) {
+// Of the first `most` ranks of each node.
+std::vector<core::Site> sites_of(const Question& question, uint32_t most) {
   std::vector<core::Site> sites;
   if (question.topology.empty()) {
     const std::vector<uint32_t> ranks = ranks_by_node(question.ranks_per_node, question.nodes);
     const auto nodes = core::uniform_sites(question.nodes, 1, question.nodes_per_domain);
     for (size_t node = 0; node < nodes.size(); ++node) {
-      sites.insert(sites.end(), ranks[node], nodes[node]);
+      sites.insert(sites.end(), std::min(ranks[node], most), nodes[node]);
     }
     return sites;
   }
@@ -94,7 +96,7 @@ std::vector<core::Site> sites_of(const Question& question) {
   std::map<std::string, uint32_t> by_host;
   for (size_t node = 0; node < hosts.size(); ++node) by_host[hosts[node]] = ranks[node];
   for (const auto& [host, count] : by_host) {
-    sites.insert(sites.end(), count, {host, topology.domain_of(host)});
+    sites.insert(sites.end(), std::min(count, most), {host, topology.domain_of(host)});
   }
   return sites;
 }
@@ -216,16 +218,16 @@ void add_codes(const core::CodedOdds& odds, const core::Contents& contents,
   plan["chance_of_loss_one_keeper_short"] = odds.loss_one_short;
 }
 
-size_t spare_cores_for(const Layout& layout) {
+size_t spare_cores_for(const std::vector<core::Site>& all_ranks) {
   size_t widest = 0;
-  for (core::NodeId node; node.value < layout.node_count(); node = node.next()) {
-    widest = std::max(widest, layout.ranks_of(node).size());
-  }
+  std::map<std::string_view, size_t> widths;
+  for (const core::Site& site : all_ranks) widest = std::max(widest, ++widths[site.node]);
   return (widest + kRanksPerSpareCore - 1) / kRanksPerSpareCore;
 }
 
 nlohmann::ordered_json answer(const Question& question) {
-  const Layout layout(sites_of(question), question.copies);
+  const std::vector<core::Site> all_ranks = sites_of(question, core::kMaxRanks);
+  const Layout layout(sites_of(question, question.storers), question.copies);
   const bool is_coded = core::codes_blocks(layout, question.copies);
   const core::Contents contents = contents_of(question, is_coded);
   const core::MemoryNeeds memory = core::memory_needs(layout, contents);
@@ -248,7 +250,7 @@ nlohmann::ordered_json answer(const Question& question) {
       {"bytes_on_fullest_rank_after_a_loss", std::llround(memory.after_a_loss)},
       {"memory_setting_mib", std::llround(std::ceil(memory.budget / kMebibyte))},
       {"fullest_node_over_mean", odds.fullest_node},
-      {"spare_cores", spare_cores_for(layout)},
+      {"spare_cores", spare_cores_for(all_ranks)},
       {"hops", digits.hops()},
       {"routing_links", digits.links},
       {"five_percent_of_nodes", odds.dead_nodes},
@@ -256,6 +258,7 @@ nlohmann::ordered_json answer(const Question& question) {
       {"chance_of_too_few", odds.too_few},
       {"survives", core::describe_survival(layout, is_coded)},
       {"advice", advise(layout, odds, question.links)}};
+  if (all_ranks.size() > layout.size()) plan["thin_ranks"] = all_ranks.size() - layout.size();
   if (is_coded) add_codes(core::coded_odds_of(layout, odds), contents, plan);
   return plan;
 }
@@ -267,6 +270,9 @@ void print_table(const nlohmann::ordered_json& plan) {
   };
   row("Job", fmt::format("ranks {:.0f}, nodes {:.0f}, domains {:.0f}", number("ranks"),
                          number("nodes"), number("domains")));
+  if (plan.contains("thin_ranks")) {
+    row("Thin ranks", fmt::format("{:.0f} more, which store nothing", number("thin_ranks")));
+  }
   row("Copies",
       fmt::format("{}, in {:.0f} replica sets; {} left after losing a domain", number("copies"),
                   number("replica_sets"), number("copies_after_domain_loss")));
@@ -315,6 +321,8 @@ void declare(CLI::App& app, Question& question) {
   app.add_option("--ranks-per-node", question.ranks_per_node,
                  "Ranks on each node, or a list such as 24,4(x5)")
       ->capture_default_str();
+  app.add_option("--storers", question.storers, "Ranks of a node that store, as HOLDFAST_STORERS")
+      ->check(CLI::Range(2U, core::kMaxRanks));
   auto* topology = app.add_option("--topology", question.topology, "File of hosts and domains");
   app.add_option("--nodes-per-domain", question.nodes_per_domain, "Nodes in each chassis")
       ->check(count)

@@ -37,7 +37,8 @@ struct Arguments {
   double timeout = 30;
 };
 
-std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& layout) {
+std::vector<Rank> ranks_named(const Arguments& arguments, const core::View& view) {
+  const core::Layout& layout = view.layout();
   std::map<std::string, std::vector<Rank>> by_name;
   for (uint32_t index = 0; index < layout.size(); ++index) {
     const Rank rank{index};
@@ -63,14 +64,20 @@ std::vector<Rank> ranks_named(const Arguments& arguments, const core::Layout& la
       ranks.insert(found->second.begin(), found->second.end());
     }
   }
+  const uint32_t size = layout.size() + view.numbering().thin_ranks();
   // CLI11 would read an empty word as 0, and 010 as 8.
   for (const std::string& word : arguments.dead_ranks) {
     uint32_t rank = 0;
-    if (!absl::SimpleAtoi(word, &rank) || rank >= layout.size()) {
+    if (!absl::SimpleAtoi(word, &rank) || rank >= size) {
       throw std::invalid_argument(fmt::format("the job has no rank {}; its ranks are 0 to {}",
-                                              tools::shown(word), layout.size() - 1));
+                                              tools::shown(word), size - 1));
     }
-    ranks.insert({rank});
+    const Rank storer = view.numbering().in_store(rank);
+    if (view.numbering().is_thin(storer)) {
+      throw std::invalid_argument(
+          fmt::format("rank {} is thin, so no data waits for it; leave it out", rank));
+    }
+    ranks.insert(storer);
   }
   return {ranks.begin(), ranks.end()};
 }
@@ -86,7 +93,7 @@ std::vector<core::Restart> unseen_restarts(const core::Recovery& recovery, const
   return unseen;
 }
 
-std::string describe_restarts(const std::vector<core::Restart>& restarts) {
+std::string describe_restarts(const core::View& view, const std::vector<core::Restart>& restarts) {
   constexpr size_t kMostNamed = 8;
   std::vector<std::string> names;
   for (const core::Restart& restart : restarts) {
@@ -94,17 +101,17 @@ std::string describe_restarts(const std::vector<core::Restart>& restarts) {
       names.push_back(fmt::format("and {} more", restarts.size() - kMostNamed));
       break;
     }
-    names.push_back(
-        fmt::format("rank {} on {}", restart.member.rank.value, tools::shown(restart.node)));
+    names.push_back(fmt::format("rank {} on {}", view.number_of(restart.member.rank),
+                                tools::shown(restart.node)));
   }
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-std::string still_answer(const core::Layout& layout, std::span<const Rank> ranks) {
+std::string still_answer(const core::View& view, std::span<const Rank> ranks) {
   return fmt::format(
       "nothing was changed, because these still answer: {}; stop them first, or leave them out of "
       "--dead",
-      core::describe_ranks(layout, ranks));
+      core::describe_ranks(view, ranks));
 }
 
 // The rank that runs the recovery can dial only a few silent nodes, so this asks every one.
@@ -114,14 +121,14 @@ void check_none_answers(std::vector<Rank> dead, const core::Secret& secret,
   std::erase_if(
       dead, [&](Rank rank) { return view.is_leaving(rank) && view.is_gone(view.member(rank)); });
   const std::vector<Rank> answering = core::answering_ranks(secret, view, dead);
-  if (!answering.empty()) throw std::runtime_error(still_answer(view.layout(), answering));
+  if (!answering.empty()) throw std::runtime_error(still_answer(view, answering));
 }
 
-std::string explain(const core::Outcome& outcome, const core::Layout& layout) {
+std::string explain(const core::Outcome& outcome, const core::View& view) {
   auto ranks = core::decode_value<std::vector<Rank>>(outcome.value).value_or(std::vector<Rank>{});
-  std::erase_if(ranks, [&](Rank rank) { return rank.value >= layout.size(); });
-  const std::string names = core::describe_ranks(layout, ranks);
-  if (outcome.status == core::Status::kConflict) return still_answer(layout, ranks);
+  std::erase_if(ranks, [&](Rank rank) { return rank.value >= view.layout().size(); });
+  const std::string names = core::describe_ranks(view, ranks);
+  if (outcome.status == core::Status::kConflict) return still_answer(view, ranks);
   if (outcome.status == core::Status::kCancelled) {
     return "nothing was changed: those nodes, with any ranks that were restarted, may have been "
            "enough to run the job by themselves, so if the others were cut off or paused before "
@@ -240,10 +247,10 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
   }
   if (arguments.guest.json) {
     Json numbers = Json::array();
-    for (const Rank rank : dead) numbers.push_back(rank.value);
+    for (const Rank rank : dead) numbers.push_back(after.number_of(rank));
     Json given_up = Json::array();
     for (const core::Restart& restart : unseen) {
-      given_up.push_back({{"rank", restart.member.rank.value}, {"node", restart.node}});
+      given_up.push_back({{"rank", after.number_of(restart.member.rank)}, {"node", restart.node}});
     }
     return print_json(
         {{"epoch", after.epoch().value},
@@ -258,8 +265,9 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
          {"lost_blocks", blocks.left.lost},
          {"ranges_in_doubt", outage.in_doubt}});
   }
-  if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
-  if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
+  if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after, dead));
+  if (!unseen.empty())
+    fmt::print("not heard from the restart of {}\n", describe_restarts(after, unseen));
   if (arguments.reset_lost)
     fmt::print("reset          {} lost ranges, whose lost keys are now erased\n", reset);
   if (blocks.erased > 0) fmt::print("erased         {} lost blocks\n", blocks.erased);
@@ -297,7 +305,7 @@ void check_all_serve(const Arguments& arguments, const core::View& view) {
         "{} ranges {}, as these holders refuse connections but may only be behind a firewall: {}; "
         "if they are gone for good, add them to --dead, and run this again",
         outage.in_doubt, arguments.reset_lost ? "were not reset" : "do not serve",
-        core::describe_ranks(view.layout(), doubtful)));
+        core::describe_ranks(view, doubtful)));
   }
   if (outage.lost > 0) {
     throw std::runtime_error(fmt::format(
@@ -325,7 +333,7 @@ int recover(const Arguments& arguments) {
   if (!record)
     throw std::runtime_error("the job's record has just been removed from its directory");
   refuse_replaced_member(arguments.guest.dir, record);
-  const std::vector<Rank> dead = ranks_named(arguments, before->layout());
+  const std::vector<Rank> dead = ranks_named(arguments, *before);
   check_none_answers(dead, record->secret, *before);
   core::Recovery recovery = core::recovery_on_record(arguments.guest.dir, record->secret, dead);
   recovery.reset_lost = arguments.reset_lost;
@@ -333,12 +341,12 @@ int recover(const Arguments& arguments) {
   const core::Outcome outcome =
       job->run({.op = core::Op::kRecover, .value = core::encode_value(recovery)});
   if (outcome.status != core::Status::kOk) {
-    std::string text = explain(outcome, before->layout());
+    std::string text = explain(outcome, *before);
     if (const auto unseen = unseen_restarts(recovery, *before); !unseen.empty()) {
       text += fmt::format(
           ". Restarts are on record that the survivors have not heard from: {}. If one still runs, "
           "it may have newer values, so connect it first",
-          describe_restarts(unseen));
+          describe_restarts(*before, unseen));
     }
     throw std::runtime_error(text);
   }

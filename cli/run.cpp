@@ -16,6 +16,7 @@
 #include "tools/launcher/spare_cores.h"
 #include "tools/launcher/stand_ins.h"
 #include "tools/launcher/start_watch.h"
+#include "tools/launcher/thin_exits.h"
 #include "tools/system/interrupts.h"
 #include "tools/system/say.h"
 
@@ -41,8 +42,11 @@ bool may_have_had_store(const tools::OwnStores& own, uint32_t size) {
 
 // Whether the store has closed with this rank in it. A large job's record has only a sample of
 // them.
-bool has_closed_with(core::Rank rank, const std::optional<core::JobRecord>& record) {
+bool has_closed_with(core::Rank programs, const std::optional<core::JobRecord>& record,
+                     const core::Numbering& numbering) {
   if (!record || !record->finished) return false;
+  const core::Rank rank = numbering.in_store(programs.value);
+  if (numbering.is_thin(rank)) return true;
   const std::vector<core::Contact>& contacts = record->contacts;
   const auto is_own = [&](const core::Contact& each) { return each.up && each.rank == rank; };
   return std::ranges::any_of(contacts, is_own) ||
@@ -206,13 +210,17 @@ class RankWatch {
       respawner_->end_stranded(size_);
     }
     start_.review(job_.directory());
+    thin_exits_.review(job_.directory());
   }
 
   [[nodiscard]] bool has_died_after_close(core::Rank rank) const {
     if (respawner_ && respawner_->is_latecomer(rank)) return false;
-    const auto record = std::make_shared<std::optional<core::JobRecord>>();
-    const auto read = [record, own = own_, size = size_] { *record = own.last_record(size); };
-    return core::look_unless_it_hangs(read) && has_closed_with(rank, *record);
+    const auto has_closed = std::make_shared<bool>();
+    const auto read = [has_closed, rank, own = own_, size = size_] {
+      *has_closed = has_closed_with(rank, own.last_record(size),
+                                    core::LauncherMarks(own.directory()).numbering());
+    };
+    return core::look_unless_it_hangs(read) && *has_closed;
   }
 
   // Returns false if it has to wait.
@@ -228,6 +236,7 @@ class RankWatch {
     if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
     code_.note(exit, is_after_close);
     start_.note(exit);
+    thin_exits_.note(exit.rank);
     return true;
   }
 
@@ -237,6 +246,7 @@ class RankWatch {
   const uint32_t size_;
   std::optional<Respawner> respawner_;
   ExitCode code_;
+  tools::ThinExits thin_exits_;
   std::vector<tools::Exit> exits_;
   bool has_failed_ = false;
 };

@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Plan, shape, copies, links, faul
                                                 rate, skew, block_bytes, largest_block, block_rate,
                                                 storing_rate, probe_rate, sample, start_at, costs,
                                                 is_acceptance, bursts, burst_blocks, guests,
-                                                fill_to_bytes, audit_seconds)
+                                                fill_to_bytes, audit_seconds, storers)
 
 namespace {
 
@@ -57,6 +57,7 @@ void Plan::validate() const {
   require(audit_seconds >= 0 && audit_seconds <= 600, "--audit-seconds is from 0 to 600");
   require(largest_block > kSmallestBlock && largest_block <= core::kMaxValueBytes,
           "the largest block is over 64 KiB and at most 64 MiB");
+  require(storers != 1, "a node has at least 2 storers");
   require(guests <= shape.ranks_per_node, "a node has at most one guest for each rank");
   for (const double at : bursts) {
     require(at >= 0 && at < seconds, "a burst begins within the run; raise --seconds");
@@ -71,6 +72,11 @@ void Plan::validate() const {
               fmt::format("{} is not over within the run's {} s; raise --seconds", text, seconds));
     }
   }
+}
+
+core::Numbering Plan::numbering() const {
+  if (storers == 0 || storers >= shape.ranks_per_node) return {};
+  return {shape.ranks(), shape.ranks_per_node, storers};
 }
 
 Duration Plan::length() const {
@@ -149,10 +155,17 @@ Plan plan_from_json_text(std::string_view text) {
 }
 
 Script::Script(const Plan& plan) {
-  const auto layout = std::make_shared<const core::Layout>(plan.shape.sites(), plan.copies);
-  view = core::View::launch(layout, std::vector<core::Address>(layout->size()));
+  const core::Numbering numbering = plan.numbering();
+  tools::Shape storing = plan.shape;
+  if (numbering.has_thin_ranks()) storing.ranks_per_node = plan.storers;
+  const auto layout = std::make_shared<const core::Layout>(storing.sites(), plan.copies);
+  view = core::View::launch(layout, std::vector<core::Address>(layout->size()), {1}, false, {}, {},
+                            {.numbering = numbering});
   copies = layout->copies();
   probes = find_probes(*layout);
+  for (uint32_t next = std::ranges::max(probes) + 1; probes.size() < plan.shape.ranks(); ++next) {
+    probes.push_back(next);
+  }
   for (const std::string& text : plan.faults) faults.push_back({parse_fault(text)});
   for (const std::string& text : plan.outside_faults) faults.push_back({parse_fault(text), true});
   std::ranges::stable_sort(faults, {},

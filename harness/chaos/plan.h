@@ -15,6 +15,7 @@ struct Plan {
   tools::Shape shape{.nodes = 16, .ranks_per_node = 2, .nodes_per_domain = 4};
   uint32_t copies = 0;  // 0 leaves these two to the store.
   uint32_t links = 0;
+  uint32_t storers = 0;  // Of each node. 0 for all.
   std::vector<std::string> faults;
   std::vector<std::string> outside_faults;  // Somebody else applies these.
   bool beyond_promises = false;             // Keys may stay unusable; answers must still be right.
@@ -47,6 +48,7 @@ struct Plan {
 
   void validate() const;  // Throws std::invalid_argument.
 
+  [[nodiscard]] core::Numbering numbering() const;
   [[nodiscard]] Duration length() const;
   [[nodiscard]] Duration burst_time(size_t burst) const;
   [[nodiscard]] Duration tick() const;  // The timeline's resolution.
@@ -72,9 +74,10 @@ Plan plan_from_json_text(std::string_view text);
 // What follows from a plan and the job's layout.
 struct Script {
   std::vector<PlannedFault> faults;  // By time.
-  std::vector<uint32_t> probes;      // For each range, the number of a key that falls in it.
+  std::vector<uint32_t>
+      probes;  // For each range, the number of a key that falls in it. Thin ranks add keys.
   core::Rank observer;  // Records the views. It is one that no fault strikes, if possible.
-  core::ViewPtr view;   // At launch.
+  core::ViewPtr view;   // At launch. It has the store's numbers, and all else the program's.
   uint32_t copies = 0;
 
   explicit Script(const Plan& plan);  // Throws std::invalid_argument.

@@ -84,6 +84,8 @@ class ChaosRun {
     options.command.push_back(files_.directory);
     options.environment["HOLDFAST_COPIES"] = plan_.copies == 0 ? "" : std::to_string(plan_.copies);
     options.environment["HOLDFAST_LINKS"] = plan_.links == 0 ? "" : std::to_string(plan_.links);
+    options.environment["HOLDFAST_STORERS"] =
+        plan_.storers == 0 ? "" : std::to_string(plan_.storers);
     machine_.progress(fmt::format("starting {} of {} ranks",
                                   timeline().nodes.size() * plan_.shape.ranks_per_node,
                                   plan_.shape.ranks()));

@@ -12,9 +12,11 @@
 #include "sim/load/block_load.h"
 #include "sim/load/load.h"
 #include "sim/load/stock.h"
+#include "sim/load/thin_crowd.h"
 #include "sim/measures/footprint.h"
 #include "sim/measures/hot_keys.h"
 #include "sim/measures/meter.h"
+#include "wire/codec.h"
 
 namespace holdfast::sim {
 namespace {
@@ -31,12 +33,20 @@ Job job_at_scale(const ScaleOptions& options) {
   Model model = servers_on(options.link);
   model.hiccup_chance = options.drop_share;
   model.hiccup = 400ms;
+  Numbering numbering;
+  if (const uint32_t width = options.ranks_per_node + options.thin_per_node;
+      options.thin_per_node > 0) {
+    if (uint64_t{options.nodes} * width > kMaxRanks)
+      throw std::invalid_argument("a job has at most 1,048,576 ranks");
+    numbering = {options.nodes * width, width, options.ranks_per_node};
+  }
   return {
       .sites = uniform_sites(options.nodes, options.ranks_per_node, options.nodes_per_domain),
       .copies = options.copies,
       .settings = {.link_budget = options.links, .memory_budget = options.memory_mebibytes << 20},
       .model = model,
       .first_generation = Stock::kGeneration.next(),
+      .plan = {.numbering = numbering},
       .codes_blocks = options.codes_blocks};
 }
 
@@ -58,7 +68,8 @@ class ScaleRun {
             [this](Rank rank, Instant /*since*/) { return load_.is_excused(rank); }, ~options.seed),
         footprint_(cluster_, options.memory_mebibytes << 20),
         survey_(cluster_),
-        lists_(cluster_) {
+        lists_(cluster_),
+        thin_(cluster_, options.seed) {
     cluster_.watch(lists_);
   }
 
@@ -76,6 +87,7 @@ class ScaleRun {
         measure_faults();
       }
       verify();
+      if (options_.thin_per_node > 0) measure_close();
     } catch (const Violation& violation) {
       report_["violation"] = violation.what();
     }
@@ -302,6 +314,31 @@ class ScaleRun {
     if (options_.codes_blocks) verify_fragments();
   }
 
+  void measure_close() {
+    cluster_.agenda().run_for(2 * kThinSilence);
+    if (const std::string wrong = thin_.find_misjudged(); !wrong.empty())
+      throw Violation("thin ranks", wrong);
+    const Numbering numbering = cluster_.view().numbering();
+    const uint32_t views = cluster_.view().epoch().value;
+    const Instant began = cluster_.now();
+    Report& report = report_["thin"] = {{"ranks", numbering.thin_ranks()},
+                                        {"working", working_thin_ranks(cluster_.view())},
+                                        {"entries", cluster_.view().thin_states().size()},
+                                        {"view_bytes", encoded_size(cluster_.view().image())}};
+    for (Rank rank; rank.value < size_; rank = rank.next()) {
+      cluster_.process(rank).call({.op = Op::kClose, .timeout = 1h}, [](const auto&) {});
+    }
+    for (Rank rank{size_}; rank.value < numbering.size; rank = rank.next()) {
+      cluster_.agenda().after(dice_.up_to(1s), [this, rank] { thin_.finish(rank, false); });
+    }
+    for (; !cluster_.ended(); cluster_.agenda().run_for(10ms)) {
+      if (cluster_.now() > began + kLongestRepair) throw Violation("close", "it does not end");
+    }
+    report["close_s"] = seconds_of(cluster_.now() - began);
+    report["views_of_close"] = cluster_.view().epoch().value - views;
+    report["view_bytes_at_close"] = encoded_size(cluster_.view().image());
+  }
+
   void verify_fragments() {
     for (RangeId range; range.value < size_; range = range.next()) {
       if (!lost_blocks(cluster_, range).empty()) throw Violation("durability", "a block is lost");
@@ -333,6 +370,7 @@ class ScaleRun {
   Footprint footprint_;
   Survey survey_;
   ListRules lists_;
+  ThinCrowd thin_;
   Report report_;
   std::vector<NodeId> gone_;
   uint64_t bytes_lost_ = 0;

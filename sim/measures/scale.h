@@ -14,6 +14,7 @@ using Report = nlohmann::ordered_json;
 struct ScaleOptions {
   uint32_t nodes = 2000;
   uint32_t ranks_per_node = 8;
+  uint32_t thin_per_node = 0;  // Beside those. The job then closes at the end.
   uint32_t nodes_per_domain = 64;
   uint32_t copies = 0;
   bool codes_blocks = false;

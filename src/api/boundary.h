@@ -132,8 +132,11 @@ inline holdfast_result numbered(int64_t number) {
   return result;
 }
 
-// Writes as many of the ranks as there is room for, and counts them all.
-inline holdfast_result listed(std::span<const Rank> ranks, std::span<int> room) {
+// Writes as many of the ranks as there is room for, by the program's numbers, and counts them all.
+inline holdfast_result listed(std::vector<Rank> ranks, const Numbering& numbering,
+                              std::span<int> room) {
+  for (Rank& rank : ranks) rank.value = numbering.in_program(rank);
+  std::ranges::sort(ranks);
   for (size_t index = 0; index < std::min(room.size(), ranks.size()); ++index) {
     room[index] = static_cast<int>(ranks[index].value);
   }

@@ -129,7 +129,8 @@ holdfast_result holdfast_checkpoints_resume_all_at_most(holdfast_checkpoints* ch
 holdfast_result holdfast_checkpoints_ranks(holdfast_checkpoints* checkpoints, int* ranks,
                                            size_t capacity) {
   return guarded([&] {
-    return listed(usable(checkpoints).checkpoints.ranks(),
+    const holdfast_checkpoints& own = usable(checkpoints);
+    return listed(own.checkpoints.ranks(), own.session->numbering(),
                   required(ranks, capacity, "the array of ranks"));
   });
 }

@@ -52,7 +52,8 @@ holdfast_result holdfast_barrier(holdfast_store* store, const char* name, size_t
     Client& client = client_of(store);
     const auto arrived =
         barrier(client, name_in(store, name, name_size), client.now() + checked_timeout(timeout));
-    return arrived ? listed(*arrived, room) : result_of(HOLDFAST_TIMEOUT);
+    return arrived ? listed(*arrived, store->session->numbering(), room)
+                   : result_of(HOLDFAST_TIMEOUT);
   });
 }
 

@@ -185,7 +185,7 @@ holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t 
     const Session::Work work(session);
     return new holdfast_cursor{
         store->session,
-        Scanner(session.endpoint(), session.size(),
+        Scanner(session.endpoint(), session.ranges(),
                 checked_prefix(store->scope, prefix, prefix_size), session.retry_for()),
         store->scope.prefix().size()};
   });

@@ -164,7 +164,7 @@ int holdfast_size(const holdfast_store* store) {
 holdfast_result holdfast_down_ranks(holdfast_store* store, int* ranks, size_t capacity) {
   return guarded([&] {
     const std::span<int> room = required(ranks, capacity, "the array of ranks");
-    return listed(session_of(store)->down_ranks(), room);
+    return listed(session_of(store)->down_ranks(), store->session->numbering(), room);
   });
 }
 

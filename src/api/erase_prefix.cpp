@@ -252,7 +252,7 @@ int64_t erase_prefix(Endpoint& endpoint, uint32_t ranges, const std::string& pre
 int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry_for) {
   ArrayRemains remains;
   RecipeRemains recipes(prefix);
-  Scanner scanner(session.endpoint(), session.size(), prefix);
+  Scanner scanner(session.endpoint(), session.ranges(), prefix);
   Eraser eraser(session.endpoint(), session.call_options(),
                 std::max(SessionClient::kPatienceOfTasks, retry_for));
   int64_t erased = eraser.run(scanner, [&](const ItemView& item) {
@@ -262,7 +262,7 @@ int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry
   SessionClient client(session, SessionClient::Caller::kTask);
   eraser.persist([&] { recipes.erase_roots(client); });
   if (recipes.has_deferred()) {
-    Scanner second(session.endpoint(), session.size(), prefix);
+    Scanner second(session.endpoint(), session.ranges(), prefix);
     erased = eraser.run(second, [&](const ItemView& item) {
       return !recipes.was_deferred(item.key, item.version) || remains.take(item.key);
     });

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "api/failure.h"
+#include "peer/peer.h"
 #include "runtime/caller_state.h"
 #include "wire/codec.h"
 
@@ -36,17 +37,21 @@ Session::Work::Work(Session& session) : session_(session) {
 }
 
 Session::Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
-                 std::function<bool()> interrupted, Duration patience)
+                 std::function<bool()> interrupted, Duration patience, std::optional<Member> thin)
     : endpoint_(std::move(endpoint)),
       writer_(std::move(writer)),
       local_(dynamic_cast<LocalRank*>(endpoint_.get())),
-      rank_(local_ != nullptr ? static_cast<int>(local_->self().rank.value) : -1),
-      size_(local_ != nullptr ? local_->layout()->size() : 0),
+      member_(local_ != nullptr ? local_->self() : thin),
       interrupted_(std::move(interrupted)),
       process_(getpid()) {
-  if (local_ != nullptr) return;
+  if (local_ != nullptr) {
+    ranges_ = local_->layout()->size();
+    local_->inspect([&](const Peer& peer) { numbering_ = peer.view().numbering(); });
+    return;
+  }
   const auto news = fetch_news(patience);
-  size_ = news->crew.size;
+  ranges_ = news->crew.size;
+  numbering_ = news->crew.numbering;
   place_.series = news->series;
 }
 
@@ -110,7 +115,7 @@ std::vector<Rank> Session::down_ranks() {
     const Work work(*this);
     return local_->down_ranks();
   }
-  return fetch_news(retry_for())->crew.down;
+  return all_down_in(fetch_news(retry_for())->crew);
 }
 
 void Session::refuse_snapshot() const {

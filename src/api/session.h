@@ -62,7 +62,8 @@ class Session {
   // A guest has no `writer`. `interrupted` may be empty.
   // A guest asks for the job's size, and repeats that call for `patience`.
   Session(std::unique_ptr<Endpoint> endpoint, std::shared_ptr<SnapshotWriter> writer,
-          std::function<bool()> interrupted, Duration patience = {});
+          std::function<bool()> interrupted, Duration patience = {},
+          std::optional<Member> thin = {});
   ~Session() { leave(); }
 
   void start_saving(const SavePlan& plan, Autosaver::Log log) {
@@ -85,8 +86,14 @@ class Session {
   [[nodiscard]] LocalRank* local() const { return local_; }
   [[nodiscard]] Client& client() { return client_; }
   [[nodiscard]] Client& read_only_client() { return read_only_client_; }
-  [[nodiscard]] int rank() const { return rank_; }
-  [[nodiscard]] uint32_t size() const { return size_; }
+  [[nodiscard]] std::optional<Member> member() const { return member_; }  // A guest has none.
+  [[nodiscard]] uint32_t ranges() const { return ranges_; }
+  [[nodiscard]] const Numbering& numbering() const { return numbering_; }
+  // These two are as the program counts.
+  [[nodiscard]] int rank() const {
+    return member_ ? static_cast<int>(numbering_.in_program(member_->rank)) : -1;
+  }
+  [[nodiscard]] uint32_t size() const { return ranges_ + numbering_.thin_ranks(); }
   [[nodiscard]] const CallOptions& call_options() const { return call_options_; }
   // That of the options, or if they have none, the calling thread's.
   [[nodiscard]] Duration retry_for() const;
@@ -160,13 +167,14 @@ class Session {
   std::unique_ptr<MemberPulse> pulse_;  // First, as the threads of the others use it.
   std::unique_ptr<Endpoint> endpoint_;
   std::shared_ptr<SnapshotWriter> writer_;
-  LocalRank* local_;  // The endpoint, unless this is a guest.
-  int rank_;
-  uint32_t size_;
+  LocalRank* local_;  // The endpoint, unless this is a guest or a thin rank.
+  std::optional<Member> member_;
+  uint32_t ranges_ = 0;
+  Numbering numbering_;
   std::function<bool()> interrupted_;
   int process_;
   uint32_t fork_depth_ = fork_depth();
-  WayOut way_out_{*endpoint_, local_ == nullptr};
+  WayOut way_out_{*endpoint_, !member_};
   CallOptions call_options_;
   OpenStore place_;
   std::mutex news_mutex_;

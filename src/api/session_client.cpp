@@ -132,7 +132,7 @@ std::vector<std::string> SessionClient::keys_unless_down(const std::string& pref
 }
 
 std::vector<std::string> SessionClient::scan(const std::string& prefix, Duration retry_for) {
-  Scanner scanner(session_.endpoint(), session_.size(), prefix, retry_for);
+  Scanner scanner(session_.endpoint(), session_.ranges(), prefix, retry_for);
   std::vector<std::string> keys;
   std::vector<Item> items;
   const auto step = [&] {
@@ -172,9 +172,7 @@ CrewPtr SessionClient::held_crew(Epoch wanted) {
   return crew_;
 }
 
-std::optional<Member> SessionClient::member() const {
-  return session_.local() != nullptr ? std::optional(session_.local()->self()) : std::nullopt;
-}
+std::optional<Member> SessionClient::member() const { return session_.member(); }
 
 void SessionClient::inspect_view(absl::FunctionRef<void(const View&)> look) {
   const Session::Work work(session_);
@@ -215,7 +213,7 @@ bool SessionClient::has_guest_vanished(Member seat) {
 }
 
 bool SessionClient::is_guest() const {
-  return session_.local() == nullptr && !session_.call_options().is_snapshot;
+  return !session_.member() && !session_.call_options().is_snapshot;
 }
 
 Time SessionClient::now() {

@@ -12,6 +12,8 @@
 #include "peer/peer.h"
 #include "policy/sigterm_hold.h"
 #include "snapshot/series.h"
+#include "wire/codec.h"
+#include "wire/thin_messages.h"
 
 namespace holdfast::core {
 
@@ -23,11 +25,18 @@ Duration patience_for(Leaving how) {
   return how == Leaving::kAfterError ? kCallDeadline : SessionClient::kPatienceOfTasks;
 }
 
+std::string why_failed(const ThinEnd& end) {
+  const bool has_closed = end.cause == ThinEnd::Cause::kClosed;
+  if (has_closed || !end.saving.series.empty()) return why_unsaved(end.saving, has_closed);
+  return "the job's storers have all gone, and it is not known to have closed; see `holdfast "
+         "events`";
+}
+
 }  // namespace
 
 void Session::close(Duration timeout, Told told) {
   if (forked()) return;
-  if (local_ != nullptr && !stopped_) outlast_hold();
+  if (member_ && !stopped_) outlast_hold();
   // In an exit handler it must not wait for the other ranks, as they may be waiting for this one.
   const bool closes = !stopped_ && leaving_at_exit() == Leaving::kNo;
   if (closes) {
@@ -37,9 +46,11 @@ void Session::close(Duration timeout, Told told) {
     hand_over(Leaving::kInGoodOrder, /*interruptible=*/false);
   }
   give_verdict(told);
-  if (!closes || !autosaver_ || has_job_ended()) return;
-  bool was_put_out = false;
-  local_->inspect([&](const Peer& peer) { was_put_out = peer.replaced(); });
+  if (!closes || (local_ != nullptr && (!autosaver_ || has_job_ended()))) return;
+  const auto heard = decode_value<ThinEnd>(way_out_.last_words());
+  bool was_put_out =
+      heard && heard->cause == ThinEnd::Cause::kReplaced && !heard->saving.series.empty();
+  if (autosaver_) local_->inspect([&](const Peer& peer) { was_put_out = peer.replaced(); });
   if (!was_put_out) return;
   throw Failure(HOLDFAST_CLOSED,
                 "this rank was drained or replaced, so the job goes on without it, and has yet "
@@ -48,14 +59,14 @@ void Session::close(Duration timeout, Told told) {
 
 void Session::leave(Leaving how, bool interruptible) {
   if (forked()) return;
-  if (local_ != nullptr && !stopped_) outlast_hold();
+  if (member_ && !stopped_) outlast_hold();
   hand_over(how, interruptible);
   print_verdict();
 }
 
 void Session::leave_at_exit(Leaving how) {
   const ReserveAccess access(Need::kVital);
-  if (local_ != nullptr && !stopped_) outlast_hold();
+  if (member_ && !stopped_) outlast_hold();
   give_claims_back(patience_for(how), /*interruptible=*/false);
   way_out_.ask_to_leave(how);
   while (!way_out_.wait_for(kSlice)) continue;
@@ -186,9 +197,12 @@ void Session::print_verdict() noexcept {
 }
 
 std::string Session::last_save_failure(bool repeats) {
-  if (!autosaver_ || !has_job_ended()) return {};
+  const auto heard = decode_value<ThinEnd>(way_out_.last_words());
+  if (heard ? heard->cause == ThinEnd::Cause::kReplaced : !autosaver_ || !has_job_ended())
+    return {};
   const std::scoped_lock lock(verdict_mutex_);
   if (last_save_failure_) return repeats ? *last_save_failure_ : "";
+  if (heard) return last_save_failure_.emplace(why_failed(*heard));
   SaveState state;
   local_->inspect([&](const Peer& peer) { state = save_state_of(peer.view()); });
   if (note_end_) note_end_(state);

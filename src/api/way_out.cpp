@@ -16,6 +16,10 @@ void WayOut::ask_to_close(Duration timeout) {
   const ReserveAccess access(Need::kVital);
   endpoint_.start({.op = Op::kClose, .timeout = timeout}, [this, timeout](Outcome&& outcome) {
     if (outcome.status == Status::kUnavailable) refused_close_ = timeout;
+    if (outcome.value.size() > 0 && !has_words_) {
+      last_words_ = outcome.value;
+      has_words_ = true;
+    }
     open_on(outcome);
   });
 }

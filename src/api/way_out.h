@@ -25,6 +25,8 @@ class WayOut {
   // own thread, so a signal handler can exit meanwhile.
   bool wait_for(Duration timeout) noexcept;
 
+  // What came with the answer to a close, once that has opened the gate.
+  [[nodiscard]] Value last_words() const { return has_words_ ? last_words_ : Value(); }
   [[nodiscard]] bool is_leaving() const { return wanted_ != Leaving::kNo; }
 
  private:
@@ -34,6 +36,8 @@ class WayOut {
 
   Endpoint& endpoint_;
   Wakeups opened_;
+  Value last_words_;  // Written once, under the endpoint's lock.
+  std::atomic<bool> has_words_ = false;
   std::atomic<Leaving> wanted_ = Leaving::kNo;
   std::atomic<Leaving> sent_ = Leaving::kNo;
   std::atomic<Duration> refused_close_{};  // Its timeout, if the rank had no memory for it.

@@ -13,12 +13,12 @@ namespace {
 
 // Gives every rank the bytes of rank `owner`, in pieces so that a large job needs little memory.
 std::string broadcast(const RankConfig& config, uint32_t owner, std::string bytes, size_t size) {
-  constexpr size_t kPieceBytes = 128;
-  bytes.resize((size + kPieceBytes - 1) / kPieceBytes * kPieceBytes);
-  std::vector<char> all(config.size * kPieceBytes);
-  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
-    config.all_gather(&bytes[offset], all.data(), kPieceBytes);
-    std::memcpy(&bytes[offset], &all[owner * kPieceBytes], kPieceBytes);
+  const size_t piece_bytes = config.programs_size() <= 1 << 15 ? 128 : 16;
+  bytes.resize((size + piece_bytes - 1) / piece_bytes * piece_bytes);
+  std::vector<char> all(config.size * piece_bytes);
+  for (size_t offset = 0; offset < size; offset += piece_bytes) {
+    config.all_gather(&bytes[offset], all.data(), piece_bytes);
+    std::memcpy(&bytes[offset], &all[owner * piece_bytes], piece_bytes);
   }
   bytes.resize(size);
   return bytes;
@@ -33,7 +33,7 @@ std::string share(const RankConfig& config, absl::FunctionRef<std::string()> ste
     length = static_cast<int32_t>(payload.size());
   } catch (const StartError& error) {
     if (config.rank >= config.size) throw;
-    payload = fmt::format("rank {}: {}", config.rank, error.what());
+    payload = fmt::format("rank {}: {}", config.programs_rank().value, error.what());
     length = -static_cast<int32_t>(payload.size());
   }
   std::vector<int32_t> lengths(config.size);

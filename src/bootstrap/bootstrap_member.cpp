@@ -194,8 +194,8 @@ bool BootstrapMember::look_for_collector() {
     if (!found->addresses.empty()) set_collector(found->addresses.front());
     look_until_.reset();
   } else if (start_.net.reactor.now() < *look_until_) {
-    start_.obstacle =
-        fmt::format("rank {} never arrived; check that it was started", collector_rank_.value);
+    start_.obstacle = fmt::format("rank {} never arrived; check that it was started",
+                                  start_.config.numbering.in_program(collector_rank_));
     return false;
   }
   return true;
@@ -274,7 +274,7 @@ bool BootstrapMember::may_replace(const Progress& holder) {
     default:
       start_.obstacle = fmt::format(
           "another process arrived as rank {}, and is silent at {}; end it, or start the job again",
-          start_.config.rank, address_text(holder.address));
+          start_.config.programs_rank().value, address_text(holder.address));
       return false;
   }
 }

@@ -201,8 +201,12 @@ Progress BootstrapRoot::admit(Registration registration, const Channel& channel)
 }
 
 std::string BootstrapRoot::disagreement(const Registration& theirs) const {
-  const uint32_t rank = theirs.rank.value;
-  if (theirs.size != config_.size || rank >= config_.size) {
+  const uint32_t rank = config_.numbering.in_program(theirs.rank);
+  if (theirs.size != config_.size || theirs.rank.value >= config_.size) {
+    if (config_.numbering.has_thin_ranks()) {
+      return "a rank has another HOLDFAST_SIZE, HOLDFAST_STORERS or HOLDFAST_RANKS_PER_NODE than "
+             "rank 0; give every rank the same";
+    }
     return fmt::format(
         "rank {} has HOLDFAST_SIZE {}, but rank 0 has {}; give every rank the same, and each job "
         "its own HOLDFAST_DIR",
@@ -221,7 +225,7 @@ std::string BootstrapRoot::disagreement(const Registration& theirs) const {
     return fmt::format(
         "rank {} and rank {} do not restore the same snapshot; give every rank the same "
         "HOLDFAST_RESTORE, on a file system that all nodes share",
-        rank, first_reader_.value);
+        rank, config_.numbering.in_program(first_reader_));
   }
   if (theirs.has_series && !config_.has_series) {
     return fmt::format(
@@ -241,7 +245,8 @@ std::string BootstrapRoot::describe_missing() const {
     if (count > kMaxNamedRuns) {
       runs += "...";
     } else {
-      runs += first == rank ? std::to_string(rank) : fmt::format("{}-{}", first, rank);
+      runs += std::to_string(config_.numbering.in_program({first}));
+      if (first != rank) runs += fmt::format("-{}", config_.numbering.in_program({rank}));
     }
   }
   const uint32_t missing = config_.size - arrived_;
@@ -253,7 +258,8 @@ std::string BootstrapRoot::describe_missing() const {
 }
 
 std::string BootstrapRoot::exit_before_arrival() const {
-  for (const auto& [rank, text] : LauncherMarks(config_.dir).exits()) {
+  for (const auto& [programs, text] : LauncherMarks(config_.dir).exits()) {
+    const Rank rank = config_.numbering.in_store(programs.value);
     if (rank.value < config_.size && ranks_[rank.value].process == 0) return text;
   }
   return {};
@@ -474,7 +480,7 @@ void BootstrapRoot::refuse_if_too_few(const std::vector<Rank>& absent) {
   if (absent.empty() || can_start_without(*tree_->view(), absent)) return;
   start_.obstacle =
       fmt::format("{} arrived and then died or lost touch, and too few ranks are left to start",
-                  describe_ranks(tree_->view()->layout(), absent));
+                  describe_ranks(tree_->view()->layout(), absent, config_.numbering));
   while (is_heir() && !start_.expired() && meeting_.failure.empty()) {
     start_.sleep(kReviewInterval);
     check_meeting_is_ours();
@@ -516,7 +522,7 @@ void BootstrapRoot::prepare(const Outset& outset, absl::FunctionRef<bool()> call
   refuse_if_too_few(absent);
   if (absent.empty() || !config_.log) return;
   config_.log(fmt::format("the job starts without {}, which arrived and then died or lost touch",
-                          describe_ranks(tree_->view()->layout(), absent)));
+                          describe_ranks(tree_->view()->layout(), absent, config_.numbering)));
 }
 
 // A job that runs has restored its record by now, but one that is paused cannot.

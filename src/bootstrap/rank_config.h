@@ -39,6 +39,7 @@ struct RankConfig {
 
   uint32_t rank = 0;
   uint32_t size = 0;
+  Numbering numbering;  // Those two are the store's.
   BatchJob batch_job;
   Site site;                     // Each name is at most 255 bytes.
   bool node_is_default = false;  // The user did not name the node.
@@ -87,6 +88,15 @@ struct RankConfig {
     }
     return text.empty() ? 0 : hash_of(text);
   }
+  void renumber(const Numbering& with) {
+    if (!with.has_thin_ranks()) return;
+    numbering = with;
+    rank = with.in_store(rank).value;
+    size = with.storers();
+  }
+  // Launchers count as the program does.
+  [[nodiscard]] Rank programs_rank() const { return {numbering.in_program({rank})}; }
+  [[nodiscard]] uint32_t programs_size() const { return size + numbering.thin_ranks(); }
   [[nodiscard]] uint64_t fixed_budget() const {
     return has_default_budget ? 0 : settings.memory_budget;
   }

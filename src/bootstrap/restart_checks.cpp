@@ -27,7 +27,7 @@ bool RestartChecks::suits_restore() const {
   start_.obstacle = fmt::format(
       "the job is still restoring a snapshot, and rank {} is not known to have the same one; give "
       "it the job's HOLDFAST_RESTORE, or raise HOLDFAST_TIMEOUT to outlast the restore",
-      start_.config.rank);
+      start_.config.programs_rank().value);
   return false;
 }
 

@@ -34,6 +34,18 @@ Secret rendezvous_secret(const RankConfig& config, uint32_t run) {
   return secret_from(fmt::format("{} {}", std::max(run, 1U), config.secret));
 }
 
+std::optional<Secret> rendezvous_of(const RankConfig& config, const JobRecord& job) {
+  if (config.rendezvous.empty()) return std::nullopt;
+  std::vector<uint32_t> runs{config.batch_job.run};
+  if (job.identity) runs.push_back(job.identity->batch_job.run);
+  for (uint32_t run = 1; run <= 1 + kMaxGuessedRuns; ++run) runs.push_back(run);
+  for (const uint32_t run : runs) {
+    const Secret meeting = rendezvous_secret(config, run);
+    if (is_launch_of(job.secret, meeting)) return meeting;
+  }
+  return std::nullopt;
+}
+
 JobRecord running_job_of(const Progress& progress, const Secret& meeting, std::string host) {
   return {launch_secret(meeting, {progress.trial.leader}), std::move(host), progress.contacts};
 }
@@ -93,7 +105,8 @@ bool StartContext::wait(absl::FunctionRef<bool()> ready, Duration longest) {
   // Rank 1 speaks too, as rank 0 may be the one that is missing.
   if (config.rank <= 1 && config.log && !obstacle.empty() && net.reactor.now() >= report_at_) {
     report_at_ = kNever;
-    config.log(fmt::format("rank {} is still waiting to start: {}", config.rank, obstacle));
+    config.log(fmt::format("rank {} is still waiting to start: {}", config.programs_rank().value,
+                           obstacle));
   }
   const auto answer_and_check = [&] {
     hear_of_running_job();
@@ -150,7 +163,7 @@ void StartContext::reject_duplicate(const Address& other) const {
   throw StartError(
       fmt::format("rank {} is already running, at {}; give each process its own HOLDFAST_RANK, and "
                   "each job its own HOLDFAST_DIR",
-                  config.rank, address_text(other)));
+                  config.programs_rank().value, address_text(other)));
 }
 
 Address StartContext::address_behind(const Channel& channel) const {

@@ -31,6 +31,10 @@ ViewPtr view_in(const std::optional<Outcome>& outcome);
 // HOLDFAST_SECRET and port, which survivors of its earlier runs must not get through with.
 Secret rendezvous_secret(const RankConfig& config, uint32_t run);
 
+// The secret with which `job` has met, if that was made from this rank's HOLDFAST_SECRET.
+std::optional<Secret> rendezvous_of(const RankConfig& config, const JobRecord& job);
+inline constexpr uint32_t kMaxGuessedRuns = 32;
+
 // The record of the job that a rank has described, which was launched with the secret `meeting`.
 JobRecord running_job_of(const Progress& progress, const Secret& meeting, std::string host);
 

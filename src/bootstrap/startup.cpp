@@ -19,7 +19,6 @@ namespace {
 constexpr size_t kMaxPlaceNameBytes = 255;
 constexpr Duration kFirstPause = 4ms;
 constexpr Duration kHostNewsInterval = 50ms;
-constexpr uint32_t kMaxGuessedRuns = 32;
 
 void check(const RankConfig& config) {
   if (config.size == 0 || config.size > kMaxRanks || config.rank >= config.size) {
@@ -73,7 +72,6 @@ class Startup {
   void exchange_collectors();
   void review_record();
   ViewPtr rejoin();
-  [[nodiscard]] std::optional<Secret> rendezvous_of(const JobRecord& job) const;
   void pass_by(const JobRecord& job, Channel& gateway);
   [[noreturn]] void reject_second_job() const;
   [[nodiscard]] bool directory_is_free() const {
@@ -127,7 +125,7 @@ ViewPtr Startup::through_directory() {
     }
   } catch (const StartError&) {
     if (start_.config.restarts.value_or(0) > 0 && search_ && search_->job_is_dead()) {
-      LauncherMarks(start_.config.dir).mark_found_dead({start_.config.rank});
+      LauncherMarks(start_.config.dir).mark_found_dead(start_.config.programs_rank());
     }
     throw;
   }
@@ -200,7 +198,7 @@ ViewPtr Startup::rejoin() {
                     "choose another HOLDFAST_DIR",
                     start_.directory.path()));
   }
-  const std::optional<Secret> rendezvous = rendezvous_of(job);
+  const std::optional<Secret> rendezvous = rendezvous_of(start_.config, job);
   if (start_.rendezvous && !rendezvous) {
     pass_by(job, *gateway);
     return nullptr;
@@ -215,19 +213,6 @@ ViewPtr Startup::rejoin() {
   failed_rejoin_ = {start_.obstacle, start_.net.reactor.now()};
   if (rejoining_.job_is_closing()) closing_ = job.secret;
   return view;
-}
-
-// The secret with which `job` has met, if that was made from this rank's HOLDFAST_SECRET.
-std::optional<Secret> Startup::rendezvous_of(const JobRecord& job) const {
-  if (!start_.rendezvous) return std::nullopt;
-  std::vector<uint32_t> runs{start_.config.batch_job.run};
-  if (job.identity) runs.push_back(job.identity->batch_job.run);
-  for (uint32_t run = 1; run <= 1 + kMaxGuessedRuns; ++run) runs.push_back(run);
-  for (const uint32_t run : runs) {
-    const Secret meeting = rendezvous_secret(start_.config, run);
-    if (is_launch_of(job.secret, meeting)) return meeting;
-  }
-  return std::nullopt;
 }
 
 // A host's own directory may still name a job of another secret, which has gone on without that

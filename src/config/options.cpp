@@ -14,6 +14,7 @@
 #include "config/site.h"
 #include "config/sources.h"
 #include "config/store_owner.h"
+#include "config/storers.h"
 #include "snapshot/series_entries.h"
 
 namespace holdfast::core {
@@ -237,6 +238,17 @@ void choose_series(RankOptions& read, const holdfast_options& options, const Sou
   }
 }
 
+// This comes last, as all else compares the size with the launcher's.
+void choose_storers(RankOptions& read, const Sources& sources) {
+  RankConfig& config = read.config;
+  if (is_private_store(config, sources)) return;
+  if (config.all_gather) {
+    read.storers_to_place = read_storers(sources, config.size);
+  } else {
+    config.renumber(read_numbering(sources, config.size));
+  }
+}
+
 }  // namespace
 
 AllGather all_gather_of(const holdfast_options& options) {
@@ -282,6 +294,7 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   read.earlier_launch = sources.variable(kEarlierLaunchVariable).text;
   read.owner = find_store_owner(own, read.system_job, own("HOLDFAST_DIR"));
   choose_series(read, options, sources, others);
+  choose_storers(read, sources);
   return read;
 }
 

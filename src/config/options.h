@@ -32,6 +32,7 @@ struct RankOptions {
   std::string notes_of_resume_passed_over;  // launch_notes, if its snapshot is for another store.
   std::string earlier_launch;
   OpenStore itself;
+  uint32_t storers_to_place = 0;  // Of a node, if an all-gather is to show which ranks are thin.
   bool leaves_series_to_job = false;  // This store is a private one.
 };
 

@@ -12,17 +12,18 @@ namespace {
 
 constexpr Duration kWidenInterval = 50ms;
 constexpr Duration kRepeatInterval = 250ms;
+constexpr Duration kLongestGentleWait = 2s;
 // How long silent contacts have to answer before a majority of refusals proves the job dead.
 constexpr Duration kPatience = 3s;
 
 }  // namespace
 
 JobSearch::JobSearch(Reactor& reactor, JobRecord job, const Address& source,
-                     std::function<void(ConnectionPtr)> found)
+                     std::function<void(ConnectionPtr)> found, Pace pace)
     : reactor_(reactor),
       job_(std::move(job)),
       guest_{.secret = job_.secret, .source = source},
-      found_(std::move(found)) {
+      found_(std::move(found)), pace_(pace) {
   for (const Contact& contact : job_.contacts) attempts_.push_back({contact});
   std::shuffle(attempts_.begin(), attempts_.end(), std::minstd_rand(random_number()));
   std::stable_partition(attempts_.begin(), attempts_.end(),
@@ -34,8 +35,13 @@ void JobSearch::widen() {
   const bool wrapped = next_ == attempts_.size();
   if (wrapped) next_ = 0;
   for (size_t count = 0; count < width_; ++count) dial_next();
+  if (all_refused()) return;
+  if (pace_ == Pace::kGentle) {
+    gentle_wait_ = std::clamp(2 * gentle_wait_, 2 * kWidenInterval, kLongestGentleWait);
+    return timer_.set_after(gentle_wait_);
+  }
   width_ = std::min(2 * width_, attempts_.size());
-  if (!all_refused()) timer_.set_after(wrapped ? kRepeatInterval : kWidenInterval);
+  timer_.set_after(wrapped ? kRepeatInterval : kWidenInterval);
 }
 
 void JobSearch::dial_next() {

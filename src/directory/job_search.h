@@ -9,9 +9,13 @@ namespace holdfast::core {
 // first and more as time passes, and keeps trying those that do not refuse.
 class JobSearch {
  public:
+  // Where a node's many processes search at once, their dials would keep a slow rank from
+  // answering any. A gentle search adds one at a time, after ever longer waits.
+  enum class Pace : uint8_t { kBrisk, kGentle };
+
   // `found` is called once, and may destroy the search.
   JobSearch(Reactor& reactor, JobRecord job, const Address& source,
-            std::function<void(ConnectionPtr)> found);
+            std::function<void(ConnectionPtr)> found, Pace pace = Pace::kBrisk);
 
   [[nodiscard]] const JobRecord& job() const { return job_; }
   [[nodiscard]] bool all_refused() const;
@@ -39,6 +43,8 @@ class JobSearch {
   JobRecord job_;
   Identity guest_;
   std::function<void(ConnectionPtr)> found_;
+  Pace pace_;
+  Duration gentle_wait_{};
   std::vector<Attempt> attempts_;
   size_t next_ = 0;
   size_t width_ = 1;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kMarksFolder = "holdfast.marks";
 constexpr const char* kExitsMark = "exits";
+constexpr const char* kNumberingMark = "numbering";
 constexpr const char* kUnusedMark = "unused";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
@@ -182,6 +183,21 @@ std::string LauncherMarks::job_name() const {
   std::error_code ignored;
   const std::filesystem::path marks = absolute(directory_, ignored) / kMarksFolder;
   return fmt::format("holdfast-job/{:x}", hash_of(weakly_canonical(marks, ignored).native()));
+}
+
+void LauncherMarks::note_numbering(const Numbering& numbering) const {
+  if (numbering == this->numbering()) return;
+  if (!numbering.has_thin_ranks()) return forget(kNumberingMark);
+  mark(kNumberingMark,
+       fmt::format("{} {} {}\n", numbering.size, numbering.per_node, numbering.storers_per_node));
+}
+
+Numbering LauncherMarks::numbering() const {
+  Numbering read;
+  if (directory_.empty() || !is_marked(kNumberingMark)) return {};
+  std::ifstream(directory_ / kMarksFolder / kNumberingMark) >> read.size >> read.per_node >>
+      read.storers_per_node;
+  return read.storers_per_node > 0 && read.per_node > read.storers_per_node ? read : Numbering{};
 }
 
 void LauncherMarks::note_exits(const Exits& exits) const {

@@ -7,6 +7,7 @@
 
 #include "base/types.h"
 #include "wire/batch_job.h"
+#include "wire/numbering.h"
 
 // Files in HOLDFAST_DIR by which ranks tell their launcher how they fared, and it tells rank 0.
 // A failure to write or remove one is ignored.
@@ -81,6 +82,10 @@ class LauncherMarks {
 
   // And of the one that a job holds on each of its hosts, as its files may be removed.
   [[nodiscard]] std::string job_name() const;
+
+  // That of the store which rank 0 has last begun to open. Launchers count as the program does.
+  void note_numbering(const Numbering& numbering) const;
+  [[nodiscard]] Numbering numbering() const;
 
   // The ranks that have exited before the launch, each with what to say if it had not arrived.
   // Earliest first, as that one may have caused the others.

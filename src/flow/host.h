@@ -54,6 +54,7 @@ class Host {
   // For Op::kGuest.
   [[nodiscard]] virtual bool has_guest_vanished(uint64_t /*name*/) const { return false; }
   [[nodiscard]] virtual SpareMemory spare_memory() const { return {}; }
+  [[nodiscard]] virtual bool hosts_working_ranks() const { return false; }  // Thin ones.
   // Whether the job's record, when last read, or a notice said that it has ended. Does not block.
   virtual bool job_has_ended() { return false; }
   // The ranks that the record listed then.

@@ -6,9 +6,26 @@
 #include <string>
 
 #include "base/errors.h"
+#include "directory/directory.h"
 #include "runtime/endpoint.h"
+#include "wire/numbering.h"
 
 namespace holdfast::core {
+
+struct ThinPlace {
+  Numbering numbering;
+  Rank rank;
+  std::optional<JobRecord> job;  // If it is known, and then no directory is needed.
+  // Asked of the job on record, or of nothing, whenever the directory is read for a job to join. It
+  // may throw ThinRefused.
+  std::function<bool(const std::optional<JobRecord>&)> may_join;
+};
+
+// A reason not to wait for a job any longer.
+class ThinRefused : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 struct GuestConfig {
   std::string dir;
@@ -22,6 +39,9 @@ struct GuestConfig {
   // Whether questions about the job may move it. A tool's orders must go where its questions went.
   bool follows_job = false;
   std::string turn;  // As in StoreOwner, if a launcher has started it for the store in `dir`.
+  // If it is to be a thin rank. Op::kJoin makes it one, and gives its Member, or kInvalid with the
+  // reason. Op::kClose then gives a ThinEnd.
+  std::optional<ThinPlace> thin;
 };
 
 // The store that answers in the directory is not that of GuestConfig::launch.

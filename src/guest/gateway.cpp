@@ -84,7 +84,10 @@ bool Gateway::has_guest_vanished(uint64_t name) const {
 }
 
 void Gateway::announce_end() {
-  for (const ClientPtr& guest : std::list(guests_)) answer(guest, EndNotice{});
+  for (const ClientPtr& guest : std::list(guests_)) {
+    if (guest->beat) answer_beat(guest, *guest->beat);
+    answer(guest, EndNotice{});
+  }
 }
 
 void Gateway::close() {
@@ -113,12 +116,15 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     guest->presence.on_answer(Time(clock->now), now);
   } else if (std::holds_alternative<GuestMove>(packet)) {
     guest->name = 0;
+    if (guest->beat && thin_watch_ != nullptr) thin_watch_->on_parted(*guest->beat, now);
   } else if (std::holds_alternative<GuestClose>(packet)) {
     guest->results.note_close();
   } else if (const auto* heard = std::get_if<GuestHeard>(&packet)) {
     guest->results.note(*heard);
   } else if (const auto* mark = std::get_if<GuestMark>(&packet)) {
     guest->results.note(*mark);
+  } else if (const auto* beat = std::get_if<ThinBeat>(&packet)) {
+    answer_beat(guest, guest->beat.emplace(*beat));
   } else if (std::holds_alternative<WriteIdGrant>(packet)) {
     renew_grant(guest);
   } else if (std::holds_alternative<Registration>(packet)) {
@@ -126,6 +132,13 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     answer(guest, launched_());
   }
   if (!guest->parked.empty() || !guest->writes.empty()) review_presence(guest);
+}
+
+void Gateway::answer_beat(const ClientPtr& guest, const ThinBeat& beat) {
+  if (thin_watch_ == nullptr) return;
+  ThinAnswer reply = thin_watch_->on_beat(view_(), beat, reactor_.now());
+  if (job_ended_()) reply.verdict = ThinAnswer::Verdict::kJobEnded;
+  answer(guest, reply);
 }
 
 void Gateway::review_presence(const ClientPtr& guest) {
@@ -277,6 +290,7 @@ void Gateway::take_grant_from(Client& guest) {
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the caller's may be the one in the list.
 void Gateway::dismiss(ClientPtr guest) {
   if (!guest) return;
+  if (guest->beat && thin_watch_ != nullptr) thin_watch_->on_parted(*guest->beat, reactor_.now());
   take_grant_from(*guest);
   if (!guest->results.is_empty()) {
     departed_.push_back({reactor_.now() + kTimeToExit, std::exchange(guest->results, {})});

@@ -11,6 +11,7 @@
 #include "guest/guest_room.h"
 #include "guest/guest_write_ids.h"
 #include "guest/kept_results.h"
+#include "guest/thin_watch.h"
 #include "membership/view/view.h"
 #include "runtime/loop.h"
 
@@ -42,6 +43,7 @@ class Gateway {
 
   // `memory` is charged for the guests' values, and must outlive this.
   void adopt(ConnectionPtr connection, MemoryAccount& memory);
+  void tell_of_thin_ranks(ThinWatch& watch) { thin_watch_ = &watch; }  // It must outlive this.
   // Does what must not be done from within the machine. Returns whether that has work again.
   bool advance();
   // When to advance again at the latest.
@@ -85,7 +87,8 @@ class Gateway {
     Time asked_to_move = kNever;
     std::optional<WriteIdGrant> grant;
     std::optional<GuestLife> life;
-    bool is_probed = false;  // See review_silence.
+    std::optional<ThinBeat> beat;  // The last, if it is a thin rank.
+    bool is_probed = false;        // See review_silence.
     GuestPresence presence;
     KeptResults results;
     absl::btree_set<uint64_t> parked;  // Writes in `asked` that wait for word that it runs.
@@ -117,6 +120,7 @@ class Gateway {
 
   bool free_a_place();
   void on_packet(const ClientPtr& guest, Packet&& packet);
+  void answer_beat(const ClientPtr& guest, const ThinBeat& beat);
   void review_presence(const ClientPtr& guest);
   void review_silence();
   void stop_writes(Client& guest);
@@ -168,6 +172,7 @@ class Gateway {
   std::function<bool()> job_ended_;
   std::function<Progress()> launched_;
   std::function<const View&()> view_;
+  ThinWatch* thin_watch_ = nullptr;
   GuestWriteIds write_ids_;
   Epoch guests_reviewed_in_;
   std::deque<uint64_t> vanished_;  // The names of guests whose connections ended, oldest first.

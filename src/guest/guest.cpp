@@ -43,8 +43,13 @@ Guest::Guest(const GuestConfig& config)
       node_(config.node),
       life_(config.life),
       follows_job_(config.follows_job) {
-  if (config.dir.empty())
+  const bool knows_job = config.thin && config.thin->job;
+  if (config.dir.empty() && !knows_job)
     throw StartError("HOLDFAST_DIR is not set; set it to the job's directory");
+  if (config.thin) {
+    thin_.emplace(ThinBeat{
+        .numbering = config.thin->numbering, .rank = config.thin->rank, .nonce = mark_.number});
+  }
   const Time deadline = after(reactor_.tick(), config.timeout);
   // An interruption must outlast the attempt that it ends.
   GuestConfig patient = config;
@@ -53,7 +58,13 @@ Guest::Guest(const GuestConfig& config)
       return seen = seen || config.interrupted();
     };
   }
-  await_job(patient, deadline);
+  if (knows_job) {
+    job_ = *config.thin->job;
+    has_chosen_job_ = true;
+    find_first_gateway(patient, deadline);
+  } else {
+    await_job(patient, deadline);
+  }
   if (config.launch && *config.launch != job_.launch().value) throw StoreReplaced(config.dir);
   has_chosen_job_ = true;
   if (config.through) {
@@ -62,8 +73,8 @@ Guest::Guest(const GuestConfig& config)
     move_home(config);
   }
   if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
-  held_directory_ = std::make_shared<const Descriptor>(
-      Descriptor::of_file(open_at(AT_FDCWD, directory_.path().c_str(), O_PATH)));
+  if (Descriptor held = Descriptor::of_file(open_at(AT_FDCWD, directory_.path().c_str(), O_PATH)))
+    held_directory_ = std::make_shared<const Descriptor>(std::move(held));
   attached_ = true;
 }
 
@@ -73,6 +84,7 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
   for (Duration pause = 10ms;; pause = std::min(pause * 5 / 4, kLongestPause)) {
     try {
       auto job = directory_.read_job();
+      if (config.thin && !config.thin->may_join(job)) job.reset();
       if (!job) {
         throw StartError(
             fmt::format("no job has started in {:?}; set HOLDFAST_DIR to the directory that the "
@@ -109,27 +121,31 @@ void Guest::move_home(const GuestConfig& config) {
   review_.cancel();
   link_.reset();
   Channel channel(std::move(gateway_));
+  GuestPlace place = place_of_guest(config.node);
+  if (thin_) place.thin = thin_->beat.rank;
   const std::optional<Outcome> answer = ask_gateway(
-      reactor_, channel, {.op = Op::kHome, .value = encode_value(place_of_guest(config.node))},
-      config.interrupted);
+      reactor_, channel, {.op = Op::kHome, .value = encode_value(place)}, config.interrupted);
   const auto home = decode_value<std::optional<Contact>>(answer.value_or(Outcome{}).value);
   if (!home || !*home) return;
   JobRecord only = job_;
   only.contacts = {**home};
-  search_.emplace(reactor_, only, Address{}, [this](ConnectionPtr got) { use(std::move(got)); });
+  search_.emplace(
+      reactor_, only, Address{}, [this](ConnectionPtr got) { use(std::move(got)); }, pace());
   wait_interruptibly(
-      reactor_, [&] { return gateway_ || search_->all_refused(); }, reactor_.tick() + kGuestSilence,
+      reactor_, [&] { return gateway_ || search_->all_refused(); }, reactor_.tick() + patience(),
       config.interrupted);
 }
 
 void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
+  // A thin rank may have found a dead job, and must look at the directory again for its own.
+  if (thin_ && !has_chosen_job_) deadline = std::min(deadline, reactor_.tick() + kThinPatience);
   search();
   wait_interruptibly(
       reactor_, [&] { return gateway_ || search_->all_refused(); }, deadline, config.interrupted);
   if (gateway_) return;
   if (pinned_) {
     throw StartError(fmt::format("rank {} of the job in {:?} does not answer; choose another rank",
-                                 job_.contacts.front().rank.value, config.dir));
+                                 config.through->value, config.dir));
   }
   throw StartError(
       fmt::format("cannot reach the job in {:?}: {}; check that it runs, on nodes that "
@@ -145,28 +161,39 @@ void Guest::narrow_to(Rank rank, const GuestConfig& config) {
       view_in(ask_gateway(reactor_, channel, {.op = Op::kView}, config.interrupted));
   if (!view)
     throw StartError(fmt::format("the job in {:?} does not answer; try again", config.dir));
-  if (rank.value >= view->layout().size()) {
-    throw StartError(fmt::format("the job has no rank {}; its ranks are 0 to {}", rank.value,
-                                 view->layout().size() - 1));
+  const uint32_t size = view->layout().size() + view->numbering().thin_ranks();
+  if (rank.value >= size) {
+    throw StartError(
+        fmt::format("the job has no rank {}; its ranks are 0 to {}", rank.value, size - 1));
   }
-  job_.contacts = {contact_of(*view, rank)};
+  const Rank storer = view->numbering().in_store(rank.value);
+  if (view->numbering().is_thin(storer))
+    throw StartError(fmt::format("rank {} is thin; choose a rank that stores", rank.value));
+  job_.contacts = {contact_of(*view, storer)};
   pinned_ = true;
 }
 
 void Guest::search() {
-  search_.emplace(reactor_, job_, Address{}, [this](ConnectionPtr got) { use(std::move(got)); });
+  search_.emplace(
+      reactor_, take_places_to_search(), Address{},
+      [this](ConnectionPtr got) { use(std::move(got)); }, pace());
   review_later();
 }
 
 // The contacts on record change as ranks die and restart. Refusals may come from a firewall, so
 // they are no reason to stop dialing.
 void Guest::review_search() {
-  if (attached_ && pending_.empty() && reactor_.now() >= idle_search_ends_) return search_.reset();
+  const bool is_idle = attached_ && pending_.empty() && (!beats() || job_ended_);
+  if (is_idle && reactor_.now() >= idle_search_ends_) return search_.reset();
   review_later();
   if (!search_) return;
   bool starts_again = attached_ && search_->all_refused();
-  if (const std::shared_ptr<RecordNews> news = take_news()) {
-    if (attached_ && has_job_ended(*news)) return end_all_calls();
+  if (beats() && reactor_.now() >= thin_->tries_mates_until) starts_again = true;
+  if (const auto news = is_time_to_read_record() ? take_news() : nullptr) {
+    if (attached_ && has_job_ended(*news)) {
+      if (thin_) note_end_on_record(*news);
+      return end_all_calls();
+    }
     if (take_contacts(*news)) starts_again = true;
   }
   if (starts_again) search();
@@ -176,6 +203,7 @@ void Guest::end_all_calls() {
   job_ended_ = true;
   search_.reset();
   for (const CallId id : pending_ids()) give_up(id);
+  if (thin_) end_thin_calls();
 }
 
 // Returns what the last read has shown, if it has ended, and then begins the next.
@@ -191,7 +219,7 @@ std::shared_ptr<Guest::RecordNews> Guest::take_news() {
 // in the directory.
 bool Guest::take_contacts(const RecordNews& news) {
   const bool is_wanted = news.job && (news.job->secret == job_.secret ||
-                                      (!has_chosen_job_ && takes_guests(*news.job)));
+                                      (!has_chosen_job_ && !thin_ && takes_guests(*news.job)));
   if (!is_wanted || pinned_ || *news.job == job_) return false;
   job_ = *news.job;
   return true;
@@ -209,6 +237,7 @@ void Guest::read_record() {
       news->is_record_removed =
           !news->job && std::filesystem::is_directory(directory.path(), ignored);
     }
+    if (!news->job && !held) news->is_record_removed = true;  // It never had a directory.
     // Ranks that replace the listed ones change the record, so it must stay the same throughout.
     news->have_all_exited =
         news->job && have_all_exited(*news->job) && directory.read_job() == news->job;
@@ -251,6 +280,7 @@ void Guest::use(ConnectionPtr gateway) {
   echoes_.clear();
   unconfirmed_ = 0;
   awaited_echo_.reset();
+  on_thin_gateway_changed();
   for (const auto& [id, pending] : pending_) {
     line(pending.call.value.large()).push(id, pending.call.is_alone);
   }
@@ -278,14 +308,18 @@ void Guest::on_packet(Packet&& packet) {
   } else if (const auto* grant = std::get_if<WriteIdGrant>(&packet)) {
     writes_.take(*grant);
     grant_asked_ = false;
+  } else if (auto* verdict = std::get_if<ThinAnswer>(&packet)) {
+    if (thin_) on_thin_answer(std::move(*verdict));
   } else if (std::holds_alternative<GuestMove>(packet)) {
     is_asked_to_move_ = true;
   } else if (std::holds_alternative<EndNotice>(packet)) {
     has_end_notice_ = true;
+    if (thin_) thin_->end.cause = ThinEnd::Cause::kClosed;
   }
 }
 
 void Guest::on_echo(const Echo& echo) {
+  if (thin_) trust_gateway();
   const bool is_useless = echo.is_cut_off || (echo.is_in_doubt && is_ill_served());
   is_useless ? seek_better_gateway() : better_search_.reset();
   if (echo.is_cut_off || echo.is_in_doubt) send_scout();
@@ -332,6 +366,7 @@ void Guest::lose_gateway() {
   }
   gateway_.reset();
   is_asked_to_move_ = false;
+  on_thin_gateway_changed();
   if (has_end_notice_) return end_all_calls();
   if (!pending_.empty()) search();
 }
@@ -367,9 +402,10 @@ void Guest::watch_gateway() {
   if (!awaited_echo_ || gateway_->last_heard() > awaited_echo_->since) {
     send_echo();
     awaited_echo_ = {reactor_.now(), gateway_->given_bytes(), acknowledged};
+    if (beats()) doubt_.set_after(thin_->late_after);
   } else if (acknowledged > awaited_echo_->acknowledged && acknowledged < awaited_echo_->end) {
     awaited_echo_ = {reactor_.now(), awaited_echo_->end, acknowledged};
-  } else if (reactor_.now() - awaited_echo_->since >= kGuestSilence && !pinned_) {
+  } else if (reactor_.now() - awaited_echo_->since >= patience() && !pinned_) {
     lose_gateway();
   }
 }
@@ -381,10 +417,13 @@ void Guest::seek_better_gateway() {
   const std::shared_ptr<RecordNews> news = take_news();
   const bool has_others = news && take_contacts(*news);
   if (!has_others && better_search_ && !better_search_->all_refused()) return;
-  better_search_.emplace(reactor_, other_ranks(), Address{}, [this](ConnectionPtr got) {
-    lose_gateway();
-    use(std::move(got));
-  });
+  better_search_.emplace(
+      reactor_, other_ranks(), Address{},
+      [this](ConnectionPtr got) {
+        lose_gateway();
+        use(std::move(got));
+      },
+      pace());
 }
 
 bool Guest::only_watches() const {
@@ -429,6 +468,10 @@ void Guest::stop(std::string_view /*failure*/) {
   if (gateway_ && gateway_->is_open() && gateway_->queued_bytes() == 0)
     gateway_->send_last(GuestClose{});
   gateway_.reset();
+  beat_.cancel();
+  doubt_.cancel();
+  if (thin_) thin_->scout.reset();
+  if (thin_) held_name_ = {};  // The process may run on, but the rank has ended.
 }
 
 std::unique_ptr<Endpoint> attach(const GuestConfig& config) {

@@ -15,6 +15,7 @@
 #include "guest/guest_line.h"
 #include "guest/guest_link.h"
 #include "guest/guest_writes.h"
+#include "guest/mate_scout.h"
 #include "runtime/background_tasks.h"
 #include "runtime/exposed_socket.h"
 #include "runtime/loop.h"
@@ -48,6 +49,9 @@ class Guest final : public Machine {
 
  private:
   static constexpr Duration kReviewInterval = kGuestSilence / 3;
+  static constexpr Duration kLateEcho = std::chrono::milliseconds(30);  // Within one node.
+  // A thin rank leaves a gateway that is suspended, and one that is merely silent only after this.
+  static constexpr Duration kThinPatience = std::chrono::seconds(4);
 
   struct Pending {
     Call call;
@@ -56,7 +60,7 @@ class Guest final : public Machine {
     GuestFlight flight;
     uint64_t answer_bytes = 0;       // If the gateway has said so.
     std::optional<Outcome> answer;   // While its value is on the way.
-    bool is_settling = false;        // A write with retry_for that a lost gateway may have made.
+    bool is_settling = false;        // A write that a lost gateway may have made.
     bool was_below_floor = false;    // Its last answer was such a refusal.
     bool has_heard_not_yet = false;  // See GuestNotYet.
     bool has_had_parts = false;      // A second try waits for the whole value.
@@ -73,6 +77,25 @@ class Guest final : public Machine {
     bool have_all_exited = false;  // The ranks that it lists, while it was the latest.
     bool is_directory_removed = false;
     bool is_record_removed = false;  // From a directory that can still be read.
+  };
+
+  struct Thin {
+    explicit Thin(const ThinBeat& first) : beat(first) {}
+
+    ThinBeat beat;
+    bool beats = false;  // From its Op::kJoin on.
+    std::optional<CallId> join;
+    std::vector<CallId> endings;  // Closes and leaves.
+    Time beat_at;
+    Time asked_at = kNever;  // The oldest beat with no answer.
+    Time leaves_at = kNever;
+    Time tries_mates_until = kNever;
+    std::vector<Contact> mates;
+    Time reads_record_at;
+    Duration late_after = kLateEcho;  // It grows with each false alarm.
+    Duration awaiting_for{};          // Between beats, while it awaits a view.
+    ThinEnd end;
+    std::optional<MateScout> scout;  // While the gateway is late.
   };
 
   void await_job(const GuestConfig& config, Time deadline);
@@ -103,6 +126,25 @@ class Guest final : public Machine {
   [[nodiscard]] JobRecord other_ranks() const;
 
   [[nodiscard]] std::vector<CallId> pending_ids() const;
+
+  // In guest_thin.cpp.
+  [[nodiscard]] bool beats() const { return thin_ && thin_->beats; }
+  [[nodiscard]] JobSearch::Pace pace() const {
+    return thin_ ? JobSearch::Pace::kGentle : JobSearch::Pace::kBrisk;
+  }
+  [[nodiscard]] Duration patience() const { return thin_ ? kThinPatience : kGuestSilence; }
+  void submit_as_thin(CallId id, Op op);
+  void end_thin_calls();
+  void beat_after(Duration delay);
+  void beat();
+  void on_thin_gateway_changed();
+  JobRecord take_places_to_search();
+  void note_end_on_record(const RecordNews& news);
+  bool is_time_to_read_record();
+  void doubt_gateway();
+  void trust_gateway();
+  void follow_mate_scout();
+  void on_thin_answer(ThinAnswer&& answer);
 
   // In guest_calls.cpp.
   [[nodiscard]] Duration gateway_time() const {
@@ -194,7 +236,10 @@ class Guest final : public Machine {
   GuestWrites writes_;
   bool grant_asked_ = false;
   const GuestMark mark_{random_number()};
-  ExposedSocket held_name_;  // From its first write.
+  ExposedSocket held_name_;  // From its first write, or its join.
+  std::optional<Thin> thin_;
+  Timer beat_{reactor_, [this] { beat(); }};
+  Timer doubt_{reactor_, [this] { doubt_gateway(); }};
   Timer review_{reactor_, [this] { review(); }};
 };
 

@@ -83,7 +83,7 @@ bool Guest::tries_again(CallId id, const Outcome& outcome) {
   Call& call = pending.call;
   const Status status = outcome.status;
   const bool is_refused = status == Status::kUnavailable && !outcome.is_lost;
-  if (!is_patient(call.retry_for)) return false;
+  if (!is_patient(call.retry_for) && !pending.is_settling) return false;
   pending.was_below_floor = is_refused_below_floor(outcome);
   if (pending.is_settling && status != Status::kCancelled && !is_refused) {
     // These are about the settle, and would be taken to mean that the write never happened.

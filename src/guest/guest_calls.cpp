@@ -33,6 +33,7 @@ bool Guest::is_long_wait(const Call& call) {
 }
 
 void Guest::submit(CallId id, Call&& call, Duration waited) {
+  if (thin_ && (call.op == Op::kJoin || call.op >= Op::kClose)) return submit_as_thin(id, call.op);
   if (job_ended_) return calls.complete(id, {Status::kClosed});
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
@@ -127,6 +128,7 @@ Time Guest::flush() {
   room_at_ = kNever;
   move_if_asked();
   follow_scout();
+  if (thin_) follow_mate_scout();
   if (gateway_) {
     const Time pull_at = link_->tick();
     window_->review(reactor_.now());
@@ -302,13 +304,14 @@ void Guest::add_terms(GuestCall& request, const Pending& pending) const {
 }
 
 // Reads and settles are sent again through the next gateway, and so are writes whose values had not
-// left. Any other write may already have happened. With retry_for the next gateway settles it.
+// left. Any other write may already have happened. With retry_for, and for a thin rank, the
+// next gateway settles it.
 void Guest::recall_calls() {
   small_.clear();
   large_.clear();
   for (const CallId id : pending_ids()) {
     Pending& pending = pending_[id];
-    if (may_have_happened(id) && is_patient(pending.call.retry_for)) {
+    if (may_have_happened(id) && (is_patient(pending.call.retry_for) || thin_)) {
       land(pending);
       pending.is_settling = true;
     } else if (may_have_happened(id)) {

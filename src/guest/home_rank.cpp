@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/directory.h"
+#include "membership/view/thin_ranks.h"
 #include "runtime/address.h"
 
 namespace holdfast::core {
@@ -16,6 +17,14 @@ GuestPlace place_of_guest(std::string node) {
 }
 
 std::optional<Contact> home_rank(const View& view, const GuestPlace& place) {
+  if (place.gateway) {
+    const bool is_up = place.gateway->value < view.layout().size() && view.is_up(*place.gateway);
+    return is_up ? std::optional(contact_of(view, *place.gateway)) : std::nullopt;
+  }
+  if (place.thin && view.numbering().is_thin(*place.thin)) {
+    const Rank host = reported_state(view, *place.thin).host.rank;
+    if (view.takes_roles(host)) return contact_of(view, host);
+  }
   std::vector<Rank> named;
   std::vector<Rank> addressed;
   std::vector<Rank> all;

@@ -9,7 +9,9 @@ struct GuestPlace {
   std::string node;
   std::vector<Address> addresses;  // Of its host, without loopback.
   uint64_t draw = 0;               // Chooses among equals.
-  HOLDFAST_FIELDS(node, addresses, draw)
+  std::optional<Rank> thin;        // The rank that it is. Its host is then its home.
+  std::optional<Rank> gateway;     // If set, that one is the answer for as long as it is up.
+  HOLDFAST_FIELDS(node, addresses, draw, thin, gateway)
 };
 
 GuestPlace place_of_guest(std::string node);

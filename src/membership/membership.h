@@ -38,9 +38,10 @@ class Membership {
   // `peer` has shown that it acts on an old view.
   void inform(Member peer, Epoch its_epoch);
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
-  [[nodiscard]] bool is_in_doubt() const;  // Whether the job may serve without this rank.
-  void admit(const GuestLife& life);       // Asks the council for a view that has it.
-  bool hears_nobody();                     // As in Isolation.
+  [[nodiscard]] bool is_in_doubt() const;    // Whether the job may serve without this rank.
+  void admit(const GuestLife& life);         // Asks the council for a view that has it.
+  void report(std::vector<ThinState> thin);  // Likewise.
+  bool hears_nobody();                       // As in Isolation.
 
   // Does what is due, and returns when to call again. Cheap when nothing is due.
   // Call before each tick, with the time at which the rank was due to run.

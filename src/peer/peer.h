@@ -42,6 +42,7 @@ class Peer {
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
   [[nodiscard]] bool is_in_doubt() const;                   // As in Membership.
   void admit(const GuestLife& life);                        // As in Membership.
+  void report(std::vector<ThinState> thin);                 // Likewise.
   bool hears_nobody();                                      // As in Isolation.
   // As in Context.
   [[nodiscard]] Time awake() const;

@@ -7,6 +7,7 @@
 
 #include "kademlia/odds.h"
 #include "membership/view/announcements.h"
+#include "membership/view/crew_image.h"
 
 namespace holdfast::core {
 namespace {
@@ -37,7 +38,7 @@ HealthReport silent_hardware(const Reading& now, const Safety& safety) {
     const NodeId node = layout.node_of(rank);
     const DomainId domain = layout.domain_of(rank);
     if (node_answers[node.value]) {
-      ranks.push_back(rank.value);
+      ranks.push_back(now.view->number_of(rank));
       continue;
     }
     nodes.insert(node);
@@ -68,7 +69,8 @@ HealthReport assess_ranks(const Reading& now) {
     std::vector<uint32_t> dead;
     std::set<NodeId> node_ids;
     for (const Rank rank : ranks) {
-      (now.view->state(rank).standing == Standing::kDead ? dead : silent).push_back(rank.value);
+      (now.view->state(rank).standing == Standing::kDead ? dead : silent)
+          .push_back(now.view->number_of(rank));
       node_ids.insert(layout.node_of(rank));
     }
     std::vector<std::string> nodes;
@@ -83,6 +85,19 @@ HealthReport assess_ranks(const Reading& now) {
           {"down", layout.size() - up},
           {"not_answering", up - answered},
           {"down_by_domain", domains}};
+}
+
+HealthReport assess_thin_ranks(const View& view) {
+  const Numbering& numbering = view.numbering();
+  std::vector<uint32_t> down;
+  for (const Rank rank : all_down_in(crew_image_of(view))) {
+    if (numbering.is_thin(rank)) down.push_back(view.number_of(rank));
+  }
+  std::ranges::sort(down);
+  return {{"ranks_per_node", numbering.per_node},
+          {"storers_per_node", numbering.storers_per_node},
+          {"up", numbering.thin_ranks() - down.size()},
+          {"down", down}};
 }
 
 // A node with no domain counts as its own, which says nothing about the hardware that it shares.
@@ -162,6 +177,7 @@ HealthReport assess(const Reading& earlier, const Reading& now) {
   health["job"]["domains_known"] = domains_known(layout);
   health["job"]["on_one_host"] = layout.on_one_host();
   health["ranks"] = assess_ranks(now);
+  if (now.view->numbering().has_thin_ranks()) health["thin_ranks"] = assess_thin_ranks(*now.view);
   health["silent"] = silent_hardware(now, safety);
   health["council"] = {{"seats", council.size()},
                        {"up", std::ranges::count_if(council, [&](Member member) {

@@ -13,8 +13,9 @@ namespace holdfast::core {
 
 LauncherReporter::LauncherReporter(const RankOptions& options)
     : is_first_rank_(options.config.rank == 0),
-      size_of_job_(process_environment("HOLDFAST_SIZE") == std::to_string(options.config.size)
-                       ? options.config.size
+      size_of_job_(process_environment("HOLDFAST_SIZE") ==
+                           std::to_string(options.config.programs_size())
+                       ? options.config.programs_size()
                        : 0),
       directory_(options.itself.dir),
       inbox_(of_own_job(process_environment)(kLaunchInboxVariable)),

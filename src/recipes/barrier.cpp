@@ -55,7 +55,7 @@ class Barrier {
         attendance_(client, prefix_) {}
 
   std::optional<std::vector<Rank>> pass(Time deadline) {
-    counters_.resize((client_.crew()->size() + kRanksPerCounter - 1) / kRanksPerCounter);
+    counters_.resize((client_.crew()->all_ranks() + kRanksPerCounter - 1) / kRanksPerCounter);
     arrive();
     while (!is_open()) {
       check_not_erased();
@@ -127,7 +127,7 @@ class Barrier {
     fills_counter_ = true;
     const CrewPtr crew = client_.crew();
     const uint32_t first = self_.value - self_.value % kRanksPerCounter;
-    for (Rank rank{first}; rank.value < std::min(first + kRanksPerCounter, crew->size());
+    for (Rank rank{first}; rank.value < std::min(first + kRanksPerCounter, crew->all_ranks());
          rank = rank.next()) {
       fills_counter_ &= has_arrived(bits, rank) || !crew->works(rank);
     }
@@ -203,8 +203,8 @@ class Barrier {
       const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
       if (!lacking.empty()) return lacking.front();
       // A rank is left out only if it was down while its counter was read.
-      if (absent_of(crew->size()).empty() || client_.crew()->epoch() == crew->epoch()) {
-        decide(crew->size());
+      if (absent_of(crew->all_ranks()).empty() || client_.crew()->epoch() == crew->epoch()) {
+        decide(crew->all_ranks());
         return std::nullopt;
       }
     }
@@ -222,7 +222,7 @@ class Barrier {
 
   std::vector<uint32_t> counters_that_lack(absl::FunctionRef<bool(Rank)> counts) const {
     std::vector<uint32_t> lacking;
-    for (const Rank rank : absent_of(client_.crew()->size())) {
+    for (const Rank rank : absent_of(client_.crew()->all_ranks())) {
       const uint32_t counter = rank.value / kRanksPerCounter;
       if (counts(rank) && (lacking.empty() || lacking.back() != counter))
         lacking.push_back(counter);

@@ -40,7 +40,7 @@ Ledger::Ledger(Client& client, const std::string& name, int64_t tasks, Duration 
   if (client.is_snapshot()) return;
   start_over();
   if (is_over_ || pages_.count() == 0) return;
-  here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->size()
+  here_ = self_.is_rank ? pages_.count() * self_.member.rank.value / client.crew()->all_ranks()
                         : client.random() % pages_.count();
   page_ = pages_.page(here_);
 }
@@ -129,7 +129,7 @@ std::optional<TaskClaim> Ledger::recover_claim() {
 
 std::optional<TaskClaim> Ledger::search_nearby() {
   const uint64_t count = pages_.count();
-  const uint64_t reach = kSharesInReach * count / client_.crew()->size();
+  const uint64_t reach = kSharesInReach * count / client_.crew()->all_ranks();
   const auto move_near = [&](uint64_t from) {
     return move_into({from, std::min(from + reach, count)});
   };

@@ -22,7 +22,7 @@ LedgerWatch::LedgerWatch(Client& client, LedgerPages& pages, uint64_t losses, ui
       pages_(pages),
       mine_{handle, client.self()},
       number_(mine_.holder.is_rank ? mine_.holder.member.rank.value : handle / 2),
-      widths_{mine_.holder.is_rank ? client.crew()->size() : kAssumedGuests},
+      widths_{mine_.holder.is_rank ? client.crew()->all_ranks() : kAssumedGuests},
       renew_at_(client.now() + kSeatRenewal),
       end_(pages.end(losses)) {
   for (const uint64_t width : kSeatsByRound) {

@@ -190,8 +190,10 @@ struct Requests {
   std::vector<Sighting> sightings;
   std::vector<GuestLife> lives;
   std::vector<Member> seals;  // The ranks that have passed on Op::kSeal.
+  std::vector<ThinState> thin;
+  std::vector<ThinEnds> thin_ends;
   HOLDFAST_FIELDS(accusations, resumes, finished, joins, promotions, loads, leaves, complaints,
-                  exited, saves, stops, drains, sightings, lives, seals)
+                  exited, saves, stops, drains, sightings, lives, seals, thin, thin_ends)
 };
 
 // Travels hop by hop to one seat of the council. A hop merges those for the same seat.

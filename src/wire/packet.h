@@ -5,6 +5,7 @@
 #include "wire/call.h"
 #include "wire/message.h"
 #include "wire/start_messages.h"
+#include "wire/thin_messages.h"
 
 // All that travels on a connection once both ends have proved the job's secret.
 namespace holdfast::core {
@@ -158,6 +159,6 @@ using Packet =
     std::variant<Envelope, Goodbye, GuestCall, GuestOutcome, Echo, Registration, Progress,
                  EncodedRoster, Registrations, RegistrationAnswers, WriteIdGrant, GuestHeld,
                  GuestDone, ReadReceipt, EndNotice, GuestMove, GuestNotYet, GuestPart, GuestReads,
-                 PieceAt, GatewayClock, GuestClose, GuestHeard, GuestMark>;
+                 PieceAt, GatewayClock, GuestClose, GuestHeard, GuestMark, ThinBeat, ThinAnswer>;
 
 }  // namespace holdfast::core

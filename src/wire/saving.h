@@ -7,6 +7,7 @@
 #include "base/types.h"
 #include "wire/batch_job.h"
 #include "wire/memory_limits.h"
+#include "wire/numbering.h"
 
 // What a job's view says about its snapshots.
 namespace holdfast::core {
@@ -87,11 +88,12 @@ struct SavePlan {
   // By rank, or one for all. Rank 0 chooses these at the launch too, and restarts need them.
   std::vector<MemoryShare> memory_shares;
   uint64_t replaces = 0;  // The launch whose ranks had all died, if their restarts began this one.
+  Numbering numbering;
 
   [[nodiscard]] bool is_of_turn(const std::string& turn) const {
     return owner && owner->turn == turn;
   }
-  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, replaces)
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, replaces, numbering)
 };
 
 // How far a job that saves itself has come with its last snapshot.

@@ -10,6 +10,7 @@
 
 #include "base/types.h"
 #include "wire/saving.h"
+#include "wire/thin_ends.h"
 
 namespace holdfast::core {
 
@@ -127,6 +128,23 @@ struct RankState {
   bool operator==(const RankState&) const = default;
   HOLDFAST_FIELDS(incarnation, address, standing, finished, nonce, since, claimant, departure,
                   leaving_since, kernel, bad_path, is_gone, drained, was_out, awaited_in, listener)
+};
+
+// A rank that stores nothing. See membership/view/thin_ranks.h.
+struct ThinState {
+  Member member;
+  uint64_t nonce = 0;  // Of its process. 0 for a first start that has had no report from its host.
+  Member host;         // The storer that watches it.
+  uint32_t turn = 0;   // As in ThinBeat.
+  Standing standing = Standing::kUp;
+  bool finished = false;
+  bool has_left = false;
+  bool has_exited = false;  // By the word of its machine's kernel.
+  Epoch since;  // The view that made this state. In a report, that of the state which it replaces.
+
+  [[nodiscard]] bool is_down() const { return standing != Standing::kUp || has_left; }
+  bool operator==(const ThinState&) const = default;
+  HOLDFAST_FIELDS(member, nonce, host, turn, standing, finished, has_left, has_exited, since)
 };
 
 // A member that takes part in a range's rounds as a holder does, but lacks its older rows.
@@ -366,10 +384,12 @@ struct Change {
   std::vector<Member> sighted;  // Suspended, but heard from.
   std::vector<GuestLife> lives;
   bool seals_for_good = false;
+  std::vector<ThinState> thin;
+  std::vector<ThinEnds> thin_ends;
   bool operator==(const Change&) const = default;
   HOLDFAST_FIELDS(silent, dead, resumed, finished, joins, promotions, recoveries, council, closing,
                   loads, author, leaves, fork, bad_paths, exited, saves, servers_stop, lives,
-                  drains, sighted, seals_for_good)
+                  drains, sighted, seals_for_good, thin, thin_ends)
 };
 
 // A whole view, for a process that has no earlier one to advance.
@@ -396,9 +416,12 @@ struct ViewImage {
   uint32_t block_resets = 0;
   std::vector<Member> ended_well;
   bool seals_for_good = false;  // The job is about to be killed; see Op::kSeal.
+  std::vector<ThinState> thin;  // By rank.
+  std::vector<ThinEnds> thin_ends;
   HOLDFAST_FIELDS(sites, copies, epoch, ranks, ranges, council, floor, closing, restore, moves,
                   era_ends, capacity, only_kernel, plan, last_save, servers_stop, lives,
-                  version_offset, codes_blocks, block_resets, ended_well, seals_for_good)
+                  version_offset, codes_blocks, block_resets, ended_well, seals_for_good, thin,
+                  thin_ends)
 };
 
 }  // namespace holdfast::core

@@ -76,10 +76,21 @@ Census take_census(const JobNotes& notes, const DeadStoreWatch::Ranks& ranks,
   return census;
 }
 
+// By the store's numbers, which keep the storers' order.
+std::vector<Rank> running_storers(const core::View& view, const Census& census) {
+  std::vector<Rank> storers;
+  for (const Rank programs : census.running) {
+    const Rank rank = view.numbering().in_store(programs.value);
+    if (!view.numbering().is_thin(rank)) storers.push_back(rank);
+  }
+  return storers;
+}
+
 std::vector<Rank> dead_in(const core::View& view, const Census& census) {
+  const std::vector<Rank> running = running_storers(view, census);
   std::vector<Rank> dead;
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
-    if (!std::ranges::binary_search(census.running, rank)) dead.push_back(rank);
+    if (!std::ranges::binary_search(running, rank)) dead.push_back(rank);
   }
   return dead;
 }
@@ -92,7 +103,7 @@ void mend_council(core::Endpoint& store, const core::View& view, const core::Saf
   if (!census.has_waiters || ranks.has_old_ranks || !ranks.gone.empty() || !ranks.silent.empty())
     return;
   const size_t seats = std::ranges::count_if(
-      census.running, [&](Rank rank) { return view.is_seated(view.member(rank)); });
+      running_storers(view, census), [&](Rank rank) { return view.is_seated(view.member(rank)); });
   const std::vector<Rank> dead = dead_in(view, census);
   if (2 * seats > view.council().size() || safety.is_any_lost(dead)) return;
   const std::optional<core::JobRecord> job = files.read_job();
@@ -114,7 +125,7 @@ bool is_beyond_recovery(const core::View& view, const core::Safety& safety, cons
   return (has_lost_data ||
           (census.has_waiters && core::dead_could_have_written(
                                      core::recovery_on_record(directory, secret, dead), view))) &&
-         core::answering_ranks(secret, view, all) == census.running;
+         core::answering_ranks(secret, view, all) == running_storers(view, census);
 }
 
 bool must_resume(const core::View& view, const core::Safety& safety, const Census& census,
@@ -136,7 +147,7 @@ bool has_no_survivor(const Census& census, const JobNotes& notes,
 bool has_wave_ended(const core::View& view, const core::Safety& safety, const Census& census) {
   const auto is_gone = [&](Rank rank) { return view.is_gone(view.member(rank)); };
   const bool may_take_all =
-      census.have_all_just_died || std::ranges::any_of(census.running, is_gone);
+      census.have_all_just_died || std::ranges::any_of(running_storers(view, census), is_gone);
   return (!may_take_all || !safety.is_any_lost()) && safety.is_repaired();
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "config/launch_variables.h"
+#include "config/storers.h"
 #include "directory/directory.h"
 #include "directory/launcher_marks.h"
 
@@ -79,6 +80,7 @@ Launch Job::next_launch(Rank rank) const {
       {{"HOLDFAST_DIR", directory()},
        {"HOLDFAST_RANK", std::to_string(rank.value)},
        {"HOLDFAST_SIZE", std::to_string(shape().ranks())},
+       {core::kRanksPerNodeVariable, std::to_string(shape().ranks_per_node)},
        {"HOLDFAST_NODE", sites_[rank.value].node},
        {"HOLDFAST_DOMAIN", sites_[rank.value].domain},
        {"HOLDFAST_RESTARTS", std::to_string(is_local(rank) ? starts_.at(rank) : 0)}});

@@ -139,7 +139,9 @@ bool JobNotes::may_restart(uint32_t rank) const {
   if (is_draining(rank)) return false;
   if (!is_undecided(rank)) return true;
   const core::ViewPtr view = view_of_job(directory_);
-  return !view || rank >= view->layout().size() || !view->state({rank}).drained;
+  if (!view) return true;
+  const core::Rank own = view->numbering().in_store(rank);
+  return own.value >= view->layout().size() || !view->state(own).drained;
 }
 
 // A full disk must not stop a restart, so this ignores a failure.

@@ -310,6 +310,10 @@ std::string health_text(const HealthReport& health) {
                             of("ranks", "up") - of("ranks", "not_answering"),
                             of("ranks", "not_answering"), of("ranks", "down")));
   text += down_list(health["ranks"]["down_by_domain"]);
+  if (health.contains("thin_ranks")) {
+    line("thin", fmt::format("{} up, {} down; the other lines count only the storers",
+                             of("thin_ranks", "up"), health["thin_ranks"]["down"].size()));
+  }
   line("silent", silent_list(health["silent"]));
   line("council", fmt::format("{} of {} answering", of("council", "up"), of("council", "seats")));
   line("ranges", fmt::format("{} short of copies, {} unavailable, {} lost; the weakest has {} up",

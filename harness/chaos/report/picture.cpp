@@ -46,7 +46,8 @@ std::vector<Panel> panels_of(const Report& report) {
     panels[3].steps.emplace_back(at, static_cast<double>(tick.repair_bytes) / step / 1e6);
     at += step;
   }
-  const double full = static_cast<double>(report.script.copies) * report.plan.shape.ranks();
+  const double full =
+      static_cast<double>(report.script.copies) * report.script.view->layout().size();
   for (const ViewNote& view : report.timeline.views) {
     panels[2].steps.emplace_back(seconds(view.at), 100 * static_cast<double>(view.copies) / full);
   }

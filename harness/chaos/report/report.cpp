@@ -41,7 +41,8 @@ uint64_t count_missed(const History& history, const Incident& absence, const cor
   for (const auto& [index, write] : last_writes) {
     const std::string& key = history.key(index);
     for (const core::Member holder : view.range(view.layout().range_of(key)).holders) {
-      if (std::ranges::binary_search(absence.victims, holder.rank)) {
+      if (std::ranges::binary_search(absence.victims,
+                                     core::Rank{view.numbering().in_program(holder.rank)})) {
         bytes += key.size() + write->request.value.size;
       }
     }

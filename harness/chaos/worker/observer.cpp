@@ -24,7 +24,7 @@ Answer ask(Store& store, core::Op question) {
   for (int tries = 0; tries < kMostTries; ++tries) {
     const core::Outcome outcome =
         core::endpoint_of(store.raw())
-            .run({.op = question, .target = static_cast<uint32_t>(store.rank())});
+            .run({.op = question, .target = store.raw()->session->member().value().rank.value});
     if (auto answer = core::decode_value<Answer>(outcome.value)) return std::move(*answer);
   }
   throw std::runtime_error("a rank did not answer a question about itself");
@@ -50,12 +50,16 @@ ViewNote note_of(const core::View& view, const std::vector<core::Rank>& suspende
   note.suspended = static_cast<uint32_t>(view.suspended().size());
   std::ranges::set_difference(view.suspended(), suspended_before,
                               std::back_inserter(note.newly_suspended));
+  for (core::Rank& rank : note.newly_suspended) rank.value = view.numbering().in_program(rank);
   return note;
 }
 
 }  // namespace
 
-core::Stats own_stats(Store& store) { return ask<core::Stats>(store, core::Op::kStats); }
+core::Stats own_stats(Store& store) {
+  if (store.raw()->session->local() == nullptr) return {};  // A thin rank keeps none.
+  return ask<core::Stats>(store, core::Op::kStats);
+}
 
 void watch_views(const std::stop_token& stop, Store& store, Time start,
                  const std::filesystem::path& file) {

@@ -45,10 +45,13 @@ void CouncilUpkeep::on_testimony(const Testimony& testimony) {
 
 void CouncilUpkeep::on_view(bool standings_changed) {
   const View& view = *context_.view;
-  const auto is_newly_awaited = [&, last = std::exchange(last_view_, view.epoch())](Rank rank) {
-    return view.state(rank).awaited_in > last;
+  const Epoch last = std::exchange(last_view_, view.epoch());
+  const auto is_newly_awaited = [&](Rank rank) { return view.state(rank).awaited_in > last; };
+  const auto is_newly_silent = [&](const ThinState& thin) {
+    return thin.standing == Standing::kSilent && thin.since > last;
   };
-  if (standings_changed || std::ranges::any_of(view.suspended(), is_newly_awaited)) {
+  if (standings_changed || std::ranges::any_of(view.suspended(), is_newly_awaited) ||
+      std::ranges::any_of(view.thin_states(), is_newly_silent)) {
     // Entries closer than a review apart are merged, which bounds their number.
     if (!recent_.empty() && recent_.back().second >= context_.awake()) {
       recent_.back().first = view.epoch();

@@ -2,12 +2,15 @@
 
 #include "flow/timing.h"
 #include "membership/view/seating.h"
+#include "membership/view/thin_ranks.h"
 
 namespace holdfast::core {
 namespace {
 
 constexpr Duration kCallRound = seconds(1);
 constexpr Duration kTimeToAnswer = 2 * kCallRound;
+// A thin rank that outlives its storers reaches another node by then.
+constexpr Duration kTimeToClaimStrays = seconds(3);
 constexpr size_t kMostCalledInRound = 128;
 
 bool is_expected(const RankState& state, Epoch recent) {
@@ -33,12 +36,34 @@ std::vector<Member> LastCall::absent(Epoch recent) const {
   return absent;
 }
 
+void LastCall::note_deaths() {
+  const View& view = *context_.view;
+  strays_due_ = kNever;
+  if (!view.numbering().has_thin_ranks()) return;
+  for (const Rank rank : view.suspended()) {
+    if (view.state(rank).since <= last_death_in_ || !view.is_dead(view.member(rank))) continue;
+    last_death_in_ = view.state(rank).since;
+    strays_claimed_by_ = context_.awake() + kTimeToClaimStrays;
+  }
+}
+
+// The thin ranks of a node count as dead with its storers, but may have been spared.
+bool LastCall::awaits_strays() {
+  if (context_.awake() >= strays_claimed_by_ || !has_stranded_thin_ranks(*context_.view))
+    return false;
+  strays_due_ = context_.now + (strays_claimed_by_ - context_.awake());
+  return true;
+}
+
 bool LastCall::may_close(Epoch recent) {
   const View& view = *context_.view;
+  note_deaths();
   const Time round_ends = std::exchange(due_, kNever);
   for (Rank rank; rank.value < view.layout().size(); rank = rank.next()) {
     if (view.is_up(rank) && !view.state(rank).finished) return false;
   }
+  if (working_thin_ranks(view) > 0 || expects_thin_rank_back(view, recent) || awaits_strays())
+    return false;
   const std::vector<Member> awaited = absent(recent);
   if (awaited.empty()) return true;
 

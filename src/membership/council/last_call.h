@@ -20,15 +20,20 @@ class LastCall {
   void on_probe_answer(Member from, Time sent, bool finished);
 
   // When to ask may_close again, if no view comes first.
-  [[nodiscard]] Time due() const { return due_; }
+  [[nodiscard]] Time due() const { return std::min(due_, strays_due_); }
 
  private:
   [[nodiscard]] std::vector<Member> absent(Epoch recent) const;
+  void note_deaths();
+  bool awaits_strays();
   void judge_round();
   void begin_round(const std::vector<Member>& absent);
 
   const Context& context_;
   Time due_ = kNever;
+  Time strays_due_ = kNever;
+  Epoch last_death_in_;
+  Time strays_claimed_by_ = Time::min();  // By Context::awake.
   Time round_began_;
   std::vector<Member> silent_seats_;  // In this round.
   size_t seats_ = 0;                  // When it began. The council may have shrunk since.

@@ -7,6 +7,7 @@
 #include "flow/timing.h"
 #include "membership/view/release.h"
 #include "membership/view/restoring.h"
+#include "membership/view/thin_ranks.h"
 
 namespace holdfast::core {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 // Every rank receives every change, so one that is large delays the urgent one behind it.
 constexpr size_t kMaxPromotionsInChange = 1024;
 constexpr size_t kMaxPromotionsBesideSuspensions = 256;  // Of those that are not urgent.
+constexpr size_t kMostThinReports = 8192;
 constexpr Duration kSpacingPerRank = std::chrono::microseconds(500);
 constexpr Duration kLongestSpacing = seconds(1);
 constexpr Duration kFirstRepeat = milliseconds(80);
@@ -121,6 +123,11 @@ void merge(Requests& into, Requests&& from, const Layout& layout) {
   append(into.stops, from.stops, bound, exists);
   append(into.seals, from.seals, bound, exists);
   append(into.lives, from.lives, bound, [](const GuestLife&) { return true; });
+  append(into.thin, from.thin, kMostThinReports, [](const ThinState&) { return true; });
+  std::ranges::copy_if(
+      from.thin_ends, std::back_inserter(into.thin_ends),
+      [](const ThinEnds& each) { return each.group <= kMaxRanks / ThinEnds::kRanks; });
+  unite(into.thin_ends);
   append(into.saves, from.saves, bound, [](const SaveReport&) { return true; });
   append(into.leaves, from.leaves, bound, [&](const Leave& each) { return exists(each.member); });
   append(into.drains, from.drains, bound,
@@ -158,6 +165,10 @@ void prune(Requests& requests, const View& view) {
   prune_list(requests.seals, std::identity{}, [&](Member) { return view.seals_for_good(); });
   prune_list(requests.lives, std::identity{},
              [&](const GuestLife& each) { return !view.has_yet_to_admit(each); });
+  prune_list(
+      requests.thin, [](const ThinState& each) { return each.member.rank; },
+      [&](const ThinState& each) { return is_stale(each, view); });
+  std::erase_if(requests.thin_ends, [&](const ThinEnds& each) { return is_stale(each, view); });
   prune_list(requests.saves, &SaveReport::sealed_in,
              [&](const SaveReport& each) { return !view.awaits(each); });
   prune_list(
@@ -226,8 +237,8 @@ Duration view_spacing(const Requests& requests, const View& view) {
       !requests.accusations.empty() || !requests.resumes.empty() || !requests.joins.empty() ||
       !requests.finished.empty() || !requests.leaves.empty() || !requests.loads.empty() ||
       !requests.saves.empty() || !requests.stops.empty() || !requests.exited.empty() ||
-      !requests.drains.empty() || !requests.lives.empty() ||
-      std::ranges::any_of(requests.promotions, hands_over);
+      !requests.drains.empty() || !requests.lives.empty() || !requests.thin.empty() ||
+      !requests.thin_ends.empty() || std::ranges::any_of(requests.promotions, hands_over);
   return awaited ? longest / 4 : longest;
 }
 
@@ -264,6 +275,8 @@ Change change_for(const Requests& requests, const View& view) {
                 .servers_stop = !requests.stops.empty()};
   change.drains = requests.drains;
   change.lives = requests.lives;
+  change.thin = requests.thin;
+  change.thin_ends = requests.thin_ends;
   change.seals_for_good = !requests.seals.empty();
   for (const Sighting& sighting : requests.sightings) change.sighted.push_back(sighting.member);
   add_suspensions(change, requests.accusations, view);

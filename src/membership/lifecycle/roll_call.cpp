@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kFirstRoundAfter = milliseconds(500);
 constexpr Duration kRound = seconds(1);
 constexpr Duration kReadPoll = milliseconds(50);
+constexpr Duration kTimeForThinRanksToMove = seconds(3);
 constexpr size_t kMostStrangersAsked = 16;
 
 }  // namespace
@@ -25,6 +26,7 @@ void RollCall::on_roll(Member from, Epoch epoch) {
 void RollCall::hold() {
   held_until_ = context_.now + context_.settings.call_deadline;
   roll_of_ = complete_in_ = std::nullopt;
+  council_gone_at_ = kNever;
 }
 
 bool RollCall::council_is_gone() const {
@@ -48,6 +50,14 @@ bool RollCall::is_first() const {
     if (!can_skip(ring.before(self, steps))) return false;
   }
   return true;
+}
+
+// Those of the storers that have just exited are on their way to others.
+bool RollCall::awaits_thin_ranks() {
+  if (!context_.view->numbering().has_thin_ranks()) return false;
+  council_gone_at_ = std::min(council_gone_at_, context_.now);
+  return context_.now < council_gone_at_ + kTimeForThinRanksToMove ||
+         context_.host.hosts_working_ranks();
 }
 
 void RollCall::pass_on() {
@@ -85,7 +95,7 @@ void RollCall::check_restarts() {
 // The roll is passed on again in every round, as the next rank may have exited with it.
 Time RollCall::tick() {
   if (context_.now >= due_) {
-    if (context_.now >= held_until_ && council_is_gone() &&
+    if (context_.now >= held_until_ && council_is_gone() && !awaits_thin_ranks() &&
         (roll_of_ == context_.view->epoch() || is_first())) {
       pass_on();
     }

@@ -31,11 +31,13 @@ class RollCall {
   [[nodiscard]] bool council_is_gone() const;
   [[nodiscard]] bool can_skip(Rank rank) const;
   [[nodiscard]] bool is_first() const;
+  bool awaits_thin_ranks();
   void pass_on();
   void check_restarts();
 
   const Context& context_;
   Time due_ = kNever;  // Until this rank has finished.
+  Time council_gone_at_ = kNever;
   Time held_until_ = Time::min();
   std::optional<Epoch> roll_of_;  // The view of the last roll that came.
   // The view in which the roll has got all the way, while the restarts are being read.

@@ -1,5 +1,7 @@
 #include "membership/view/announcements.h"
 
+#include "membership/view/thin_ranks.h"
+
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -65,7 +67,8 @@ std::string describe_node(const Layout& layout, Rank rank) {
   return describe_ranks(layout, layout.ranks_of(layout.node_of(rank)));
 }
 
-std::string describe_bad_paths(const Change& change, PathFault fault, const Layout& layout) {
+std::string describe_bad_paths(const Change& change, PathFault fault, const View& view) {
+  const Layout& layout = view.layout();
   std::vector<Rank> ranks;
   std::vector<Rank> peers;
   for (const auto& [who, path] : change.bad_paths) {
@@ -75,7 +78,7 @@ std::string describe_bad_paths(const Change& change, PathFault fault, const Layo
   }
   if (ranks.empty()) return {};
   return fmt::format("now suspended, as {} {}: {}", describe_fault(fault),
-                     describe_ranks(layout, peers), describe_ranks(layout, ranks));
+                     describe_ranks(view, peers), describe_ranks(view, ranks));
 }
 
 // Leaves out those with bad paths, and the rest of a node that is named as dead.
@@ -125,9 +128,25 @@ std::vector<Rank> drained_by(const Change& change, const View& view) {
   return drained;
 }
 
+void describe_thin_ranks(const Change& change, const View& view, std::vector<std::string>& parts) {
+  std::map<std::string_view, std::vector<std::string>> news;
+  for (const ThinState& report : change.thin) {
+    const ThinState state = reported_state(view, report.member.rank);
+    if (state.since != view.epoch() || state.finished) continue;
+    news[state.standing == Standing::kDead     ? "now dead"
+         : state.standing == Standing::kSilent ? "now suspended for silence"
+                                               : "up at a new storer, or again"]
+        .push_back(std::to_string(view.number_of(state.member.rank)));
+  }
+  for (const auto& [what, numbers] : news) {
+    parts.push_back(fmt::format("{}: {}", what, named_list("thin rank", numbers)));
+  }
+}
+
 }  // namespace
 
-std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
+std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks,
+                           const Numbering& numbering) {
   std::map<DomainId, std::map<NodeId, std::set<Rank>>> grouped;
   for (const Rank rank : ranks) grouped[layout.domain_of(rank)][layout.node_of(rank)].insert(rank);
   const auto whole = [&](const auto& node) {
@@ -150,7 +169,8 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
         continue;
       }
       std::vector<std::string> numbers;
-      for (const Rank rank : node.second) numbers.push_back(std::to_string(rank.value));
+      for (const Rank rank : node.second)
+        numbers.push_back(std::to_string(numbering.in_program(rank)));
       names.push_back(fmt::format("{} on {}{}", named_list("rank", numbers), name, place));
     }
     if (!whole_nodes.empty()) names.push_back(named_list("node", whole_nodes) + place);
@@ -195,11 +215,11 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   std::vector<std::string> parts;
   const auto add = [&](std::string_view what, std::span<const Rank> ranks) {
     if (ranks.empty()) return;
-    parts.push_back(fmt::format("{}: {}", what, describe_ranks(view.layout(), ranks)));
+    parts.push_back(fmt::format("{}: {}", what, describe_ranks(view, ranks)));
   };
   for (const PathFault fault : {PathFault::kCut, PathFault::kSlow, PathFault::kLate,
                                 PathFault::kLoss, PathFault::kLargeCut}) {
-    if (std::string part = describe_bad_paths(change, fault, view.layout()); !part.empty()) {
+    if (std::string part = describe_bad_paths(change, fault, view); !part.empty()) {
       parts.push_back(std::move(part));
     }
   }
@@ -231,6 +251,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
     add("declared dead by a recovery", recovery.dead);
     if (recovery.reset_lost) parts.emplace_back("any lost keys were erased");
   }
+  describe_thin_ranks(change, view, parts);
   if (change.seals_for_good) parts.emplace_back("the job is being ended, and takes no more writes");
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
@@ -260,7 +281,7 @@ std::string describe_deadlock(const View& view, std::span<const Member> unanswer
       "view {}: no failure can be acted on, because {} of the council's {} do not answer: {}; if "
       "their nodes are gone for good, run `holdfast recover --dead NODE...`",
       view.epoch().value, unanswered.size(), counted(view.council().size(), "seat"),
-      describe_ranks(view.layout(), ranks_in(unanswered)));
+      describe_ranks(view, ranks_in(unanswered)));
 }
 
 }  // namespace holdfast::core

@@ -9,7 +9,11 @@
 namespace holdfast::core {
 
 // Such as "domain c2 (64 nodes), nodes n7,n8 in c3, rank 5 on n9 in c3". Long lists are cut short.
-std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks);
+std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks,
+                           const Numbering& numbering = {});
+inline std::string describe_ranks(const View& view, std::span<const Rank> ranks) {
+  return describe_ranks(view.layout(), ranks, view.numbering());
+}
 
 struct Outage {
   size_t unavailable = 0;  // Ranges that do not serve, lost ones included.

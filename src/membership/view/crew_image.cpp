@@ -2,9 +2,29 @@
 
 #include "base/checksum.h"
 #include "kademlia/codes.h"
+#include "membership/view/thin_ranks.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
+
+namespace {
+
+void add_thin_ranks(CrewImage& crew, const View& view) {
+  crew.numbering = view.numbering();
+  crew.thin_ends = view.thin_ends();
+  for (const ThinState& state : thin_exceptions(view)) {
+    const Member who = state.member;
+    if (state.is_down()) crew.down.push_back(who.rank);
+    if (state.standing == Standing::kDead && !state.finished) crew.dead.push_back(who.rank);
+    if (state.has_exited) crew.gone.push_back(who.rank);
+    if (state.finished) crew.finished.push_back(who.rank);
+    if (who.incarnation != Incarnation{}) crew.restarted.push_back(who);
+    if (state.standing == Standing::kSilent) crew.silent.push_back(who);
+    if (state.has_left) crew.leaving.push_back(who);
+  }
+}
+
+}  // namespace
 
 CrewImage crew_image_of(const View& view) {
   CrewImage crew{.epoch = view.epoch(),
@@ -25,7 +45,22 @@ CrewImage crew_image_of(const View& view) {
     if (state.standing == Standing::kSilent) crew.silent.push_back(view.member(rank));
     if (view.is_leaving(rank)) crew.leaving.push_back(view.member(rank));
   }
+  add_thin_ranks(crew, view);
   return crew;
+}
+
+std::vector<Rank> all_down_in(const CrewImage& crew) {
+  std::vector<Rank> down = crew.down;
+  for (const ThinEnds& ends : crew.thin_ends) {
+    for (uint64_t rest = ends.left; rest != 0; rest &= rest - 1) {
+      const Rank rank{ends.group * ThinEnds::kRanks + std::countr_zero(rest)};
+      if (!std::ranges::binary_search(crew.down, rank) &&
+          !std::ranges::binary_search(crew.restarted, rank, {}, &Member::rank)) {
+        down.push_back(rank);
+      }
+    }
+  }
+  return down;
 }
 
 std::vector<Stretch> stretches_of(const Layout& layout) {

@@ -23,7 +23,7 @@ struct CrewImage {
   Epoch epoch;
   Resets resets;
   std::vector<ResetRanges> reset_ranges;
-  uint32_t size = 0;
+  uint32_t size = 0;  // Of the storers. The lists have thin ranks too.
   uint32_t copies = 0;
   uint32_t domains = 0;
   std::vector<Member> ended_well;  // Drained, or replaced after their close.
@@ -35,9 +35,14 @@ struct CrewImage {
   std::vector<Member> restarted;
   std::vector<Member> silent;
   std::vector<Member> leaving;
+  Numbering numbering;
+  std::vector<ThinEnds> thin_ends;  // The lists may lack these. Only for first incarnations.
   HOLDFAST_FIELDS(epoch, resets, reset_ranges, size, copies, domains, ended_well, down, dead, gone,
-                  finished, restarted, silent, leaving)
+                  finished, restarted, silent, leaving, numbering, thin_ends)
 };
+
+// With the thin ranks that have left, in no order.
+std::vector<Rank> all_down_in(const CrewImage& crew);
 
 // Each code that a block may get. Nothing stands for whole copies.
 using CodesInUse = std::vector<std::optional<Code>>;

@@ -81,6 +81,17 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
               [&](Rank share) { return kind_of_share(share, size) != ShareKind::kEnd; }),
           "its restore names an unknown rank");
   require(std::ranges::is_sorted(image.moves, {}, &Move::rank), "its moves are out of order");
+  const Numbering& numbering = image.plan.numbering;
+  require(!numbering.has_thin_ranks() ||
+              (numbering.storers_per_node > 0 && numbering.per_node > numbering.storers_per_node &&
+               numbering.storers() == size),
+          "its numbering does not fit its storers");
+  require(std::ranges::all_of(image.thin,
+                              [&](const ThinState& each) {
+                                return numbering.is_thin(each.member.rank) &&
+                                       each.host.rank.value < size;
+                              }),
+          "it names an unknown thin rank or host");
   auto view = std::make_shared<View>();
   view->ring_ = std::make_shared<Ring>(layout->at_launch());
   view->layout_ = Layout::with_moves(layout, std::move(image.moves));
@@ -102,6 +113,8 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   view->seals_for_good_ = image.seals_for_good;
   view->servers_stop_ = image.servers_stop;
   view->lives_ = std::move(image.lives);
+  view->thin_states_ = std::move(image.thin);
+  view->thin_ends_ = std::move(image.thin_ends);
   view->restore_ = std::move(image.restore);
   view->index_suspended();
   return view;
@@ -130,7 +143,8 @@ ViewImage View::image() const {
           last_save_,       servers_stop_,
           lives_,           version_offset_,
           codes_blocks_,    block_resets_,
-          ended_well_,      seals_for_good_};
+          ended_well_,      seals_for_good_,
+          thin_states_,     thin_ends_};
 }
 
 std::optional<std::vector<Change>> View::changes_since(Epoch since) const {

@@ -89,7 +89,7 @@ class View {
   [[nodiscard]] bool awaits(const SaveReport& report) const;
   // Whether it is sealed whatever its ranks do, or will be once its restore is over.
   [[nodiscard]] bool seals_for_good() const { return seals_for_good_; }
-  [[nodiscard]] bool has_working_ranks() const;
+  [[nodiscard]] bool has_working_ranks() const;  // Thin ones too.
   [[nodiscard]] bool servers_stop() const { return servers_stop_; }
   // The latest start of that member of an ensemble.
   [[nodiscard]] uint64_t latest_start(uint32_t member) const {
@@ -102,6 +102,12 @@ class View {
   [[nodiscard]] bool has_yet_to_admit(const std::optional<GuestLife>& life) const {
     return life && life->start > latest_start(life->member);
   }
+  [[nodiscard]] const Numbering& numbering() const { return plan_->numbering; }
+  // See membership/view/thin_ranks.h. No method that takes a Rank takes a thin one.
+  [[nodiscard]] const std::vector<ThinState>& thin_states() const { return thin_states_; }
+  [[nodiscard]] const std::vector<ThinEnds>& thin_ends() const { return thin_ends_; }
+  // What the user calls that rank.
+  [[nodiscard]] uint32_t number_of(Rank rank) const { return numbering().in_program(rank); }
   [[nodiscard]] const RestoreState& restore() const { return restore_; }
   [[nodiscard]] bool restoring() const { return !restore_.shares.empty(); }
 
@@ -214,6 +220,9 @@ class View {
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
   void apply_life(const GuestLife& life);
+  void apply_thin(const Change& change);
+  void keep_stranded_down(const Change& change);
+  void set_thin_states(std::vector<ThinState> states);
   void apply_closing(const Change& change);
   void begin_era(Epoch last_of_old);
   void apply_departures(const Change& change);
@@ -264,6 +273,8 @@ class View {
   bool seals_for_good_ = false;
   bool servers_stop_ = false;
   std::vector<GuestLife> lives_;
+  std::vector<ThinState> thin_states_;
+  std::vector<ThinEnds> thin_ends_;
   bool closing_ = false;
   std::vector<std::shared_ptr<const Change>> history_;  // Its last entry made this view.
   mutable ViewPtr successor_;

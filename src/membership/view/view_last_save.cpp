@@ -15,6 +15,7 @@
 
 #include <algorithm>
 
+#include "membership/view/thin_ranks.h"
 #include "membership/view/view.h"
 
 namespace holdfast::core {
@@ -27,7 +28,9 @@ bool View::is_saved_unserved(RangeId id) const {
   return awaits_last_save() && !serves(id) && !those_up(range(id).holders).empty();
 }
 
-bool View::has_working_ranks() const { return std::ranges::any_of(ranks_, &RankState::works); }
+bool View::has_working_ranks() const {
+  return std::ranges::any_of(ranks_, &RankState::works) || working_thin_ranks(*this) > 0;
+}
 
 void View::apply_closing(const Change& change) {
   using Stage = LastSave::Stage;
@@ -35,7 +38,7 @@ void View::apply_closing(const Change& change) {
   if (closing_) return;
   seals_for_good_ = seals_for_good_ || change.seals_for_good;
   if (!(plan_->series.saves_itself() || seals_for_good_) || restoring()) {
-    closing_ = change.closing;
+    closing_ = change.closing && working_thin_ranks(*this) == 0;
     return;
   }
   if (!change.closing && !is_sealed() && !seals_for_good_) return;

@@ -25,7 +25,8 @@ constexpr size_t kMostEndedWell = 256;  // Besides one for each rank.
 size_t entries_in(const Change& change) {
   return change.silent.size() + change.dead.size() + change.resumed.size() +
          change.finished.size() + change.joins.size() + change.promotions.size() +
-         change.loads.size() + change.leaves.size() + change.exited.size() + change.sighted.size();
+         change.loads.size() + change.leaves.size() + change.exited.size() + change.sighted.size() +
+         change.thin.size() + change.thin_ends.size();
 }
 
 void set_standing(RankState& rank, Standing standing, Epoch epoch) {
@@ -92,6 +93,7 @@ void View::apply(const Change& change) {
     council_ = change.council;
   }
 
+  keep_stranded_down(change);
   const std::optional<Floor> stayed = staying_;
   const std::vector<Member> moved = apply_standings(change);
   const bool recovering = !change.recoveries.empty();
@@ -119,6 +121,7 @@ void View::apply(const Change& change) {
   raise_floor();
   confirm_spare_leavers();
   for (const GuestLife& life : change.lives) apply_life(life);
+  apply_thin(change);
   apply_closing(change);
   last_holders_.reset();
   has_urgent_copies_.reset();
