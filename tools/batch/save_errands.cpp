@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "membership/view/seating.h"
+#include "tools/batch/slurm.h"
 #include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
@@ -19,10 +20,6 @@ constexpr std::chrono::milliseconds kLookAtLastSave{500};
 constexpr core::Duration kTimeForHandlers = std::chrono::seconds(3);
 constexpr uint32_t kSavesBeforeRequeue = 5;
 constexpr uint32_t kMostRefusals = 3;
-
-Launch requeue_command(const std::string& job) {
-  return slurm_command({"scontrol", "requeue", job});
-}
 
 void announce_requeue(const Noticeboard& board, std::string_view why) {
   board.announce(fmt::format("{}; requeueing the job", why));
@@ -65,7 +62,7 @@ void wait_for_handlers(std::chrono::steady_clock::time_point began) {
 
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
   announce_requeue(board, why);
-  Errand errand(requeue_command(orders.job));
+  Errand errand(scheduler_for(orders)->requeue_command(board));
   if (errand.await()) return true;
   board.announce("Slurm did not requeue the job: " + errand.output());
   return false;
@@ -75,7 +72,7 @@ void requeue_and_save(const Noticeboard& board, const Orders& orders, const Rost
                       const OwnStores& own,
                       std::optional<std::chrono::steady_clock::time_point> handlers_began,
                       std::string_view why) {
-  Errand errand(requeue_command(orders.job));
+  Errand errand(scheduler_for(orders)->requeue_command(board));
   if (handlers_began) wait_for_handlers(*handlers_began);
   Launch hasty_save = save_command(board, orders.series);
   hasty_save.command.emplace_back("--hasty");
@@ -114,7 +111,7 @@ void SaveErrands::requeue_unsaved(std::string reason) {
 void SaveErrands::start_requeue() {
   is_requeueing_ = true;
   announce_requeue(board_, wish_->requeue_reason);
-  errand_.emplace(requeue_command(job_));
+  errand_.emplace(scheduler_->requeue_command(board_));
 }
 
 void SaveErrands::follow(bool is_store_sound) {
@@ -152,7 +149,7 @@ void SaveErrands::on_requeued(bool is_granted, const std::string& output) {
     next_try_ = Clock::time_point::max();
     return;
   }
-  board_.announce("Slurm did not requeue the job: " + output);
+  board_.announce(scheduler_->name() + " did not requeue the job: " + output);
   if (!is_slurm_unreachable(output)) ++refusals_;
   if (was_refused_requeue()) wish_.reset();
 }

@@ -3,7 +3,7 @@
 #include <chrono>
 
 #include "tools/batch/noticeboard.h"
-#include "tools/batch/slurm.h"
+#include "tools/batch/scheduler.h"
 #include "tools/launcher/own_stores.h"
 
 namespace holdfast::tools {
@@ -23,7 +23,7 @@ class SaveErrands {
   };
 
   SaveErrands(Noticeboard board, const Orders& orders)
-      : board_(std::move(board)), job_(orders.job), series_(orders.series) {}
+      : board_(std::move(board)), scheduler_(scheduler_for(orders)), series_(orders.series) {}
 
   void ask(Wish wish);                       // Takes the place of an earlier one.
   void requeue_unsaved(std::string reason);  // The store is dead.
@@ -42,7 +42,7 @@ class SaveErrands {
   void on_requeued(bool is_granted, const std::string& output);
 
   Noticeboard board_;
-  std::string job_;
+  std::unique_ptr<Scheduler> scheduler_;
   std::string series_;
   std::optional<Wish> wish_;
   std::optional<Errand> errand_;

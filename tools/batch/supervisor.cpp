@@ -222,7 +222,7 @@ StoreNews Supervisor::ask_store() {
 
 bool Supervisor::is_cut_off() const {
   return Clock::now() >
-         std::max(store_answered_, slurm_answered_) + kCutOffAfter + 2 * orders_.period;
+         std::max(store_answered_, scheduler_answered_) + kCutOffAfter + 2 * orders_.period;
 }
 
 // The command that asked for it may have ended first. Its note counts until the ranks move, while
@@ -291,14 +291,14 @@ Evidence Supervisor::gather() {
   return evidence;
 }
 
-void Supervisor::on_status(const std::string& output) {
-  std::optional<JobStatus> status = parse_status(output);
+void Supervisor::on_status(Errand& query) {
+  std::optional<JobStatus> status = scheduler_->read_status(query);
   if (!std::exchange(has_status_problem_, !status) && !status) {
-    board_.announce("squeue does not give the job's time limit and nodes: " + output);
+    board_.announce(scheduler_->lack_of_status() + ": " + query.output());
   }
   if (!status || status->nodes.empty()) return;
   status_ = std::move(status);
-  slurm_answered_ = Clock::now();
+  scheduler_answered_ = Clock::now();
   confirm_silence();
   save_at_.reset();
   if (!status_->time_left || !status_->time_limit) return;
@@ -306,11 +306,11 @@ void Supervisor::on_status(const std::string& output) {
       queried_ + *status_->time_left - std::min(orders_.save_before, *status_->time_limit / 4);
 }
 
-void Supervisor::follow_slurm() {
+void Supervisor::follow_scheduler() {
   const Clock::time_point now = Clock::now();
   const bool is_due = save_at_ && now >= *save_at_ && !is_near_limit_;
   if (query_ && query_->exit_code()) {
-    on_status(query_->output());
+    on_status(*query_);
     query_.reset();
   }
   // Slurm is asked again first, as the limit may have been raised.
@@ -318,7 +318,7 @@ void Supervisor::follow_slurm() {
   const bool is_stale = is_due && queried_ < *save_at_ - kUrgentQueryInterval;
   if (!query_ && (queried_ == Clock::time_point() || now >= queried_ + interval || is_stale)) {
     queried_ = now;
-    query_.emplace(status_query(orders_.job));
+    query_.emplace(scheduler_->status_query());
     return;
   }
   if (!save_at_ || now < *save_at_ || is_between_stores_) {
@@ -328,8 +328,6 @@ void Supervisor::follow_slurm() {
   }
 }
 
-// Slurm requeues a job whose batch node reboots and stays in it, unless a step began in the last
-// 20 s.
 void Supervisor::stand_in_for_script(const Evidence& evidence) {
   const auto batch_node = evidence.nodes.find(orders_.batch_node);
   if ((batch_node != evidence.nodes.end() && batch_node->second == NodeHealth::kAnswering) ||
@@ -338,9 +336,7 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
     return;
   }
   next_empty_step_ = Clock::now() + kEmptyStepInterval;
-  empty_step_.emplace(
-      step_launch(orders_, {"--job-name=standby", "--mpi=none", "--nodes=1", "--ntasks=1",
-                            "--ntasks-per-node=1", "--nodelist=" + own_slurm_node(), "true"}));
+  if (const std::optional<Launch> sign = scheduler_->sign_of_life()) empty_step_.emplace(*sign);
 }
 
 void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
@@ -370,7 +366,7 @@ void Supervisor::check_reach_at_end() {
   if (!roster_.exit_code || roster_.term > 0 || orders_.submitted.empty() ||
       roster_.slots.size() == 1)
     return;
-  Errand query(status_query(orders_.job));
+  Errand query(scheduler_->status_query());
   Roster meanwhile = roster_;  // So that no task takes this supervisor for silent.
   meanwhile.exit_code.reset();
   for (const auto deadline = Clock::now() + kUrgentQueryInterval;
@@ -379,7 +375,7 @@ void Supervisor::check_reach_at_end() {
     meanwhile.round = ++roster_.round;
     board_.post(meanwhile);
   }
-  if (query.exit_code() != 0) roster_.cut_off = own_slurm_node();
+  if (query.exit_code() != 0) roster_.cut_off = scheduler_->own_node();
 }
 
 // The others' work must not go with a member that keeps failing, so that store is saved first.
@@ -415,7 +411,7 @@ void Supervisor::report_on_members(const Evidence& evidence) {
 bool Supervisor::run_round() {
   // Nobody could answer while this process was stopped, as it is when the job is suspended.
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
-    slurm_answered_ = Clock::now();
+    scheduler_answered_ = Clock::now();
   const absl::Cleanup note_end = [&] { round_ended_ = Clock::now(); };
   // If this process cannot write either, a missing report says nothing of its node.
   absl::Cleanup excuse_silence = [&] {
@@ -423,14 +419,14 @@ bool Supervisor::run_round() {
   };
   if (board_.is_claimed(roster_.term + 1)) return false;
   // First, as these need nothing from the job's directory.
-  follow_slurm();
+  follow_scheduler();
   saves_.follow(is_store_sound_);
   Evidence evidence = gather();
   is_between_stores_ = evidence.store.has_finished;
   if (is_between_stores_ && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
-    board_.announce("this node reaches neither the store nor Slurm, so another must supervise");
-    roster_.cut_off = own_slurm_node();
+    board_.announce(fmt::format("this node reaches neither the store nor {}, so another must supervise", scheduler_->name()));
+    roster_.cut_off = scheduler_->own_node();
     board_.post(roster_);
     return false;
   }

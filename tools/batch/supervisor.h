@@ -44,9 +44,9 @@ class Supervisor {
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
   void check_reach_at_end();
-  void follow_slurm();
+  void follow_scheduler();
   void confirm_silence();
-  void on_status(const std::string& output);
+  void on_status(Errand& query);
   void stand_in_for_script(const Evidence& evidence);
   void look_for_stranded_ranks(Evidence& evidence);
   void stop_servers_after_members(const Evidence& evidence);
@@ -54,6 +54,7 @@ class Supervisor {
 
   Noticeboard board_;
   Orders orders_;
+  std::unique_ptr<Scheduler> scheduler_ = scheduler_for(orders_);
   Roster roster_;
   OwnStores own_;
   DeadStoreWatch dead_store_;
@@ -64,7 +65,7 @@ class Supervisor {
   std::shared_ptr<const core::Layout> layout_;  // Of the store `layout_launch_`.
   uint64_t layout_launch_ = 0;
   Clock::time_point store_answered_ = Clock::now();
-  Clock::time_point slurm_answered_ = Clock::now();
+  Clock::time_point scheduler_answered_ = Clock::now();
   std::map<Ending, uint32_t> rounds_since_ending_;
   std::optional<Errand> query_;
   Clock::time_point queried_;
@@ -73,7 +74,7 @@ class Supervisor {
   bool is_near_limit_ = false;
   bool is_between_stores_ = false;  // One has finished. The next is saved if the limit is near.
   bool has_status_problem_ = false;
-  bool suspects_ = false;  // Something is wrong, so Slurm is asked more often.
+  bool suspects_ = false;  // Something is wrong, so the scheduler is asked more often.
   bool is_store_sound_ = true;
   SaveErrands saves_{board_, orders_};
   Clock::time_point round_ended_ = Clock::now();

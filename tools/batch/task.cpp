@@ -1,6 +1,5 @@
 #include "tools/batch/task.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,7 +8,8 @@
 #include "base/checksum.h"
 #include "config/launcher.h"
 #include "guest/attach.h"
-#include "tools/batch/slurm_task.h"
+#include "tools/batch/node_task.h"
+#include "tools/batch/slurm.h"
 #include "tools/launcher/spare_cores.h"
 
 namespace holdfast::tools {
@@ -25,19 +25,7 @@ constexpr uint32_t kRoundsToSucceed = 30;
 
 }  // namespace
 
-uint32_t SlurmTask::slurm_number(const char* name) {
-  return static_cast<uint32_t>(std::stoul("0" + core::process_environment(name)));
-}
-
-std::vector<uint32_t> SlurmTask::tasks_of_node() {
-  std::vector<uint32_t> tasks;
-  for (const auto word : absl::StrSplit(core::process_environment("SLURM_GTIDS"), ',')) {
-    tasks.push_back(static_cast<uint32_t>(std::stoul("0" + std::string(word))));
-  }
-  return tasks;
-}
-
-SlurmTask::SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders)
+NodeTask::NodeTask(SignalRelay& signals, Noticeboard board, Orders orders)
     : signals_(signals), board_(std::move(board)), orders_(std::move(orders)) {
   try {
     cores_of_ranks_ = move_to_spare_cores();
@@ -56,7 +44,7 @@ SlurmTask::SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders)
   }
 }
 
-int SlurmTask::run() {
+int NodeTask::run() {
   for (Clock::time_point next_round; !is_over(); std::this_thread::sleep_for(kTaskTick)) {
     try {
       own_.inbox().take_mail();
@@ -83,39 +71,39 @@ int SlurmTask::run() {
   return static_cast<int>(highest_code_);
 }
 
-bool SlurmTask::is_lead() const { return seat_ == 0 || as_successor_; }
+bool NodeTask::is_lead() const { return seat_ == 0 || as_successor_; }
 
-bool SlurmTask::is_over() const {
+bool NodeTask::is_over() const {
   // A rank may have outlived its wrapper, and the end of this task would kill it.
   if (signals_.is_holding()) return false;
   if (roster_ && roster_->exit_code) return true;
   return children_.empty() && (is_terminated_ || has_lead_ended_);
 }
 
-std::string SlurmTask::name_of(uint32_t seat) const {
+std::string NodeTask::name_of(uint32_t seat) const {
   return fmt::format("holdfast-launch/{:x}/{}", core::hash_of(board_.path().native() + node_),
                      seat);
 }
 
-bool SlurmTask::is_held(const std::string& name) const {
+bool NodeTask::is_held(const std::string& name) const {
   return watches_.try_emplace(name, name).first->second.exists();
 }
 
 // Only the lead polls the file system. The others of its node read once it has a slot, or is
 // gone.
-bool SlurmTask::wants_roster() const {
+bool NodeTask::wants_roster() const {
   return is_lead() || (!has_slot_ && !is_held(name_of(0) + kWaiting));
 }
 
 // Ranks that start together open the store sooner, and more so if rank 0 is first.
-core::Duration SlurmTask::time_to_next_round() const {
+core::Duration NodeTask::time_to_next_round() const {
   if (roster_) return orders_.period;
-  return is_lead() && slurm_number("SLURM_NODEID") == 0 ? kTaskTick : orders_.period / 4;
+  return is_lead() && place_.is_on_first_node ? kTaskTick : orders_.period / 4;
 }
 
 // A lead that is gone before the launch is over was killed. The task that gets its name leads, or
 // the node would pass for lost, and its exit codes would not count.
-void SlurmTask::succeed_lead() {
+void NodeTask::succeed_lead() {
   if (is_lead() || !has_slot_ || is_terminated_ || has_lead_ended_ || is_held(name_of(0))) return;
   const std::optional<Roster> roster = board_.roster();
   has_lead_ended_ = !roster || roster->exit_code;
@@ -125,12 +113,12 @@ void SlurmTask::succeed_lead() {
 }
 
 // For the lead, which may hold the first seat's name itself.
-bool SlurmTask::has_task(uint32_t seat) const {
+bool NodeTask::has_task(uint32_t seat) const {
   return seat == seat_ || (seat != 0 && is_held(name_of(seat)));
 }
 
 // A task that is killed takes its ranks with it, and cannot say so. None ends before the lead.
-void SlurmTask::watch_other_tasks() {
+void NodeTask::watch_other_tasks() {
   const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
   for (uint32_t seat = 0; seat < tasks_; ++seat) {
     if (has_task(seat)) {
@@ -144,7 +132,7 @@ void SlurmTask::watch_other_tasks() {
 }
 
 // A killed task's rank counts as one of the lead's that has ended, so the store can resume.
-void SlurmTask::adopt(Ending rank) {
+void NodeTask::adopt(Ending rank) {
   if (adopted_.contains(rank)) return;
   // The code of a stranded rank has been withdrawn, as it is to run again.
   if (!notes_.is_stranded(rank.number)) board_.post(rank, 128 + SIGKILL);
@@ -152,18 +140,18 @@ void SlurmTask::adopt(Ending rank) {
   adopted_.insert(rank);
 }
 
-void SlurmTask::report() {
+void NodeTask::report() {
   if (Clock::now() < next_report_) return;
   next_report_ = Clock::now() + orders_.period / 2;
   // Before the first report, and so before any member starts.
   if (orders_.members > 0) pulses_.listen(orders_.turn);
-  board_.post(node_, {tasks_of_node(), ++beat_, slurm_number("SLURM_STEP_ID"), is_cut_off_,
+  board_.post(node_, {place_.tasks, ++beat_, place_.step, is_cut_off_,
                       pulses_.signs()});
 }
 
 // Ranks that have moved here are down until their program opens the store, which may take long.
 // So only this node can tell whether they could.
-void SlurmTask::probe_store() {
+void NodeTask::probe_store() {
   if (probe_.valid()) {
     if (probe_.wait_for(0s) != std::future_status::ready) return;
     is_cut_off_ = !probe_.get();
@@ -176,7 +164,7 @@ void SlurmTask::probe_store() {
   }
 }
 
-void SlurmTask::run_round() {
+void NodeTask::run_round() {
   if (supervisor_ && !is_terminated_ && !supervisor_->run_round()) supervisor_.reset();
   std::optional<Roster> roster = board_.roster();
   if (!roster) return;
@@ -229,7 +217,7 @@ int run_task(const std::filesystem::path& board_path) {
         "HOLDFAST_DIR to one",
         own_slurm_node(), board_path.native()));
   }
-  return SlurmTask(signals, board, std::move(*orders)).run();
+  return NodeTask(signals, board, std::move(*orders)).run();
 }
 
 }  // namespace holdfast::tools

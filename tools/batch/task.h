@@ -6,7 +6,7 @@
 // The processes that `holdfast launch` runs on the job's nodes. Each returns its exit code.
 namespace holdfast::tools {
 
-// One Slurm task. It runs the ranks that the roster gives it and posts how they end. The first task
+// One task. It runs the ranks that the roster gives it and posts how they end. The first task
 // of each node also reports for the node, starts members, and stands by to supervise.
 int run_task(const std::filesystem::path& board);
 

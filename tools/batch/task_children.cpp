@@ -1,12 +1,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "config/launch_variables.h"
-#include "tools/batch/slurm_task.h"
+#include "tools/batch/node_task.h"
 
 namespace holdfast::tools {
 namespace {
@@ -16,7 +15,7 @@ constexpr uint32_t kRoundsToEndStranded = 10;  // Reached only if a node is lost
 
 }  // namespace
 
-std::vector<pid_t> SlurmTask::running_ranks() const {
+std::vector<pid_t> NodeTask::running_ranks() const {
   std::vector<pid_t> ids;
   for (const Child& child : children_) {
     if (child.process && !child.ending.is_member) ids.push_back(child.process->id());
@@ -24,7 +23,7 @@ std::vector<pid_t> SlurmTask::running_ranks() const {
   return ids;
 }
 
-void SlurmTask::take_slot() {
+void NodeTask::take_slot() {
   const auto slot = std::ranges::find(roster_->slots, node_, &Slot::node);
   if (slot == roster_->slots.end()) return;
   has_slot_ = true;
@@ -50,7 +49,7 @@ void SlurmTask::take_slot() {
   }
 }
 
-void SlurmTask::give_slot_up() {
+void NodeTask::give_slot_up() {
   has_slot_ = false;
   children_.clear();
   ended_.clear();
@@ -59,7 +58,7 @@ void SlurmTask::give_slot_up() {
 
 // A member's srun runs on the first of its nodes, so that it shares their fate and no other's.
 // To kill a member, it runs once more, and only ends what is left of the last attempt.
-void SlurmTask::follow_members() {
+void NodeTask::follow_members() {
   for (uint32_t member = 0; member < roster_->members.size(); ++member) {
     const MemberRun& run = roster_->members[member];
     const bool is_wanted =
@@ -75,14 +74,13 @@ void SlurmTask::follow_members() {
   }
 }
 
-Launch SlurmTask::launch_of(const Child& child) const {
+Launch NodeTask::launch_of(const Child& child) const {
   const std::string number = std::to_string(child.ending.number);
   if (child.ending.is_member) {
     return {{own_program(), "launch", "--board", board_.path(), "--member", number}};
   }
   const std::string size = std::to_string(roster_->size());
-  const auto place = std::ranges::find(nodes_ranks_, child.ending.number) - nodes_ranks_.begin();
-  return {.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
+  Launch launch{.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
                                          : orders_.command,
           .environment = {{"HOLDFAST_RANK", number},
                           {"HOLDFAST_SIZE", size},
@@ -90,26 +88,22 @@ Launch SlurmTask::launch_of(const Child& child) const {
                           {core::kLaunchTaskVariable, std::to_string(getpid())},
                           {core::kLaunchParentVariable, std::to_string(getppid())},
                           {core::kLaunchHoldVariable, signals_.hold_key()},
-                          {core::kLaunchInboxVariable, inbox_},
-                          {"SLURM_PROCID", number},
-                          {"SLURM_LOCALID", std::to_string(place)},
-                          {"SLURM_GTIDS", fmt::format("{}", fmt::join(nodes_ranks_, ","))},
-                          {"SLURM_NTASKS", size},
-                          {"SLURM_NPROCS", size},
-                          {"SLURM_STEP_NUM_TASKS", size}},
+                          {core::kLaunchInboxVariable, inbox_}},
           // Of a member that submitted the job.
           .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE=", "HOLDFAST_PROGRAM=",
                      "HOLDFAST_FAILURES="},
           .group = signals_.group()};
+  launch.environment.merge(scheduler_->variables_of(child.ending.number, nodes_ranks_, roster_->size()));
+  return launch;
 }
 
 // Output goes to a file, as it would block on its way to a batch node that has gone silent.
-Descriptor SlurmTask::output_of(const Child& child) const {
+Descriptor NodeTask::output_of(const Child& child) const {
   const std::filesystem::path path = output_path(board_.job_directory(), child.ending);
   return Descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
 }
 
-void SlurmTask::start(Child& child) {
+void NodeTask::start(Child& child) {
   const Descriptor output = output_of(child);
   const Descriptor input(open(orders_.input.c_str(), O_RDONLY | O_CLOEXEC));
   if (input.get() < 0 && !orders_.input.empty()) {
@@ -130,7 +124,7 @@ void SlurmTask::start(Child& child) {
   }
 }
 
-void SlurmTask::reap() {
+void NodeTask::reap() {
   for (auto child = children_.begin(); child != children_.end();) {
     if (child->held_until) {
       if (Clock::now() >= *child->held_until || !notes_.has_stranded_ranks()) {
@@ -164,7 +158,7 @@ void SlurmTask::reap() {
   }
 }
 
-void SlurmTask::restart(Child& child, int code) {
+void NodeTask::restart(Child& child, int code) {
   ++child.restarts;
   child.restarted_for = code;
   const bool was_stranded = notes_.is_stranded(child.ending.number);
@@ -179,7 +173,7 @@ void SlurmTask::restart(Child& child, int code) {
 
 // A rank that was restarted as the job closed would wait for a new job. It has done none of its
 // work, so the failure that it was restarted for stands. A server has no work of its own.
-void SlurmTask::end_latecomers() {
+void NodeTask::end_latecomers() {
   if (Clock::now() < next_look_for_latecomers_) return;
   next_look_for_latecomers_ = Clock::now() + orders_.period;
   if (is_held(name_of(0) + kStrandedFolder)) end_stranded();
@@ -193,7 +187,7 @@ void SlurmTask::end_latecomers() {
   });
 }
 
-void SlurmTask::end_stranded() {
+void NodeTask::end_stranded() {
   for (const Child& child : children_) {
     if (child.process && !child.ending.is_member && notes_.is_stranded(child.ending.number) &&
         !stand_ins_.take_over(child.ending.number,
@@ -209,14 +203,14 @@ void SlurmTask::end_stranded() {
   });
 }
 
-bool SlurmTask::deserves_respawn(Child& child, int code) {
+bool NodeTask::deserves_respawn(Child& child, int code) {
   take_sigterm();
   return (orders_.respawns || orders_.members > 0) && !child.ending.is_member && !is_terminated_ &&
          code != 0 && !obeys_sigterm(code) && notes_.may_restart(child.ending.number) &&
          !has_moved() && child.budget.spend(code, notes_.is_held_up(child.ending.number));
 }
 
-bool SlurmTask::has_moved() const {
+bool NodeTask::has_moved() const {
   const std::optional<Roster> now = board_.roster();
   return std::ranges::count((now ? now : roster_)->slots, node_, &Slot::node) == 0;
 }

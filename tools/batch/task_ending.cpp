@@ -4,7 +4,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "tools/batch/slurm_task.h"
+#include "tools/batch/node_task.h"
+#include "tools/batch/slurm.h"
 #include "tools/batch/stage_list.h"
 
 namespace holdfast::tools {
@@ -23,14 +24,14 @@ constexpr core::Duration kObeysSignalWithin = 300s;
 }  // namespace
 
 // A handler may end its process in any way, but for SIGKILL.
-bool SlurmTask::obeys_sigterm(int code) const {
+bool NodeTask::obeys_sigterm(int code) const {
   return signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin &&
          code != 128 + SIGKILL;
 }
 
 // SIGTERM may be only a warning, which the ranks outlive. A few nodes ask Slurm, far apart, so
 // that one of them is there, and tell the others if the job is ending.
-void SlurmTask::take_sigterm() {
+void NodeTask::take_sigterm() {
   if (!roster_ || !signals_.take_sigterm()) return;
   signalled_at_ = Clock::now();
   next_look_for_end_ = {};
@@ -63,10 +64,10 @@ void SlurmTask::take_sigterm() {
   if (!std::filesystem::exists(orders_.exit.file)) record_exit(orders_.exit, false);
 }
 
-std::optional<JobStatus> SlurmTask::ask_slurm() const { return ask_status(orders_.job, 10s); }
+std::optional<JobStatus> NodeTask::ask_slurm() const { return ask_status(orders_.job, 10s); }
 
 // The ranks must outlive a slow answer, as the job may have to be saved.
-std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
+std::optional<JobStatus> NodeTask::ask_slurm_in_hold() {
   std::optional<Errand> query(std::in_place, status_query(orders_.job));
   while (Clock::now() < *signalled_at_ + kLongestHoldForAnswer) {
     if (const std::optional<std::string> output = query->await(kQuickAnswer))
@@ -82,7 +83,7 @@ std::optional<JobStatus> SlurmTask::ask_slurm_in_hold() {
 }
 
 // Slurm kills the script before it signals the tasks. So a later round shows that no save is due.
-bool SlurmTask::has_supervisor_outlived_signal() {
+bool NodeTask::has_supervisor_outlived_signal() {
   const Clock::time_point began = signals_.hold_began();
   const std::filesystem::file_time_type touched = board_.roster_touched();
   if (roster_in_hold_.first != began) roster_in_hold_ = {began, touched};
@@ -90,7 +91,7 @@ bool SlurmTask::has_supervisor_outlived_signal() {
 }
 
 // A hold ends only by what a look finds, however slow the file system or rare the looks.
-void SlurmTask::look_for_end() {
+void NodeTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
   const bool is_in_doubt =
       !is_terminated_ && signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin;
@@ -115,14 +116,14 @@ void SlurmTask::look_for_end() {
 
 // Slurm never hears the exit of a script whose node stays cut off. Returns false if the job ends
 // after all, or is in the hands of a later `launch`.
-bool SlurmTask::await_loss_of_batch_node() {
+bool NodeTask::await_loss_of_batch_node() {
   children_.clear();
   for (core::Duration pause = 2s;; pause = std::min<core::Duration>(2 * pause, 60s)) {
     const std::optional<JobStatus> status = ask_slurm();
     if (status && status->state != "RUNNING") return false;
     if (status && std::ranges::count(status->nodes, orders_.batch_node) == 0) {
       const std::optional<uint32_t> last = ask_last_launch_step(orders_.job);
-      if (last) return *last <= slurm_number("SLURM_STEP_ID");
+      if (last) return *last <= place_.step;
     }
     for (const auto next = Clock::now() + pause; Clock::now() < next && !signals_.take_sigterm();) {
       std::this_thread::sleep_for(kTaskTick);
@@ -131,13 +132,13 @@ bool SlurmTask::await_loss_of_batch_node() {
 }
 
 // The ranks have ended before any node had to take over from it.
-bool SlurmTask::stays_for_cut_off_script() {
+bool NodeTask::stays_for_cut_off_script() {
   return is_lead() && roster_ && roster_->exit_code && roster_->term == 0 &&
          !roster_->cut_off.empty() && roster_->cut_off != node_ && board_.claim_term(1);
 }
 
 // If the script is alive after all, it sees the end too, and its exit ends this task.
-void SlurmTask::end_job() {
+void NodeTask::end_job() {
   const auto deadline = Clock::now() + 2 * kRoundsToJudge * orders_.period;
   while (Clock::now() < deadline && !board_.is_raised(Noticeboard::kScriptEnded)) {
     std::this_thread::sleep_for(kTaskTick);

@@ -16,9 +16,9 @@
 namespace holdfast::tools {
 
 // What run_task runs; see task.h.
-class SlurmTask {
+class NodeTask {
  public:
-  SlurmTask(SignalRelay& signals, Noticeboard board, Orders orders);
+  NodeTask(SignalRelay& signals, Noticeboard board, Orders orders);
 
   int run();
 
@@ -38,8 +38,6 @@ class SlurmTask {
   static constexpr const char* kStrandedFolder = "/stranded";
 
   // task.cpp: following the roster, and leading the node.
-  static uint32_t slurm_number(const char* name);
-  static std::vector<uint32_t> tasks_of_node();
   [[nodiscard]] bool is_lead() const;
   [[nodiscard]] bool is_over() const;
   [[nodiscard]] std::string name_of(uint32_t seat) const;
@@ -87,9 +85,11 @@ class SlurmTask {
   const std::string inbox_ = own_.inbox().listen();
   const JobNotes notes_{own_};
   StandIns stand_ins_{notes_, [this](std::string_view line) { board_.announce(line); }};
-  const std::string node_ = own_slurm_node();
-  const uint32_t seat_ = slurm_number("SLURM_LOCALID");
-  const uint32_t tasks_ = tasks_of_node().size();
+  const std::unique_ptr<Scheduler> scheduler_ = scheduler_for(orders_);
+  const std::string node_ = scheduler_->own_node();
+  const Seat place_ = scheduler_->own_seat();
+  const uint32_t seat_ = place_.number;
+  const uint32_t tasks_ = place_.tasks.size();
   const core::Presence presence_{name_of(seat_)};
   core::Cores cores_of_ranks_;
   std::optional<core::Presence> as_successor_;  // The name of a lead that was killed.
