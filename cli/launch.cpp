@@ -3,6 +3,9 @@
 
 #include "cli/as_typed.h"
 #include "cli/command.h"
+#include "tools/batch/hosts/agent.h"
+#include "tools/batch/hosts/presets.h"
+#include "tools/batch/hosts/runs.h"
 #include "tools/batch/script.h"
 #include "tools/batch/task.h"
 #include "tools/system/interrupts.h"
@@ -17,6 +20,10 @@ struct Arguments {
   double hung_after = 0;
   double lost_after = 30;
   double save_before = 300;
+  tools::HostOptions hosts;
+  double time_limit = 0;
+  bool cancels = false;
+  std::string ticket;
   std::string board;
   std::optional<uint32_t> member;
 };
@@ -86,9 +93,25 @@ std::vector<tools::Program> split_programs(tools::Program first) {
   }
 }
 
+void add_hosts(const Arguments& arguments, tools::Orders& orders) {
+  tools::HostOptions options = arguments.hosts;
+  options.time_limit = from_seconds(arguments.time_limit);
+  if (options.via.empty() && options.remote.empty()) {
+    if (orders.job.empty()) return;
+    throw std::invalid_argument(
+        "--job is for a launch without Slurm, so give --via pbs, flux or ssh, or --remote");
+  }
+  orders.on_hosts = tools::read_host_options(options, orders);
+}
+
 int launch(const Arguments& arguments) {
   tools::block_warning_signals();
   tools::outlive_failed_output();
+  if (!arguments.ticket.empty()) return tools::run_ticket(tools::read_ticket(arguments.ticket));
+  if (arguments.cancels) {
+    tools::cancel_job(std::filesystem::current_path(), arguments.orders.job);
+    return 0;
+  }
   if (arguments.member) return tools::run_member(arguments.board, *arguments.member);
   if (!arguments.board.empty()) return tools::run_task(arguments.board);
   tools::Orders orders = arguments.orders;
@@ -104,7 +127,35 @@ int launch(const Arguments& arguments) {
   orders.hung_after = from_seconds(arguments.hung_after);
   orders.lost_after = from_seconds(arguments.lost_after);
   orders.save_before = from_seconds(arguments.save_before);
+  add_hosts(arguments, orders);
   return tools::run_script(std::move(orders));
+}
+
+void declare_hosts(CLI::App& app, Arguments& given) {
+  const std::string group = "Without Slurm";
+  tools::HostOptions& hosts = given.hosts;
+  CLI::Option* job =
+      app.add_option("--job", given.orders.job,
+                     "The job's name. A later launch with it, in this directory, carries the job on")
+          ->group(group);
+  const auto add = [&](const char* name, auto& value, const char* meaning) {
+    return app.add_option(name, value, meaning)->group(group)->needs(job);
+  };
+  add("--via", hosts.via, "Take the hosts, commands and time limit from this preset")
+      ->check(CLI::IsMember({"pbs", "flux", "ssh"}));
+  CLI::Option* list = add("--hosts", hosts.hosts, "The hosts, such as a,b or node[01-16]");
+  add("--hostfile", hosts.host_file, "A file with a host on each line")->excludes(list);
+  add("--per-host", hosts.per_host,
+      "Ranks, or a member's processes, on each host; by default as often as it is listed")
+      ->check(CLI::Range(1, 10'000));
+  add("--remote", hosts.remote,
+      "How to start a process on {host}. Its words follow, or stand for {command}, quoted for a shell");
+  add("--mpi", hosts.mpi,
+      "How to start a member on {hosts}, with {nodes}, {tasks} and {tasks_per_node}");
+  add("--time-limit", given.time_limit, "Seconds from now after which the job will be killed")
+      ->check(seconds_between(1, 1e8));
+  add("--resubmit", hosts.resubmit, "A command that submits the job again")->needs("--requeue");
+  app.add_flag("--cancel", given.cancels, "End the job of that name")->group(group)->needs(job);
 }
 
 void declare(CLI::App& app, Arguments& given) {
@@ -130,12 +181,14 @@ void declare(CLI::App& app, Arguments& given) {
                  "Seconds before the time limit at which to save; at most a quarter of the limit")
       ->check(seconds)
       ->capture_default_str();
+  declare_hosts(app, given);
   // For the processes that this command starts on the nodes.
   app.add_option("--board", given.board)->group("");
+  app.add_option("--ticket", given.ticket)->group("");
   app.add_option("--member", given.member)->group("");
 }
 
-const Command kLaunch("launch", "Run a job under Slurm, through lost nodes and requeues", declare,
+const Command kLaunch("launch", "Run a job on a cluster, through lost nodes and requeues", declare,
                       launch);
 
 }  // namespace

@@ -45,6 +45,8 @@ inline constexpr const char* kLaunchJobVariable = "HOLDFAST_LAUNCH_JOB";
 inline constexpr const char* kLaunchInboxVariable = "HOLDFAST_LAUNCH_INBOX";
 // For a `holdfast serve` that stands in for a process which has left: the name of that life.
 inline constexpr const char* kStandInVariable = "HOLDFAST_LAUNCH_STAND_IN";
+// From `launch` without Slurm, in place of the batch system's ID: the BatchJob, as RUN:ID.
+inline constexpr const char* kLaunchRunVariable = "HOLDFAST_LAUNCH_RUN";
 
 inline constexpr const char* kRestoreVariable = "HOLDFAST_RESTORE";
 

@@ -64,6 +64,12 @@ BatchJob read_system_job(const Sources& sources) {
     const Setting restarts = sources.variable("SLURM_RESTART_COUNT");
     return {job.as_name(), 1 + (restarts.given() ? restarts.as_number(0, kMostRequeues) : 0)};
   }
+  if (const Setting both = sources.variable(kLaunchRunVariable); both.given()) {
+    const size_t colon = both.text.find(':');
+    return {Setting{both.source, both.text.substr(colon + 1)}.as_name(),
+            static_cast<uint32_t>(
+                Setting{both.source, both.text.substr(0, colon)}.as_number(1, kMostRequeues))};
+  }
   if (const Setting job = sources.variable("LSB_JOBID"); job.given()) {
     // The elements of an LSF array share their ID.
     const std::string index = sources.variable("LSB_JOBINDEX").as_name();

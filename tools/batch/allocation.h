@@ -24,6 +24,8 @@ class Allocation {
   [[nodiscard]] virtual JobToken token() const = 0;
   [[nodiscard]] virtual NodeShares nodes() const = 0;       // As when the job began,
   [[nodiscard]] virtual std::vector<std::string> gone() const = 0;  // and those it has lost since.
+  // What to add when a run is refused, as that speaks of Slurm.
+  [[nodiscard]] virtual std::string advice_on_refusal() const = 0;
   // Takes the variables for the tasks, before the first start. It may leave files in `directory`.
   virtual void prepare(const std::filesystem::path& directory, const std::string& run_name,
                        const NodeShares& nodes, Variables variables) = 0;

@@ -57,6 +57,7 @@ class NodeTask {
   void take_slot();
   void give_slot_up();
   void follow_members();
+  void end_outdated_members();
   [[nodiscard]] Launch launch_of(const Child& child) const;
   [[nodiscard]] Descriptor output_of(const Child& child) const;
   void start(Child& child);
@@ -106,6 +107,7 @@ class NodeTask {
   std::list<Child> children_;
   std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
   std::optional<Ending> last_member_;
+  uint64_t member_changes_ = 0;  // As of the last look for outdated processes.
   PulseInbox pulses_;
   Clock::time_point next_report_;
   uint64_t beat_ = 0;
@@ -122,7 +124,7 @@ class NodeTask {
   Clock::time_point next_look_for_end_;
   // When the last hold began, and Noticeboard::roster_touched() at the first look in it.
   std::pair<Clock::time_point, std::filesystem::file_time_type> roster_in_hold_;
-  bool is_terminated_ = false;  // Slurm is ending the job.
+  bool is_terminated_ = false;  // The job is ending, or without a controller perhaps only this node.
   std::string last_error_;
 };
 

@@ -27,6 +27,24 @@ struct MemberPlace {
   uint32_t number = 0;  // Among that program's members.
 };
 
+// For a job without Slurm. The commands are as in hosts/commands.h.
+struct HostOrders {
+  std::vector<std::pair<std::string, uint32_t>> hosts;  // With their tasks. None under Slurm.
+  std::vector<std::string> remote;
+  std::vector<std::string> mpi;
+  std::vector<std::string> probe;     // Succeeds if this node reaches the host.
+  std::vector<std::string> resubmit;  // May be empty.
+  bool ends_with_first_host = false;
+  core::Duration time_limit{};  // 0 if there is none.
+  core::Duration ends_at{};     // Since 1970.
+  std::string working_directory;
+  // The script's own variables, and those that the launch adds for its processes.
+  std::vector<std::pair<std::string, std::string>> inherited;
+  std::vector<std::pair<std::string, std::string>> added;
+  HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, ends_with_first_host, time_limit, ends_at,
+                  working_directory, inherited, added)
+};
+
 // What the user asked for. It does not change.
 struct Orders {
   std::vector<std::string> command;
@@ -40,12 +58,12 @@ struct Orders {
   core::Duration lost_after = std::chrono::seconds(30);
   core::Duration save_before = std::chrono::seconds(300);
 
-  std::string job;             // As squeue wants it.
+  std::string job;             // As squeue wants it, or the name that the user gave.
   uint32_t restart_count = 0;  // A cron job's finished runs do not count.
   std::string submitted;       // As in JobStatus. Empty if Slurm did not answer.
   std::string batch_node;
   bool is_script = false;  // The script ended in `exec`, so nothing follows this launch.
-  bool batch_node_manages_steps = false;  // Slurm's enable_stepmgr.
+  bool batch_node_manages_steps = false;  // As with Slurm's enable_stepmgr.
   std::string stage_file;                 // See note_success.
   std::string series;                     // Where to save a store that knows of no such place.
   std::string store_job;        // The ID of the batch job, as the store's record will have it.
@@ -58,11 +76,13 @@ struct Orders {
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   ExitPlan exit;
+  HostOrders on_hosts;
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after)
+                  stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after, on_hosts)
 
+  [[nodiscard]] bool is_under_slurm() const { return on_hosts.hosts.empty(); }
   [[nodiscard]] MemberPlace place_of(uint32_t member) const {
     MemberPlace place{0, member};
     while (place.number >= programs.at(place.program).members) {

@@ -1,9 +1,10 @@
 #include "tools/batch/scheduler.h"
 
+#include "tools/batch/hosts/hosts.h"
 #include "tools/batch/slurm.h"
 
 namespace holdfast::tools {
 
-std::unique_ptr<Scheduler> scheduler_for(const Orders& orders) { return slurm_scheduler(orders); }
+std::unique_ptr<Scheduler> scheduler_for(const Orders& orders) { return orders.is_under_slurm() ? slurm_scheduler(orders) : hosts_scheduler(orders); }
 
 }  // namespace holdfast::tools

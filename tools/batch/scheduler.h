@@ -60,8 +60,13 @@ class Scheduler {
                                                const std::vector<uint32_t>& nodes_ranks,
                                                uint32_t size) const = 0;
 
-  [[nodiscard]] virtual Launch status_query() const = 0;
+  // Whether it can say what a SIGTERM means, and must be told when a job without a script is over.
+  [[nodiscard]] virtual bool has_controller() const = 0;
+  // An answer also shows that this node is not cut off. `witness` is another that lives, if any.
+  [[nodiscard]] virtual Launch status_query(const std::string& witness) const = 0;
   [[nodiscard]] virtual std::optional<JobStatus> read_status(Errand& ended_query) const = 0;
+  // The times, if they are known without a query.
+  [[nodiscard]] virtual std::optional<JobStatus> fixed_times() const = 0;
   [[nodiscard]] virtual std::string lack_of_status() const = 0;  // In words.
   [[nodiscard]] virtual Launch requeue_command(const Noticeboard& board) const = 0;
   // What to run now and then, if anything, so that the job outlives its script's node.
@@ -69,7 +74,9 @@ class Scheduler {
 
   [[nodiscard]] virtual Launch member_launch(const Noticeboard& board,
                                              const MemberStep& step) const = 0;
+  // It ends a member's old processes in one of two ways: all from one node, or on each node.
   virtual void end_earlier_steps(uint32_t member) const = 0;
+  virtual void end_outdated_processes(const Noticeboard& board, const Roster& roster) const = 0;
   // Until a member could start. Returns whether it had to wait.
   [[nodiscard]] virtual bool await_controller() const = 0;
 };

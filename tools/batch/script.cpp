@@ -9,6 +9,7 @@
 #include "config/launch_variables.h"
 #include "directory/launcher_marks.h"
 #include "tools/batch/allocation.h"
+#include "tools/batch/hosts/hosts.h"
 #include "tools/batch/job_directory.h"
 #include "tools/batch/output_relay.h"
 #include "tools/batch/script_input.h"
@@ -39,7 +40,13 @@ class Script {
     if (orders_.members > 0) std::ranges::fill(nodes_ | std::views::values, 1U);
     share_nodes(nodes_.size(), orders_.spares, orders_.nodes_by_member());
     orders_.period = std::max<core::Duration>(1s, nodes_.size() * kPeriodPerNode);
-    prepare_directory();
+    try {
+      prepare_directory();
+    } catch (const std::runtime_error& error) {
+      const std::string advice = allocation_->advice_on_refusal();
+      if (advice.empty()) throw;
+      throw std::runtime_error(error.what() + advice);
+    }
   }
 
   ~Script() { record_exit(orders_.exit, !ranks_may_live_on_); }
@@ -228,7 +235,7 @@ class Script {
   // wait until the step runs.
   Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
-  const std::unique_ptr<Allocation> allocation_ = slurm_allocation(orders_);
+  const std::unique_ptr<Allocation> allocation_ = orders_.is_under_slurm() ? slurm_allocation(orders_) : hosts_allocation(orders_);
   bool ranks_may_live_on_ = false;  // They have KillWait in which to save.
   bool has_task_stayed_ = false;    // To end the job, as this node may be cut off.
   ScriptInput input_;

@@ -49,7 +49,7 @@ class SlurmAllocation final : public Allocation {
     if (id_.empty()) {
       throw std::invalid_argument(
           "`holdfast launch` runs inside a Slurm job, and SLURM_JOB_ID is not set; submit it with "
-          "sbatch, or use `holdfast run` on one machine");
+          "sbatch, give --via or --remote to run without Slurm, or use `holdfast run` on one machine");
     }
     if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
       throw std::invalid_argument(kStartsItsOwnTasks);
@@ -78,6 +78,8 @@ class SlurmAllocation final : public Allocation {
   [[nodiscard]] std::vector<std::string> gone() const override {
     return taken_out_by_slurm(first_status_);
   }
+
+  [[nodiscard]] std::string advice_on_refusal() const override { return {}; }
 
   void prepare(const fs::path& directory, const std::string& run_name, const NodeShares& nodes,
                Variables variables) override {

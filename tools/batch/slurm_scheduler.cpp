@@ -87,11 +87,15 @@ class SlurmScheduler final : public Scheduler {
             {"SLURM_STEP_NUM_TASKS", std::to_string(size)}};
   }
 
-  [[nodiscard]] Launch status_query() const override { return tools::status_query(orders_.job); }
+  [[nodiscard]] bool has_controller() const override { return true; }
+
+  [[nodiscard]] Launch status_query(const std::string& /*witness*/) const override { return tools::status_query(orders_.job); }
 
   [[nodiscard]] std::optional<JobStatus> read_status(Errand& ended_query) const override {
     return parse_status(ended_query.output());
   }
+
+  [[nodiscard]] std::optional<JobStatus> fixed_times() const override { return std::nullopt; }
 
   [[nodiscard]] std::string lack_of_status() const override {
     return "squeue does not give the job's time limit and nodes";
@@ -138,9 +142,11 @@ class SlurmScheduler final : public Scheduler {
     }
   }
 
+  void end_outdated_processes(const Noticeboard& /*board*/, const Roster& /*roster*/) const override {}
+
   [[nodiscard]] bool await_controller() const override {
     bool was_down = false;
-    for (; !Errand(status_query()).await(); was_down = true) {
+    for (; !Errand(status_query("")).await(); was_down = true) {
       std::this_thread::sleep_for(std::chrono::seconds(2));
     }
     return was_down;

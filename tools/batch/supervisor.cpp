@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "base/checksum.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
 #include "policy/ensemble_report.h"
@@ -300,10 +301,26 @@ void Supervisor::on_status(Errand& query) {
   status_ = std::move(status);
   scheduler_answered_ = Clock::now();
   confirm_silence();
+  plan_save(*status_, queried_);
+}
+
+void Supervisor::plan_save(const JobStatus& status, Clock::time_point as_of) {
   save_at_.reset();
-  if (!status_->time_left || !status_->time_limit) return;
-  save_at_ =
-      queried_ + *status_->time_left - std::min(orders_.save_before, *status_->time_limit / 4);
+  if (!status.time_left || !status.time_limit) return;
+  save_at_ = as_of + *status.time_left - std::min(orders_.save_before, *status.time_limit / 4);
+}
+
+// They take turns, as one may be cut off itself.
+std::string Supervisor::choose_witness() const {
+  const std::string own = scheduler_->own_node();
+  std::vector<std::string> living;
+  for (const Slot& slot : roster_.slots) {
+    const auto pulse = pulses_.find(slot.node);
+    if (pulse != pulses_.end() && pulse->second.heard > 0 && !slot.is_lost && slot.node != own) {
+      living.push_back(slot.node);
+    }
+  }
+  return living.empty() ? "" : living[core::hash_of(std::to_string(roster_.round)) % living.size()];
 }
 
 void Supervisor::follow_scheduler() {
@@ -313,12 +330,13 @@ void Supervisor::follow_scheduler() {
     on_status(*query_);
     query_.reset();
   }
+  if (const std::optional<JobStatus> times = scheduler_->fixed_times()) plan_save(*times, now);
   // Slurm is asked again first, as the limit may have been raised.
   const core::Duration interval = suspects_ || !status_ ? kUrgentQueryInterval : kCalmQueryInterval;
   const bool is_stale = is_due && queried_ < *save_at_ - kUrgentQueryInterval;
   if (!query_ && (queried_ == Clock::time_point() || now >= queried_ + interval || is_stale)) {
     queried_ = now;
-    query_.emplace(scheduler_->status_query());
+    query_.emplace(scheduler_->status_query(choose_witness()));
     return;
   }
   if (!save_at_ || now < *save_at_ || is_between_stores_) {
@@ -366,7 +384,7 @@ void Supervisor::check_reach_at_end() {
   if (!roster_.exit_code || roster_.term > 0 || orders_.submitted.empty() ||
       roster_.slots.size() == 1)
     return;
-  Errand query(scheduler_->status_query());
+  Errand query(scheduler_->status_query(choose_witness()));
   Roster meanwhile = roster_;  // So that no task takes this supervisor for silent.
   meanwhile.exit_code.reset();
   for (const auto deadline = Clock::now() + kUrgentQueryInterval;

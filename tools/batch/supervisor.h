@@ -46,6 +46,8 @@ class Supervisor {
   void check_reach_at_end();
   void follow_scheduler();
   void confirm_silence();
+  [[nodiscard]] std::string choose_witness() const;
+  void plan_save(const JobStatus& status, Clock::time_point as_of);
   void on_status(Errand& query);
   void stand_in_for_script(const Evidence& evidence);
   void look_for_stranded_ranks(Evidence& evidence);

@@ -187,6 +187,7 @@ void NodeTask::run_round() {
   if (roster_->has_stranded_ranks && !stranded_) stranded_.emplace(name_of(0) + kStrandedFolder);
   watch_other_tasks();
   probe_store();
+  end_outdated_members();
   if (!roster_->members.empty() && roster_->launch != 0) follow_members();
   // Each further wait allows for a successor that claimed its term and then failed too.
   const uint32_t term =

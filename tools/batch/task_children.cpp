@@ -74,6 +74,14 @@ void NodeTask::follow_members() {
   }
 }
 
+void NodeTask::end_outdated_members() {
+  uint64_t changes = 0;
+  for (const MemberRun& run : roster_->members) changes += 2 * run.attempt + (run.must_be_killed ? 1 : 0);
+  if (std::exchange(member_changes_, changes) != changes) {
+    scheduler_->end_outdated_processes(board_, *roster_);
+  }
+}
+
 Launch NodeTask::launch_of(const Child& child) const {
   const std::string number = std::to_string(child.ending.number);
   if (child.ending.is_member) {
@@ -146,7 +154,8 @@ void NodeTask::reap() {
     } else {
       if (*code == 0 && !is_terminated_ && !child->ending.is_member) {
         board_.post_success(child->ending, own_.inbox().stores());
-      } else if (!is_terminated_ || !child->ending.is_member) {
+      } else if (!is_terminated_ || (!child->ending.is_member && scheduler_->has_controller())) {
+        // With no controller, a supervisor that runs on would take that for the end of its work.
         board_.post(child->ending, *code);
       }
       if (!child->ending.is_member) {

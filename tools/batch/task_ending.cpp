@@ -35,6 +35,8 @@ void NodeTask::take_sigterm() {
   if (!roster_ || !signals_.take_sigterm()) return;
   signalled_at_ = Clock::now();
   next_look_for_end_ = {};
+  // Nobody can say what it means. So this node ends, and is lost to the others if they go on.
+  if (!scheduler_->has_controller()) is_terminated_ = true;
   if (is_terminated_ || !is_lead()) return;
   const std::vector<Slot>& slots = roster_->slots;
   if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
@@ -139,6 +141,10 @@ bool NodeTask::stays_for_cut_off_script() {
 
 // If the script is alive after all, it sees the end too, and its exit ends this task.
 void NodeTask::end_job() {
+  if (!scheduler_->has_controller()) {
+    board_.announce(fmt::format("all ranks have ended, with exit code {}", *roster_->exit_code));
+    return;
+  }
   const auto deadline = Clock::now() + 2 * kRoundsToJudge * orders_.period;
   while (Clock::now() < deadline && !board_.is_raised(Noticeboard::kScriptEnded)) {
     std::this_thread::sleep_for(kTaskTick);

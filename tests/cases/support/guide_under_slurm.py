@@ -32,18 +32,29 @@ await job_has_ended; cat holdfast-1*/launch.out; sha256sum depth.nc || true
 """
 
 
+def prepare(folder, wrapper):
+    """Builds the member and makes a calm run. Returns that program, the files that the script needs, and the result's hash."""
+    member = compiled.build(folder, "member.f90", (EXAMPLE / "member.f90").read_text())
+    path = f"{BUILD}/python:{os.environ['CASES_ZARR_PATH']}"
+    Path(folder, "python3").symlink_to(sys.executable)
+    env = environment(log="off")
+    env.update(PATH=f"{folder}:{BUILD}/bin:{env['PATH']}", PYTHONPATH=path)
+    calm = Path(folder, "calm.nc")
+    if subprocess.run([EXAMPLE / "run", member, calm], env=env, timeout=120).returncode:
+        give_up("the calm run failed; it needs SciPy or netCDF4 beside Zarr")
+    files = {
+        "python3": f'#!/bin/sh\nPYTHONPATH=$PWD/slow:{path} exec "$PYTHON" "$@"\n',
+        "sitecustomize.py": SLOW_LOG,
+        "member": f'#!/bin/bash\n{wrapper}\nexec $REAL "$@"\n',
+    }
+    return member, files, hashlib.sha256(calm.read_bytes()).hexdigest()
+
+
 def run(fault="true", wrapper="", hung_after=20, options="", afterwards="true"):
     """Returns all that was printed, and whether the file has the bytes of a calm run on one host.
     `fault` runs meanwhile. `wrapper` is a script that stands in for ./member, and finds that in $REAL."""
     with tempfile.TemporaryDirectory() as folder:
-        member = compiled.build(folder, "member.f90", (EXAMPLE / "member.f90").read_text())
-        path = f"{BUILD}/python:{os.environ['CASES_ZARR_PATH']}"
-        Path(folder, "python3").symlink_to(sys.executable)
-        env = environment(log="off")
-        env.update(PATH=f"{folder}:{BUILD}/bin:{env['PATH']}", PYTHONPATH=path)
-        calm = Path(folder, "calm.nc")
-        if subprocess.run([EXAMPLE / "run", member, calm], env=env, timeout=120).returncode:
-            give_up("the calm run failed; it needs SciPy or netCDF4 beside Zarr")
+        member, files, calm = prepare(folder, wrapper)
         output = play(
             COMMANDS.format(
                 example=EXAMPLE,
@@ -53,16 +64,12 @@ def run(fault="true", wrapper="", hung_after=20, options="", afterwards="true"):
                 fault=fault,
                 afterwards=afterwards,
             ),
-            {
-                "python3": f'#!/bin/sh\nPYTHONPATH=$PWD/slow:{path} exec "$PYTHON" "$@"\n',
-                "sitecustomize.py": SLOW_LOG,
-                "member": f'#!/bin/bash\n{wrapper}\nexec $REAL "$@"\n',
-            },
+            files,
         )
         print(output)
         if "Submitted" not in output:
             give_up("the job did not start")
-        return output, hashlib.sha256(calm.read_bytes()).hexdigest() in output
+        return output, calm in output
 
 
 def members_in(output, words):

@@ -1,0 +1,57 @@
+#include <gtest/gtest.h>
+
+#include "config/options.h"
+#include "tools/batch/hosts/commands.h"
+#include "tools/batch/hosts/presets.h"
+#include "tools/system/shell_words.h"
+
+namespace holdfast::tools {
+namespace {
+
+using CommandWords = std::vector<std::string>;
+
+TEST(HostCommands, AreSplitAsByAShellThatExpandsNothing) {
+  EXPECT_EQ(split_words(R"( a 'b c'"d\"\e" \  '' $HOME)"),
+            (CommandWords{"a", R"(b cd"\e)", " ", "", "$HOME"}));
+  EXPECT_THROW(split_words("ssh 'a"), std::invalid_argument);
+}
+
+TEST(HostCommands, TakeTheProgramAsWordsOrQuoted) {
+  const CommandWords program{"/a b/{host}", "it's"};
+  EXPECT_EQ(fill_in({"rsh", "on:{host}"}, {{"{host}", "n1"}}, program),
+            (CommandWords{"rsh", "on:n1", "/a b/{host}", "it's"}));
+  EXPECT_EQ(split_words(fill_in({"ssh", "{host}", "{command}"}, {{"{host}", "n1"}}, program).at(2)),
+            program);
+}
+
+TEST(HostOptions, CountEachHostAsOftenAsItIsListed) {
+  const HostOrders made = read_host_options({.via = "ssh", .hosts = "b,a[1-2],b"}, {});
+  EXPECT_EQ(made.hosts, (decltype(made.hosts){{"b", 2}, {"a1", 1}, {"a2", 1}}));
+}
+
+TEST(HostOptions, RefuseWhatACommandCouldMistake) {
+  for (const char* hosts : {"-oProxyCommand=x", "a;b", "../a", "a:2", ""}) {
+    EXPECT_THROW(read_host_options({.via = "ssh", .hosts = hosts}, {}), std::invalid_argument) << hosts;
+  }
+  EXPECT_THROW(read_host_options({.hosts = "a", .remote = "ssh a"}, {}), std::invalid_argument);
+}
+
+TEST(PbsOutput, GivesTheLimitAndNothingFromAUsersVariables) {
+  const PbsJob job = parse_pbs_job(
+      "Job Id: 7.server\n    resources_used.walltime = 00:00:03\n"
+      "    Resource_List.walltime = 100:01:02\n    stime = Sun Jan  3 07:00:00 2027\n"
+      "    Variable_List = A=\n\ttolerate_node_failures = all\n");
+  EXPECT_EQ(job.time_limit, std::chrono::seconds(360'062));
+  EXPECT_TRUE(job.began);
+  EXPECT_FALSE(job.outlives_nodes);
+}
+
+TEST(NamedJob, IsTheSameInEachOfFluxsJobs) {
+  const Variables variables{{"HOLDFAST_LAUNCH_RUN", "3:ocean"}, {"FLUX_JOB_ID", "f1"}};
+  const core::BatchJob job = core::system_job_of(
+      [&](const char* name) { return variables.contains(name) ? variables.at(name) : ""; });
+  EXPECT_EQ(job, (core::BatchJob{"ocean", 3}));
+}
+
+}  // namespace
+}  // namespace holdfast::tools

@@ -1,0 +1,23 @@
+"""Under Flux, a host loses power and a member's process is stopped, and the guide's ensemble does not end as a calm run does."""
+
+# Needs: root.
+# Needs: zarr.
+
+from guide_under_slurm import members_in
+from guide_without_slurm import GuideSite
+
+
+def scenario(site):
+    site.start("flux")
+    site.await_cycle(2)
+    site.power_off("n2")
+    site.await_cycle(4)
+    site.run("n1", "kill -STOP $(pgrep -x program)")
+    return (
+        (site.finish() != 0 and "the job failed")
+        or (members_in(site.read(site.log), "is hung") != [1] and "the wrong members were hung")
+        or site.wrong_result()
+    )
+
+
+GuideSite.play(scenario)
