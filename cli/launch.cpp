@@ -135,8 +135,9 @@ void declare_hosts(CLI::App& app, Arguments& given) {
   const std::string group = "Without Slurm";
   tools::HostOptions& hosts = given.hosts;
   CLI::Option* job =
-      app.add_option("--job", given.orders.job,
-                     "The job's name. A later launch with it, in this directory, carries the job on")
+      app.add_option(
+             "--job", given.orders.job,
+             "The job's name. A later launch with it, in this directory, carries the job on")
           ->group(group);
   const auto add = [&](const char* name, auto& value, const char* meaning) {
     return app.add_option(name, value, meaning)->group(group)->needs(job);
@@ -149,7 +150,8 @@ void declare_hosts(CLI::App& app, Arguments& given) {
       "Ranks, or a member's processes, on each host; by default as often as it is listed")
       ->check(CLI::Range(1, 10'000));
   add("--remote", hosts.remote,
-      "How to start a process on {host}. Its words follow, or stand for {command}, quoted for a shell");
+      "How to start a process on {host}. Its words follow, or stand for {command}, quoted for a "
+      "shell");
   add("--mpi", hosts.mpi,
       "How to start a member on {hosts}, with {nodes}, {tasks} and {tasks_per_node}");
   add("--time-limit", given.time_limit, "Seconds from now after which the job will be killed")

@@ -31,7 +31,8 @@ TEST(HostOptions, CountEachHostAsOftenAsItIsListed) {
 
 TEST(HostOptions, RefuseWhatACommandCouldMistake) {
   for (const char* hosts : {"-oProxyCommand=x", "a;b", "../a", "a:2", ""}) {
-    EXPECT_THROW(read_host_options({.via = "ssh", .hosts = hosts}, {}), std::invalid_argument) << hosts;
+    EXPECT_THROW(read_host_options({.via = "ssh", .hosts = hosts}, {}), std::invalid_argument)
+        << hosts;
   }
   EXPECT_THROW(read_host_options({.hosts = "a", .remote = "ssh a"}, {}), std::invalid_argument);
 }

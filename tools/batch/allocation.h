@@ -22,7 +22,7 @@ class Allocation {
 
   [[nodiscard]] virtual core::BatchJob job() const = 0;
   [[nodiscard]] virtual JobToken token() const = 0;
-  [[nodiscard]] virtual NodeShares nodes() const = 0;       // As when the job began,
+  [[nodiscard]] virtual NodeShares nodes() const = 0;               // As when the job began,
   [[nodiscard]] virtual std::vector<std::string> gone() const = 0;  // and those it has lost since.
   // What to add when a run is refused, as that speaks of Slurm.
   [[nodiscard]] virtual std::string advice_on_refusal() const = 0;

@@ -54,7 +54,8 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
     step.variables["HOLDFAST_LIFE"] = std::to_string(life += uint64_t{1} << 24);
     const int code = shell_code_of(Process(scheduler->member_launch(board, step)).wait());
     if (code == 0 || !scheduler->await_controller()) return code;
-    board.announce(fmt::format("{} answers again; restarting member {}", scheduler->name(), member));
+    board.announce(
+        fmt::format("{} answers again; restarting member {}", scheduler->name(), member));
   }
 }
 

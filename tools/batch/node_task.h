@@ -124,7 +124,8 @@ class NodeTask {
   Clock::time_point next_look_for_end_;
   // When the last hold began, and Noticeboard::roster_touched() at the first look in it.
   std::pair<Clock::time_point, std::filesystem::file_time_type> roster_in_hold_;
-  bool is_terminated_ = false;  // The job is ending, or without a controller perhaps only this node.
+  bool is_terminated_ =
+      false;  // The job is ending, or without a controller perhaps only this node.
   std::string last_error_;
 };
 

@@ -59,7 +59,7 @@ class Noticeboard {
   static constexpr const char* kAskingSlurm = "asking-slurm";  // Slowly, what a SIGTERM means.
   // Without Slurm, the first tells the agents to end their tasks. The others come before it.
   static constexpr const char* kCancelled = "cancelled";
-  static constexpr const char* kHandedOn = "handed-on";      // The job is to run again.
+  static constexpr const char* kHandedOn = "handed-on";     // The job is to run again.
   static constexpr const char* kSuperseded = "superseded";  // It does, so there is no time to end.
   // While Slurm is ending the member's last step, before this attempt.
   static std::string clearing_flag(uint32_t member, uint32_t attempt) {

@@ -80,7 +80,8 @@ struct Orders {
   HOLDFAST_FIELDS(command, stage, spares, members, respawns, requeues, lost_after, save_before, job,
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
-                  stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after, on_hosts)
+                  stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after,
+                  on_hosts)
 
   [[nodiscard]] bool is_under_slurm() const { return on_hosts.hosts.empty(); }
   [[nodiscard]] MemberPlace place_of(uint32_t member) const {

@@ -5,6 +5,8 @@
 
 namespace holdfast::tools {
 
-std::unique_ptr<Scheduler> scheduler_for(const Orders& orders) { return orders.is_under_slurm() ? slurm_scheduler(orders) : hosts_scheduler(orders); }
+std::unique_ptr<Scheduler> scheduler_for(const Orders& orders) {
+  return orders.is_under_slurm() ? slurm_scheduler(orders) : hosts_scheduler(orders);
+}
 
 }  // namespace holdfast::tools

@@ -235,7 +235,8 @@ class Script {
   // wait until the step runs.
   Interrupts warnings_{SIGTERM, SIGHUP};
   Orders orders_;
-  const std::unique_ptr<Allocation> allocation_ = orders_.is_under_slurm() ? slurm_allocation(orders_) : hosts_allocation(orders_);
+  const std::unique_ptr<Allocation> allocation_ =
+      orders_.is_under_slurm() ? slurm_allocation(orders_) : hosts_allocation(orders_);
   bool ranks_may_live_on_ = false;  // They have KillWait in which to save.
   bool has_task_stayed_ = false;    // To end the job, as this node may be cut off.
   ScriptInput input_;

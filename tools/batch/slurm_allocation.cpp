@@ -49,7 +49,8 @@ class SlurmAllocation final : public Allocation {
     if (id_.empty()) {
       throw std::invalid_argument(
           "`holdfast launch` runs inside a Slurm job, and SLURM_JOB_ID is not set; submit it with "
-          "sbatch, give --via or --remote to run without Slurm, or use `holdfast run` on one machine");
+          "sbatch, give --via or --remote to run without Slurm, or use `holdfast run` on one "
+          "machine");
     }
     if (std::stoul("0" + variable("SLURM_PROCID")) > 0) {
       throw std::invalid_argument(kStartsItsOwnTasks);
@@ -202,7 +203,8 @@ class SlurmAllocation final : public Allocation {
     }
   }
 
-  [[nodiscard]] Launch step(const NodeShares& nodes, const std::vector<std::string>& left_out) const {
+  [[nodiscard]] Launch step(const NodeShares& nodes,
+                            const std::vector<std::string>& left_out) const {
     // The site's defaults may end a step when one task ends or runs out of memory. An earlier step
     // that lost a node never gives its processors back.
     Launch launch{{"srun", fmt::format("--job-name={}", kLaunchStepName), "--no-kill", "--overlap",

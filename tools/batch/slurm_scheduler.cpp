@@ -89,7 +89,9 @@ class SlurmScheduler final : public Scheduler {
 
   [[nodiscard]] bool has_controller() const override { return true; }
 
-  [[nodiscard]] Launch status_query(const std::string& /*witness*/) const override { return tools::status_query(orders_.job); }
+  [[nodiscard]] Launch status_query(const std::string& /*witness*/) const override {
+    return tools::status_query(orders_.job);
+  }
 
   [[nodiscard]] std::optional<JobStatus> read_status(Errand& ended_query) const override {
     return parse_status(ended_query.output());
@@ -142,7 +144,8 @@ class SlurmScheduler final : public Scheduler {
     }
   }
 
-  void end_outdated_processes(const Noticeboard& /*board*/, const Roster& /*roster*/) const override {}
+  void end_outdated_processes(const Noticeboard& /*board*/,
+                              const Roster& /*roster*/) const override {}
 
   [[nodiscard]] bool await_controller() const override {
     bool was_down = false;

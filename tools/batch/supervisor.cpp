@@ -443,7 +443,9 @@ bool Supervisor::run_round() {
   is_between_stores_ = evidence.store.has_finished;
   if (is_between_stores_ && !roster_.needs_nodes) saves_.call_off();
   if (is_cut_off() && roster_.slots.size() > 1 && !board_.is_claimed(roster_.term + 1)) {
-    board_.announce(fmt::format("this node reaches neither the store nor {}, so another must supervise", scheduler_->name()));
+    board_.announce(
+        fmt::format("this node reaches neither the store nor {}, so another must supervise",
+                    scheduler_->name()));
     roster_.cut_off = scheduler_->own_node();
     board_.post(roster_);
     return false;

@@ -145,8 +145,7 @@ void NodeTask::report() {
   next_report_ = Clock::now() + orders_.period / 2;
   // Before the first report, and so before any member starts.
   if (orders_.members > 0) pulses_.listen(orders_.turn);
-  board_.post(node_, {place_.tasks, ++beat_, place_.step, is_cut_off_,
-                      pulses_.signs()});
+  board_.post(node_, {place_.tasks, ++beat_, place_.step, is_cut_off_, pulses_.signs()});
 }
 
 // Ranks that have moved here are down until their program opens the store, which may take long.

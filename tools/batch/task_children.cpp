@@ -76,7 +76,8 @@ void NodeTask::follow_members() {
 
 void NodeTask::end_outdated_members() {
   uint64_t changes = 0;
-  for (const MemberRun& run : roster_->members) changes += 2 * run.attempt + (run.must_be_killed ? 1 : 0);
+  for (const MemberRun& run : roster_->members)
+    changes += 2 * run.attempt + (run.must_be_killed ? 1 : 0);
   if (std::exchange(member_changes_, changes) != changes) {
     scheduler_->end_outdated_processes(board_, *roster_);
   }
@@ -89,19 +90,20 @@ Launch NodeTask::launch_of(const Child& child) const {
   }
   const std::string size = std::to_string(roster_->size());
   Launch launch{.command = orders_.members > 0 ? std::vector<std::string>{own_program(), "serve"}
-                                         : orders_.command,
-          .environment = {{"HOLDFAST_RANK", number},
-                          {"HOLDFAST_SIZE", size},
-                          {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
-                          {core::kLaunchTaskVariable, std::to_string(getpid())},
-                          {core::kLaunchParentVariable, std::to_string(getppid())},
-                          {core::kLaunchHoldVariable, signals_.hold_key()},
-                          {core::kLaunchInboxVariable, inbox_}},
-          // Of a member that submitted the job.
-          .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE=", "HOLDFAST_PROGRAM=",
-                     "HOLDFAST_FAILURES="},
-          .group = signals_.group()};
-  launch.environment.merge(scheduler_->variables_of(child.ending.number, nodes_ranks_, roster_->size()));
+                                               : orders_.command,
+                .environment = {{"HOLDFAST_RANK", number},
+                                {"HOLDFAST_SIZE", size},
+                                {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
+                                {core::kLaunchTaskVariable, std::to_string(getpid())},
+                                {core::kLaunchParentVariable, std::to_string(getppid())},
+                                {core::kLaunchHoldVariable, signals_.hold_key()},
+                                {core::kLaunchInboxVariable, inbox_}},
+                // Of a member that submitted the job.
+                .hidden = {"HOLDFAST_MEMBER=", "HOLDFAST_MEMBERS=", "HOLDFAST_LIFE=",
+                           "HOLDFAST_PROGRAM=", "HOLDFAST_FAILURES="},
+                .group = signals_.group()};
+  launch.environment.merge(
+      scheduler_->variables_of(child.ending.number, nodes_ranks_, roster_->size()));
   return launch;
 }
 

@@ -19,8 +19,9 @@ std::vector<std::string> split_words(const std::string& line) {
       continue;
     }
     if (!std::exchange(is_in_word, true)) words.emplace_back();
-    const bool escapes = letter == '\\' && at + 1 < line.size() &&
-                         (quote == 0 || (quote == '"' && line.find_first_of("\"\\$`", at + 1) == at + 1));
+    const bool escapes =
+        letter == '\\' && at + 1 < line.size() &&
+        (quote == 0 || (quote == '"' && line.find_first_of("\"\\$`", at + 1) == at + 1));
     if (escapes) {
       words.back() += line[++at];
     } else if (letter == quote) {

@@ -110,7 +110,8 @@ class Agent {
 
 // Each process opens the input itself, as under Slurm.
 void open_input(const Orders& orders) {
-  const Descriptor input(open(orders.input.empty() ? "/dev/null" : orders.input.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor input(
+      open(orders.input.empty() ? "/dev/null" : orders.input.c_str(), O_RDONLY | O_CLOEXEC));
   if (input.get() < 0) {
     say("holdfast: a task gets no standard input, as its node cannot read {:?}\n", orders.input);
     return;
@@ -123,12 +124,14 @@ void open_input(const Orders& orders) {
 int become_member_process(const Noticeboard& board, const Orders& orders, const Ticket& ticket) {
   constexpr int kNoSuchProgram = 127;
   Variables variables(ticket.variables.begin(), ticket.variables.end());
-  variables[kMemberMarkVariable] = fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
+  variables[kMemberMarkVariable] =
+      fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
   variables.merge(variables_for_processes(orders.on_hosts));
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
   for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
   open_input(orders);
-  std::vector<std::string> command = orders.programs.at(orders.place_of(ticket.member).program).command;
+  std::vector<std::string> command =
+      orders.programs.at(orders.place_of(ticket.member).program).command;
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   sigset_t none;
@@ -150,7 +153,8 @@ int hand_on(const Noticeboard& board, const HostOrders& orders) {
     Errand errand(submit);
     if (!errand.await()) {
       board.lower(Noticeboard::kHandedOn);
-      say("--resubmit {}: {}\n", errand.exit_code() ? "has failed" : "has not returned", errand.output());
+      say("--resubmit {}: {}\n", errand.exit_code() ? "has failed" : "has not returned",
+          errand.output());
       return 1;
     }
   }
@@ -177,7 +181,8 @@ void signal_members(const Noticeboard& board, int signal,
                     const std::function<bool(uint32_t, uint32_t)>& picks) {
   const std::string own = mark_of(board);
   for (const Kin& kin : all_processes()) {
-    const std::vector<std::string> mark = absl::StrSplit(variable_of(kin.id, kMemberMarkVariable), ':');
+    const std::vector<std::string> mark =
+        absl::StrSplit(variable_of(kin.id, kMemberMarkVariable), ':');
     uint32_t member = 0;
     uint32_t attempt = 0;
     if (mark.size() == 3 && mark[0] == own && absl::SimpleAtoi(mark[1], &member) &&

@@ -11,7 +11,8 @@ inline constexpr const char* kHostVariable = "HOLDFAST_LAUNCH_HOST";
 // Returns the exit code. For a member's process it becomes the user's program instead.
 int run_ticket(const Ticket& ticket);
 
-// To the members' processes on this host, and their descendants, if `picks` their member and attempt.
+// To the members' processes on this host, and their descendants, if `picks` their member and
+// attempt.
 void signal_members(const Noticeboard& board, int signal,
                     const std::function<bool(uint32_t, uint32_t)>& picks);
 

@@ -22,10 +22,11 @@ namespace fs = std::filesystem;
 // Whoever starts a process sets these for it.
 bool is_of_one_host(const std::string& entry) {
   constexpr auto kStarts = std::to_array<std::string_view>(
-      {"PBS_", "FLUX_", "SSH_", "PMI_", "PMIX_", "PALS_", "HOSTNAME=", "HOST=", "XDG_RUNTIME_DIR=",
-       "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES="});
-  return !entry.starts_with("PBS_O_") &&
-         std::ranges::any_of(kStarts, [&](std::string_view start) { return entry.starts_with(start); });
+      {"PBS_", "FLUX_", "SSH_", "PMI_", "PMIX_", "PALS_",
+       "HOSTNAME=", "HOST=", "XDG_RUNTIME_DIR=", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES="});
+  return !entry.starts_with("PBS_O_") && std::ranges::any_of(kStarts, [&](std::string_view start) {
+    return entry.starts_with(start);
+  });
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
@@ -48,7 +49,9 @@ decltype(HostOrders::inherited) take_own_variables() {
   return variables;
 }
 
-void set_own_variable(const char* name, const std::string& value) { setenv(name, value.c_str(), 1); }
+void set_own_variable(const char* name, const std::string& value) {
+  setenv(name, value.c_str(), 1);
+}
 // NOLINTEND(concurrency-mt-unsafe)
 
 // It need not be one of the job's.
@@ -84,8 +87,9 @@ class HostsAllocation final : public Allocation {
 
   [[nodiscard]] std::string advice_on_refusal() const override {
     if (job().run == 1) return {};
-    return fmt::format(". Each launch with --job {} counts as a requeue; a new submission needs another name",
-                       orders_.job);
+    return fmt::format(
+        ". Each launch with --job {} counts as a requeue; a new submission needs another name",
+        orders_.job);
   }
 
   void prepare(const fs::path& /*directory*/, const std::string& /*run_name*/,
@@ -105,9 +109,10 @@ class HostsAllocation final : public Allocation {
     for (const auto& [host, tasks] : nodes) {
       const Descriptor output = create_file(output_of(host));
       const Ticket ticket{Ticket::Job::kAgent, board.path(), host};
-      remotes_.try_emplace(host, Launch{.command = fill_in(orders_.on_hosts.remote, {{"{host}", host}},
-                                             {installed_program(), "launch", as_option(ticket)}),
-                                        .output = output.get()});
+      remotes_.try_emplace(
+          host, Launch{.command = fill_in(orders_.on_hosts.remote, {{"{host}", host}},
+                                          {installed_program(), "launch", as_option(ticket)}),
+                       .output = output.get()});
     }
   }
 
@@ -115,7 +120,8 @@ class HostsAllocation final : public Allocation {
 
   [[nodiscard]] std::optional<std::vector<std::string>> culprits(
       const std::vector<std::string>& suspects) override {
-    if (board_->is_raised(Noticeboard::kCancelled)) throw std::runtime_error("the job has been cancelled");
+    if (board_->is_raised(Noticeboard::kCancelled))
+      throw std::runtime_error("the job has been cancelled");
     const std::vector<std::string> failed = failed_hosts();
     for (const std::string& host : failed) {
       say("holdfast: cannot start on {} (exit code {}): {}\n", host, *remotes_.at(host).exit_code(),
@@ -135,7 +141,8 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
     if (has_had_sigterm) {
       say("holdfast: ending on SIGTERM. Hosts that got none go on, until `holdfast launch --job {} "
-          "--cancel`\n", orders_.job);
+          "--cancel`\n",
+          orders_.job);
       return 128 + SIGTERM;
     }
     const auto now = std::chrono::steady_clock::now();
@@ -161,7 +168,9 @@ class HostsAllocation final : public Allocation {
   void dismiss_task() override {}
 
  private:
-  [[nodiscard]] fs::path output_of(const std::string& host) const { return board_->path() / "remote" / host; }
+  [[nodiscard]] fs::path output_of(const std::string& host) const {
+    return board_->path() / "remote" / host;
+  }
 
   std::vector<std::string> failed_hosts() {
     std::vector<std::string> failed;

@@ -31,14 +31,16 @@ class HostsScheduler final : public Scheduler {
     uint32_t first = 0;
     for (const auto& [host, share] : orders_.on_hosts.hosts) {
       const uint32_t tasks = orders_.members > 0 ? 1 : share;
-      for (uint32_t task = 0; host == own && task < tasks; ++task) seat.tasks.push_back(first + task);
+      for (uint32_t task = 0; host == own && task < tasks; ++task)
+        seat.tasks.push_back(first + task);
       first += tasks;
     }
     seat.is_on_first_node = own == orders_.on_hosts.hosts.front().first;
     return seat;
   }
 
-  [[nodiscard]] Variables variables_of(uint32_t /*rank*/, const std::vector<uint32_t>& /*nodes_ranks*/,
+  [[nodiscard]] Variables variables_of(uint32_t /*rank*/,
+                                       const std::vector<uint32_t>& /*nodes_ranks*/,
                                        uint32_t /*size*/) const override {
     return {};
   }
@@ -48,7 +50,8 @@ class HostsScheduler final : public Scheduler {
   // With no witness there is nobody to take over either.
   [[nodiscard]] Launch status_query(const std::string& witness) const override {
     if (witness.empty()) return {{"true"}};
-    return {fill_in({"timeout", "--signal=KILL", "5"}, {}, fill_in(orders_.on_hosts.probe, {{"{host}", witness}}))};
+    return {fill_in({"timeout", "--signal=KILL", "5"}, {},
+                    fill_in(orders_.on_hosts.probe, {{"{host}", witness}}))};
   }
 
   // Only silence tells that a host is lost.
@@ -77,7 +80,8 @@ class HostsScheduler final : public Scheduler {
 
   [[nodiscard]] std::optional<Launch> sign_of_life() const override { return std::nullopt; }
 
-  [[nodiscard]] Launch member_launch(const Noticeboard& board, const MemberStep& step) const override {
+  [[nodiscard]] Launch member_launch(const Noticeboard& board,
+                                     const MemberStep& step) const override {
     const Ticket ticket{.job = Ticket::Job::kMemberProcess,
                         .board = board.path(),
                         .member = step.member,

@@ -29,7 +29,8 @@ Preset preset_of(const std::string& via) {
   if (via == "ssh") return {.remote = "ssh -o BatchMode=yes -o ConnectTimeout=20 {host} {command}"};
   if (via != "flux") return {};
   // Flux kills a job that loses a node, so each agent is a job. A probe must not wait for a core.
-  return {.remote = "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
+  return {.remote =
+              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
           .mpi = "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts}",
           .probe = "flux ping --count=1 {host}",
           .ends_with_first_host = true};
@@ -51,9 +52,9 @@ std::string ask_batch_system(const std::vector<std::string>& command, std::strin
   } catch (const std::system_error& error) {
     problem = error.what();
   }
-  throw std::invalid_argument(fmt::format("`{} {}` has failed: {}; run this in a batch job, or give {}",
-                                          command[0], command[1],
-                                          std::string(absl::StripAsciiWhitespace(problem)), instead));
+  throw std::invalid_argument(
+      fmt::format("`{} {}` has failed: {}; run this in a batch job, or give {}", command[0],
+                  command[1], std::string(absl::StripAsciiWhitespace(problem)), instead));
 }
 
 std::vector<std::string> names_in_file(const std::string& file) {
@@ -84,7 +85,8 @@ decltype(HostOrders::hosts) hosts_with_tasks(const HostOptions& options) {
     if (!is_plain_name(name)) {
       throw std::invalid_argument(fmt::format(
           "{:?} is no host's name; give one to a line, of letters, digits, dots, dashes and "
-          "underscores, with a letter or a digit first", name));
+          "underscores, with a letter or a digit first",
+          name));
     }
     const auto [place, is_new] = places.try_emplace(name, hosts.size());
     if (is_new) hosts.emplace_back(name, 0);
@@ -98,8 +100,8 @@ decltype(HostOrders::hosts) hosts_with_tasks(const HostOptions& options) {
 std::vector<std::string> pattern_of(const char* option, const std::string& line,
                                     const char* placeholder) {
   if (absl::StrContains(line, placeholder)) return split_words(line);
-  throw std::invalid_argument(
-      fmt::format("{} is {:?}, which lacks {}; see `holdfast launch --help`", option, line, placeholder));
+  throw std::invalid_argument(fmt::format(
+      "{} is {:?}, which lacks {}; see `holdfast launch --help`", option, line, placeholder));
 }
 
 void ask_pbs(const Orders& orders, HostOrders& made) {
@@ -108,11 +110,13 @@ void ask_pbs(const Orders& orders, HostOrders& made) {
   if (!job.outlives_nodes) {
     constexpr const char* kLack =
         "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all";
-    if (orders.spares > 0) throw std::invalid_argument(fmt::format("--spares is given, but {}", kLack));
+    if (orders.spares > 0)
+      throw std::invalid_argument(fmt::format("--spares is given, but {}", kLack));
     say("holdfast: {}\n", kLack);
   }
   if (!job.time_limit) return;
-  if (!job.began) throw std::invalid_argument("qstat does not say when the job began; give --time-limit");
+  if (!job.began)
+    throw std::invalid_argument("qstat does not say when the job began; give --time-limit");
   made.time_limit = *job.time_limit;
   made.ends_at = *job.began + *job.time_limit;
 }
@@ -123,7 +127,8 @@ void ask_flux(HostOrders& made) {
   const std::string text = ask_batch_system({"flux", "job", "timeleft"}, "--time-limit");
   double seconds = 0;
   if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
-    throw std::invalid_argument(fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+    throw std::invalid_argument(
+        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
   }
   if (seconds >= kNoLimit) return;
   made.time_limit = std::chrono::seconds(std::max<int64_t>(1, static_cast<int64_t>(seconds)));
@@ -141,7 +146,8 @@ PbsJob parse_pbs_job(const std::string& output) {
         absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits(" = ", 1));
     const auto& [name, value] = field;
     if (name == "tolerate_node_failures") job.outlives_nodes = value == "all";
-    if (std::tm time{}; name == "stime" && strptime(value.c_str(), "%a %b %d %T %Y", &time) != nullptr) {
+    if (std::tm time{};
+        name == "stime" && strptime(value.c_str(), "%a %b %d %T %Y", &time) != nullptr) {
       time.tm_isdst = -1;
       job.began = std::chrono::seconds(std::mktime(&time));
     }
@@ -150,7 +156,8 @@ PbsJob parse_pbs_job(const std::string& output) {
     for (const auto part : absl::StrSplit(value, ':')) {
       uint32_t count = 0;
       if (!absl::SimpleAtoi(part, &count)) {
-        throw std::invalid_argument(fmt::format("qstat gives the walltime {:?}; give --time-limit", value));
+        throw std::invalid_argument(
+            fmt::format("qstat gives the walltime {:?}; give --time-limit", value));
       }
       seconds = 60 * seconds + count;
     }
@@ -163,7 +170,8 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
   const Preset preset = preset_of(options.via);
   HostOrders made{
       .hosts = hosts_with_tasks(options),
-      .remote = pattern_of("--remote", options.remote.empty() ? preset.remote : options.remote, "{host}"),
+      .remote =
+          pattern_of("--remote", options.remote.empty() ? preset.remote : options.remote, "{host}"),
       .mpi = pattern_of("--mpi", options.mpi.empty() ? preset.mpi : options.mpi, "{hosts}"),
       .probe = split_words(preset.probe),
       .resubmit = split_words(options.resubmit),

@@ -24,7 +24,8 @@ fs::path folder_of_runs(const fs::path& home, const std::string& name) {
   if (!is_plain_name(name) || name.find('.') != std::string::npos) {
     throw std::invalid_argument(fmt::format(
         "--job is {:?}; give the job a name of letters, digits, dashes and underscores, with a "
-        "letter or a digit first. A later launch with the same name carries the job on", name));
+        "letter or a digit first. A later launch with the same name carries the job on",
+        name));
   }
   return home / ("holdfast-" + name) / "runs";
 }
@@ -33,7 +34,8 @@ uint32_t last_run_in(const fs::path& folder) {
   uint32_t last = 0;
   if (!exists(folder)) return last;
   for (const fs::path& file : fs::directory_iterator(folder)) {
-    if (uint32_t run = 0; absl::SimpleAtoi(file.filename().native(), &run)) last = std::max(last, run);
+    if (uint32_t run = 0; absl::SimpleAtoi(file.filename().native(), &run))
+      last = std::max(last, run);
   }
   return last;
 }
@@ -87,11 +89,13 @@ void fence_run(const Noticeboard& board, const std::string& name) {
   const bool is_ending = board.is_raised(Noticeboard::kCancelled) ||
                          board.roster().value_or(Roster{}).exit_code.has_value();
   // A job that has submitted this one is told to end only once that command has returned.
-  const core::Duration patience = is_ending || board.is_raised(Noticeboard::kHandedOn) ? 4 * kTimeToEnd : core::Duration{};
+  const core::Duration patience =
+      is_ending || board.is_raised(Noticeboard::kHandedOn) ? 4 * kTimeToEnd : core::Duration{};
   if (!await_silence(board, patience) || core::job_answers(board.job_directory())) {
     throw std::runtime_error(fmt::format(
         "job {0} still runs in {1:?}; wait for its end, or end it with `holdfast launch --job {0} "
-        "--cancel`", name, board.job_directory().native()));
+        "--cancel`",
+        name, board.job_directory().native()));
   }
   std::ignore = board.raise(Noticeboard::kSuperseded);
   std::ignore = board.raise(Noticeboard::kCancelled);
@@ -139,7 +143,8 @@ void cancel_job(const fs::path& home, const std::string& name) {
   const fs::path folder = folder_of_runs(home, name);
   const std::optional<Noticeboard> board = last_board_in(folder, last_run_in(folder));
   if (!board) {
-    throw std::invalid_argument(fmt::format("no job named {} has run in {:?}", name, home.native()));
+    throw std::invalid_argument(
+        fmt::format("no job named {} has run in {:?}", name, home.native()));
   }
   if (board->raise(Noticeboard::kCancelled)) board->announce("the job has been cancelled");
   if (!await_silence(*board, 2 * kTimeToEnd)) {
