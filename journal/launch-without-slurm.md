@@ -38,11 +38,26 @@ The presets' options and the form of `qstat -f` and `flux job timeleft` are writ
 
 ## What has been run
 
-The sources of the command have been compiled. No test has run, and the first commit has not been built by itself.
+Each case of `tests/cases/hosts` ran on four shared cores, beside the others. All are with the stand-ins.
+
+| Case | Result |
+|---|---|
+| Text through ssh and `mpiexec`; a member that always fails | Passed |
+| The guide under ssh, losing the first host | Passed, with the bytes of a calm run. The other hosts were not lost in turn |
+| The guide under PBS, at the time limit, resubmitted | Passed, with the same bytes |
+| A second launch, exit with 75, resuming, `--cancel`, a removed folder | Passed |
+| The first host cut off, and another dead at the start | Passed |
+| The guide under Flux, with a stopped member and a lost host | The first form failed: its `kill` found no process. The member now stops itself. FLUX2 |
+| Flux loses its first node | Saved, and the next run was refused without consent. Resuming failed, as the stand-in looked for its scheduler on the dead host. With that mended: FIRST2 |
+| An MPICH member of two hosts loses one | **Does not pass.** It restarted from cycle 3 and printed the calm member's sum. Then neither member ended. One process was looked at, and spun in `MPI_Finalize`, in UCX, as in [launch.md](launch.md) |
+
+Of Slurm's tests, only the control of `stopped_member_idles_the_guide` ran, on the last commit, and passed.
+Not run: `tests/batch` (`hosts_test.cpp` has never been compiled), the lint, the PBS control of the first node's case, and a build of the first commit by itself or after the formatting.
 
 ## What is left
 
-0. Run `tests/cases/hosts` and `tests/batch`, `clang-format` and the lint. Let `lost_host_changes_the_guide` lose each host in turn.
+0. Run what is listed as not run. Find why MPICH hangs in `MPI_Finalize` (try another UCX transport, and a program without the store); until then `mpi_member_hangs_without_its_host` fails, and has no mark or bug file.
+   Check that the guide's members are still at work when cycle 2 is reported, or the faults of those cases come too late to prove much.
 1. Run real OpenPBS and Flux once, and correct the presets and docs/hosts.md. Look first at: `--requires=host:`, `-o pmi=off` and `flux ping HOST`; whether a member that
    `flux run` has lost holds its cores for 23 s; whether `pbs_tmrsh` works from a sister node; whether `stime` is there as the script starts; how `mpiexec` starts its daemons under PBS.
 2. Run all Slurm tests on the first commit, and have another reader check the promises under load.

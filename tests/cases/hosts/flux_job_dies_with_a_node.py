@@ -8,11 +8,11 @@ from guide_without_slurm import GuideSite
 
 
 def scenario(site):
-    site.start("flux")
-    site.await_cycle(2)
+    # Its first start stops while it waits for the first analysis.
+    stop = '[[ $1$HOLDFAST_RESTARTS != 10 ]] || (sleep 1; kill -STOP $$) &'
+    site.start("flux", stop)
+    site.await_text("is hung")
     site.power_off("n2")
-    site.await_cycle(4)
-    site.run("n1", "kill -STOP $(pgrep -x program)")
     return (
         (site.finish() != 0 and "the job failed")
         or (members_in(site.read(site.log), "is hung") != [1] and "the wrong members were hung")

@@ -108,7 +108,7 @@ def flux(*words):
     if words == ("job", "timeleft"):
         return print(int(own["began"] + own["limit"] - time.time()) if own["limit"] else 2**32 - 1)
     if words[:2] == ("ping", "--count=1"):
-        return ask("n0", words=["true"]) or ask(words[2], words=["true"])
+        return ask(own["first"], words=["true"]) or ask(words[2], words=["true"])
     assert words[0] == "run", words
     words, options = words[1:], {}
     while words[0].startswith("-"):
@@ -117,7 +117,7 @@ def flux(*words):
         options[name], words = value, words[2 if name == "-o" else 1 :]
     hosts = options["--requires"].removeprefix("host:").split(",")
     assert len(hosts) == int(options["--nodes"])
-    if ask("n0", words=["true"]):  # Its scheduler runs there.
+    if ask(own["first"], words=["true"]):  # Its scheduler runs there.
         return 1
     words = ["env", f"FLUX_JOB_ID=f{time.time_ns()}", *words]
     tasks = hosts * (int(options["--ntasks"]) // len(hosts))

@@ -75,7 +75,7 @@ class Site(Place):
             "pbs": {"PBS_JOBID": f"{self.scripts}.server", "PBS_NODEFILE": f"{self.root}/nodefile"},
             "flux": {"FLUX_ENCLOSING_ID": f"f{self.scripts}"},
         }[self.system]
-        job = {"began": time.time(), "limit": limit, "tolerates": tolerates}
+        job = {"began": time.time(), "limit": limit, "tolerates": tolerates, "first": first}
         self.write(
             "job.json", json.dumps({**job, "hosts": len(self.names), "variables": variables})
         )
