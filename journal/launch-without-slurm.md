@@ -47,8 +47,8 @@ Each case of `tests/cases/hosts` ran on four shared cores, beside the others. Al
 | The guide under PBS, at the time limit, resubmitted | Passed, with the same bytes |
 | A second launch, exit with 75, resuming, `--cancel`, a removed folder | Passed |
 | The first host cut off, and another dead at the start | Passed |
-| The guide under Flux, with a stopped member and a lost host | The first form failed: its `kill` found no process. The member now stops itself. **That run failed too:** restarted members exited with 1. The stand-in was edited while it ran, which is the likely cause. It has not been run again |
-| Flux loses its first node | Saved, and the next run was refused without consent. Resuming failed, as the stand-in looked for its scheduler on the dead host. With that mended: **it failed in another way.** No host logged a takeover, so there was no snapshot. The next run was refused, and did not start empty. The cause is not known; it may be a missed save |
+| The guide under Flux, with a stopped member and a lost host | The first form failed: its `kill` found no process. The member now stops itself. **That run failed too:** restarted members exited with 1. The stand-in was edited while it ran, and raised KeyError. The stopped member had been named and restarted. It has not been run again |
+| Flux loses its first node | Saved, and the next run was refused without consent. Resuming failed, as the stand-in looked for its scheduler on the dead host. With that mended: **it failed in another way.** The stand-in took the dead host's closed connection for the script's end, and killed the job before any takeover. With that mended too: it passed |
 | An MPICH member of two hosts loses one | **Does not pass.** It restarted from cycle 3 and printed the calm member's sum. Then neither member ended. One process was looked at, and spun in `MPI_Finalize`, in UCX, as in [launch.md](launch.md) |
 
 Of Slurm's tests, only the control of `stopped_member_idles_the_guide` ran, on the last commit, and passed.
@@ -56,7 +56,7 @@ Not run: `tests/batch` (`hosts_test.cpp` has never been compiled), the lint, the
 
 ## What is left
 
-0. Find why the two Flux cases fail, the missed takeover first. Run what is listed as not run. Find why MPICH hangs in `MPI_Finalize` (try another UCX transport, and a program without the store); until then `mpi_member_hangs_without_its_host` fails, and has no mark or bug file.
+0. Run the two Flux cases again. Run what is listed as not run. Find why MPICH hangs in `MPI_Finalize` (try another UCX transport, and a program without the store); until then `mpi_member_hangs_without_its_host` fails, and has no mark or bug file.
    Check that the guide's members are still at work when cycle 2 is reported, or the faults of those cases come too late to prove much.
 1. Run real OpenPBS and Flux once, and correct the presets and docs/hosts.md. Look first at: `--requires=host:`, `-o pmi=off` and `flux ping HOST`; whether a member that
    `flux run` has lost holds its cores for 23 s; whether `pbs_tmrsh` works from a sister node; whether `stime` is there as the script starts; how `mpiexec` starts its daemons under PBS.

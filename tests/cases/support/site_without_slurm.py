@@ -113,16 +113,20 @@ class Site(Place):
     def await_text(self, text, pattern=None, seconds=120):
         until(lambda: time.sleep(0.1) or text in self.read(pattern or self.log), text, seconds)
 
+    def has_script_ended(self):
+        """A host that loses power may still close its connection to this process."""
+        return self.first in self.daemons and self.script.poll() is not None
+
     def finish(self, seconds=150):
         """Waits until the script has ended or the job is killed. Gives the script's exit code, if it has one."""
         try:
             until(
-                lambda: self.script.poll() is not None or time.time() > self.ends_at,
+                lambda: self.has_script_ended() or time.time() > self.ends_at,
                 "the end",
                 seconds,
             )
             if self.system != "ssh":
-                if self.script.poll() is None:
+                if not self.has_script_ended():
                     self.signal_job(signal.SIGTERM)
                     time.sleep(KILL_DELAY[self.system])
                 self.signal_job(signal.SIGKILL)
