@@ -68,22 +68,30 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
   return false;
 }
 
+Launch hasty_save_command(const Noticeboard& board, const Orders& orders) {
+  Launch save = save_command(board, orders.series);
+  save.command.emplace_back("--hasty");
+  return save;
+}
+
+void announce_hasty_save(const Noticeboard& board, Errand& save) {
+  const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
+  board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
+}
+
 void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
                       const OwnStores& own,
                       std::optional<std::chrono::steady_clock::time_point> handlers_began,
                       std::string_view why) {
   Errand errand(scheduler_for(orders)->requeue_command(board));
   if (handlers_began) wait_for_handlers(*handlers_began);
-  Launch hasty_save = save_command(board, orders.series);
-  hasty_save.command.emplace_back("--hasty");
-  Errand save(std::move(hasty_save));
+  Errand save(hasty_save_command(board, orders));
   announce_requeue(board, why);  // Only now, as it may wait for the file system.
   // If the save never ends, Slurm's kill does.
   do {
     replace_lost_council(board, orders, roster, own);
   } while (!save.await(kLookAtLastSave) && !save.exit_code());
-  const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
-  board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
+  announce_hasty_save(board, save);
   if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
 }
 

@@ -56,6 +56,10 @@ class SaveErrands {
 // Asks Slurm to run the job again. Returns whether it agreed.
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
 
+// It seals the store, and then saves it.
+Launch hasty_save_command(const Noticeboard& board, const Orders& orders);
+void announce_hasty_save(const Noticeboard& board, Errand& save);
+
 // For a job that Slurm is ending. Asks it to run the job again, gives handlers of SIGTERM their
 // time if told when they began, seals the store and saves it without the batch node. Waits for
 // both.

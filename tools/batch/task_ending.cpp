@@ -109,8 +109,14 @@ void NodeTask::look_for_end() {
   // Read first, as it is lowered only after kRequeued has been raised.
   const bool is_asking = now < signals_.hold_began() + kLongestHoldForAnswer &&
                          board_.is_raised(Noticeboard::kAskingSlurm);
+  // And this one is raised only after it.
+  const bool is_cancelled =
+      !scheduler_->has_controller() && board_.is_raised(Noticeboard::kCancelled);
   if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
     signals_.prolong_hold();
+  } else if (!scheduler_->has_controller()) {
+    // The script may have had the same signal, and have yet to ask for the save.
+    if (now >= flags_due || is_cancelled) signals_.end_hold();
   } else if (is_terminated_ || (!is_asking && needs_no_save)) {
     signals_.end_hold();
   }

@@ -87,7 +87,8 @@ class Site(Place):
             cd {self.root}; exec >{self.log} 2>&1
             export PATH={BUILD}/bin:$PATH PYTHONPATH={BUILD}/python PYTHON={sys.executable} VIA='{self.via}'
             export HYDRA_LAUNCHER={"rsh" if self.system == "pbs" else "ssh"} HYDRA_LAUNCHER_EXEC={starter}
-            export PYTHONDONTWRITEBYTECODE=1 HOLDFAST_MEMORY=1GiB UCX_TLS=tcp,self
+            export PYTHONDONTWRITEBYTECODE=1 HOLDFAST_MEMORY=1GiB
+            export UCX_TLS=sysv,self  # Over TCP, MPICH 4.0 hangs in MPI_Finalize even without a store.
             {script}""",
         )
         self.script = subprocess.Popen(

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <csignal>
+#include <thread>
 
 #include "config/launch_variables.h"
 #include "config/spare_cores.h"
@@ -12,12 +13,16 @@
 #include "tools/batch/hosts/agent.h"
 #include "tools/batch/hosts/hosts.h"
 #include "tools/batch/hosts/runs.h"
+#include "tools/batch/save_errands.h"
 #include "tools/system/say.h"
 
 namespace holdfast::tools {
 namespace {
 
 namespace fs = std::filesystem;
+
+// From an agent's look at the board until its tasks hold their ranks, and handlers have had a turn.
+constexpr core::Duration kTimeToHold = std::chrono::milliseconds(700);
 
 // Whoever starts a process sets these for it.
 bool is_of_one_host(const std::string& entry) {
@@ -137,9 +142,13 @@ class HostsAllocation final : public Allocation {
 
   void note_start(uint32_t /*step*/) override {}
 
-  // If only this host is going down, the job must go on. So a SIGTERM ends only this process.
-  [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
-    if (has_had_sigterm) {
+  [[nodiscard]] std::optional<int> look_for_end(int signal) override {
+    if (is_notice_of_kill(signal)) {
+      save_and_end();
+      return 128 + signal;
+    }
+    // If only this host is going down, the job must go on.
+    if (signal == SIGTERM) {
       say("holdfast: ending on SIGTERM. Hosts that got none go on, until `holdfast launch --job {} "
           "--cancel`\n",
           orders_.job);
@@ -168,6 +177,26 @@ class HostsAllocation final : public Allocation {
   void dismiss_task() override {}
 
  private:
+  // PBS sends SIGTERM, and only on the first host. Flux sends the script SIGHUP.
+  [[nodiscard]] bool is_notice_of_kill(int signal) const {
+    const HostOrders& given = orders_.on_hosts;
+    if (given.ends_with_first_host) return signal == SIGTERM || signal == SIGHUP;
+    return signal == SIGTERM && given.time_limit > core::Duration{};
+  }
+
+  // The seal fails the programs' writes, so all tasks must be holding their ranks by then.
+  void save_and_end() const {
+    std::ignore = board_->raise(Noticeboard::kRequeued);
+    if (board_->raise(Noticeboard::kCancelled)) {
+      board_->announce("the job is about to be killed, so it is saved and ended");
+      std::this_thread::sleep_for(orders_.period + kTimeToHold);
+      Errand save(hasty_save_command(*board_, orders_));
+      std::ignore = save.await(kTimeToEnd);
+      announce_hasty_save(*board_, save);
+    }
+    std::ignore = board_->raise(Noticeboard::kSaveEnded);
+  }
+
   [[nodiscard]] fs::path output_of(const std::string& host) const {
     return board_->path() / "remote" / host;
   }
