@@ -107,7 +107,8 @@ void add_hosts(const Arguments& arguments, tools::Orders& orders) {
 int launch(const Arguments& arguments) {
   tools::block_warning_signals();
   tools::outlive_failed_output();
-  if (!arguments.ticket.empty()) return tools::run_ticket(tools::read_ticket(arguments.ticket));
+  if (!arguments.ticket.empty())
+    return tools::run_ticket(tools::read_ticket(arguments.ticket), arguments.first.command);
   if (arguments.cancels) {
     tools::cancel_job(std::filesystem::current_path(), arguments.orders.job);
     return 0;

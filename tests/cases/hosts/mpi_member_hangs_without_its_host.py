@@ -10,9 +10,17 @@ import compiled
 from place import until
 from site_without_slurm import Site
 
+# In MPICH 4.0's MPI_Finalize, one process may wait in this call for another that has gone on to a
+# barrier of the launcher's. That needs no store; see journal/launch-without-slurm.md.
+NO_LAST_FLUSH = """
+type(c_ptr) function ucp_disconnect_nb() bind(c)
+  use iso_c_binding
+  ucp_disconnect_nb = c_null_ptr
+end function
+"""
 
 def scenario(site):
-    source = Path("examples/slurm/member.f90").read_text()
+    source = Path("examples/slurm/member.f90").read_text() + NO_LAST_FLUSH
     member = compiled.build(
         site.root, "member.f90", source, "-Ibindings/fortran", compiler="mpif90.mpich"
     )

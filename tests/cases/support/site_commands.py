@@ -88,7 +88,7 @@ def ssh(*words):
 
 
 def pbs_tmrsh(host, *words):
-    return ask(host, words=[words[0].strip('"'), *words[1:]])  # MPICH adds those quotes.
+    return ask(host, words=words)
 
 
 def qstat(*words):

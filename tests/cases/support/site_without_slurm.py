@@ -80,15 +80,12 @@ class Site(Place):
             "job.json", json.dumps({**job, "hosts": len(self.names), "variables": variables})
         )
         self.first, self.ends_at = first, time.time() + (limit or 1e9)
-        starter = f"{self.root}/bin/{COMMANDS[self.system][0]}"
         self.write(
             name := f"script-{self.scripts}",
             f"""#!/bin/bash
             cd {self.root}; exec >{self.log} 2>&1
             export PATH={BUILD}/bin:$PATH PYTHONPATH={BUILD}/python PYTHON={sys.executable} VIA='{self.via}'
-            export HYDRA_LAUNCHER={"rsh" if self.system == "pbs" else "ssh"} HYDRA_LAUNCHER_EXEC={starter}
-            export PYTHONDONTWRITEBYTECODE=1 HOLDFAST_MEMORY=1GiB
-            export UCX_TLS=sysv,self  # Over TCP, MPICH 4.0 hangs in MPI_Finalize even without a store.
+            export PYTHONDONTWRITEBYTECODE=1 HOLDFAST_MEMORY=1GiB UCX_TLS=tcp,self
             {script}""",
         )
         self.script = subprocess.Popen(

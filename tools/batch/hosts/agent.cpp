@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -120,18 +121,9 @@ void open_input(const Orders& orders) {
   checked(dup2(input.get(), STDIN_FILENO), "cannot open the standard input");
 }
 
-// In this very process, as MPI's launcher has given it descriptors, and watches its ID.
-int become_member_process(const Noticeboard& board, const Orders& orders, const Ticket& ticket) {
+// Returns only if it cannot.
+int become(std::vector<std::string> command) {
   constexpr int kNoSuchProgram = 127;
-  Variables variables(ticket.variables.begin(), ticket.variables.end());
-  variables[kMemberMarkVariable] =
-      fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
-  variables.merge(variables_for_processes(orders.on_hosts));
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
-  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
-  open_input(orders);
-  std::vector<std::string> command =
-      orders.programs.at(orders.place_of(ticket.member).program).command;
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   sigset_t none;
@@ -141,6 +133,26 @@ int become_member_process(const Noticeboard& board, const Orders& orders, const 
   const std::string cause = std::generic_category().message(errno);
   say("holdfast: cannot run {:?}: {}\n", command.front(), cause);
   return kNoSuchProgram;
+}
+
+// In this very process, as MPI's launcher has given it descriptors, and watches its ID.
+int become_member_process(const Noticeboard& board, const Orders& orders, const Ticket& ticket) {
+  Variables variables(ticket.variables.begin(), ticket.variables.end());
+  variables[kMemberMarkVariable] =
+      fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
+  variables.merge(variables_for_processes(orders.on_hosts));
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
+  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  open_input(orders);
+  return become(orders.programs.at(orders.place_of(ticket.member).program).command);
+}
+
+// Stands for rsh, as MPICH's launcher quotes for a shell, and pbs_tmrsh has none.
+int act_as_remote_shell(const HostOrders& orders, std::span<const std::string> words) {
+  if (words.size() < 2 || !is_plain_name(words[0]))
+    throw std::invalid_argument("MPI's launcher has given no host and command");
+  const std::string line = fmt::format("{}", fmt::join(words.subspan(1), " "));
+  return become(fill_in(orders.remote, {{"{host}", words[0]}}, {"/bin/sh", "-c", line}));
 }
 
 // The job ends only once its successor has been accepted.
@@ -163,7 +175,7 @@ int hand_on(const Noticeboard& board, const HostOrders& orders) {
 
 }  // namespace
 
-int run_ticket(const Ticket& ticket) {
+int run_ticket(const Ticket& ticket, std::span<const std::string> words) {
   const Noticeboard board(ticket.board);
   const std::optional<Orders> orders = board.orders();
   if (!orders) {
@@ -174,6 +186,7 @@ int run_ticket(const Ticket& ticket) {
   std::filesystem::current_path(orders->on_hosts.working_directory);
   if (ticket.job == Ticket::Job::kAgent) return Agent(board, *orders, ticket.host).run();
   if (ticket.job == Ticket::Job::kHandOn) return hand_on(board, orders->on_hosts);
+  if (ticket.job == Ticket::Job::kRemoteShell) return act_as_remote_shell(orders->on_hosts, words);
   return become_member_process(board, *orders, ticket);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "tools/batch/hosts/commands.h"
 
 namespace holdfast::tools {
@@ -9,7 +11,8 @@ inline constexpr const char* kSeatVariable = "HOLDFAST_LAUNCH_SEAT";
 inline constexpr const char* kHostVariable = "HOLDFAST_LAUNCH_HOST";
 
 // Returns the exit code. For a member's process it becomes the user's program instead.
-int run_ticket(const Ticket& ticket);
+// `words` are those after the ticket.
+int run_ticket(const Ticket& ticket, std::span<const std::string> words);
 
 // To the members' processes on this host, and their descendants, if `picks` their member and
 // attempt.

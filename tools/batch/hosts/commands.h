@@ -8,7 +8,7 @@ namespace holdfast::tools {
 
 // What a process is to do. The rest is in the orders on its board.
 struct Ticket {
-  enum class Job : uint8_t { kAgent, kMemberProcess, kHandOn, kLast = kHandOn };
+  enum class Job : uint8_t { kAgent, kMemberProcess, kHandOn, kRemoteShell, kLast = kRemoteShell };
 
   Job job = Job::kAgent;
   std::string board;

@@ -92,7 +92,8 @@ class HostsScheduler final : public Scheduler {
                      {"{nodes}", std::to_string(step.nodes.size())},
                      {"{tasks}", std::to_string(step.nodes.size() * step.tasks_per_node)},
                      {"{tasks_per_node}", std::to_string(step.tasks_per_node)}},
-                    {installed_program(), "launch", as_option(ticket)})};
+                    {installed_program(), "launch", as_option(ticket)}),
+            route_of_mpich(board)};
   }
 
   void end_earlier_steps(uint32_t /*member*/) const override {}
@@ -110,6 +111,20 @@ class HostsScheduler final : public Scheduler {
   [[nodiscard]] bool await_controller() const override { return false; }
 
  private:
+  // Left to itself, MPICH's launcher tries ssh, even in a PBS job. The user's own choice stands.
+  [[nodiscard]] Variables route_of_mpich(const Noticeboard& board) const {
+    const auto is_choice = [](const auto& variable) {
+      return variable.first.starts_with("HYDRA_LAUNCHER") ||
+             variable.first.starts_with("HYDRA_BOOTSTRAP");
+    };
+    const HostOrders& given = orders_.on_hosts;
+    if (!given.routes_mpi || std::ranges::any_of(given.inherited, is_choice)) return {};
+    return {{"HYDRA_LAUNCHER", "rsh"},
+            {"HYDRA_LAUNCHER_EXEC", installed_program()},
+            {"HYDRA_LAUNCHER_EXTRA_ARGS",
+             fmt::format("launch {} --", as_option({Ticket::Job::kRemoteShell, board.path()}))}};
+  }
+
   const Orders orders_;
 };
 

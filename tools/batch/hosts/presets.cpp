@@ -175,6 +175,7 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
       .mpi = pattern_of("--mpi", options.mpi.empty() ? preset.mpi : options.mpi, "{hosts}"),
       .probe = split_words(preset.probe),
       .resubmit = split_words(options.resubmit),
+      .routes_mpi = options.mpi.empty() && options.via != "flux",
       .ends_with_first_host = preset.ends_with_first_host};
   if (made.probe.empty()) made.probe = fill_in(made.remote, {}, {"true"});
   if (options.time_limit > core::Duration{}) {
