@@ -41,8 +41,7 @@ class Allocation {
   virtual void note_start(uint32_t step) = 0;  // All nodes have reported.
 
   // These two give the launch's exit code: if the job is being ended, and if all tasks are gone.
-  // `signal` is the one that the script has just had, or 0.
-  [[nodiscard]] virtual std::optional<int> look_for_end(int signal) = 0;
+  [[nodiscard]] virtual std::optional<int> look_for_end(bool has_had_sigterm) = 0;
   [[nodiscard]] virtual std::optional<int> exit_of_tasks() = 0;
   // Whether the job is being ended, if a SIGTERM has left that open.
   [[nodiscard]] virtual std::optional<bool> settle_doubt() = 0;

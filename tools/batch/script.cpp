@@ -194,7 +194,7 @@ class Script {
       const int signal = interrupts.take();
       if (signal == SIGINT) interrupt();
       if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGINT;
-      const std::optional<int> end = allocation_->look_for_end(signal);
+      const std::optional<int> end = allocation_->look_for_end(signal == SIGTERM);
       ranks_may_live_on_ = end.has_value();
       if (end) return *end;
       if (const std::optional<int> code = allocation_->exit_of_tasks()) return *code;

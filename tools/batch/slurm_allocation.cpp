@@ -126,8 +126,8 @@ class SlurmAllocation final : public Allocation {
     srun_.reset();
   }
 
-  [[nodiscard]] std::optional<int> look_for_end(int signal) override {
-    return is_ended_by_slurm(signal == SIGTERM) ? std::optional(128 + SIGTERM) : std::nullopt;
+  [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
+    return is_ended_by_slurm(has_had_sigterm) ? std::optional(128 + SIGTERM) : std::nullopt;
   }
 
   [[nodiscard]] std::optional<int> exit_of_tasks() override {

@@ -46,11 +46,11 @@ class Daemon(socketserver.StreamRequestHandler):
         code = started.wait()
         return code if code >= 0 else 128 - code
 
-    def signal(self, number, by):
-        """To those that it has started, with their sessions or only their groups."""
+    def signal(self, number):
+        """To the sessions that it has started."""
         for process in map(int, filter(str.isdigit, os.listdir("/proc"))):
             with contextlib.suppress(ProcessLookupError):
-                if getattr(os, by)(process) in self.sessions:
+                if os.getsid(process) in self.sessions:
                     os.kill(process, number)
         return 0
 

@@ -3,6 +3,7 @@
 The stand-ins kill as OpenPBS 23.06 and flux-core 0.92 were seen to (journal/launch-without-slurm.md).
 """
 
+import contextlib
 import json
 import re
 import signal
@@ -16,7 +17,7 @@ from machines import Machines
 from place import BUILD, Place, until
 
 OUTLIVES_FIRST_HOST = {"pbs": 70, "flux": site_commands.FLUX_NOTICES_AFTER}
-KILL_DELAY = {"pbs": 10, "flux": 5}
+PBS_KILL_DELAY = 10
 COMMANDS = {"ssh": ["ssh"], "pbs": ["pbs_tmrsh", "qstat"], "flux": ["flux"]}
 STAND_IN = f"{sys.executable} -BS {site_commands.__file__}"
 COUNT = f"env HOLDFAST_RETRY_FOR=120 $PYTHON {Path(__file__).with_name('counting.py')}"
@@ -103,10 +104,17 @@ class Site(Place):
         if self.system != "ssh" and host == self.first:
             self.ends_at = min(self.ends_at, time.time() + OUTLIVES_FIRST_HOST[self.system])
 
-    def signal_job(self, number):
-        by = "getpgid" if self.system == "flux" and number != signal.SIGKILL else "getsid"
+    def cancel(self):
+        self.ends_at = 0
+
+    def kill_job(self):
+        """Only PBS gives notice, and only on the first host."""
+        if self.system == "pbs" and self.first in self.daemons and not self.has_script_ended():
+            site_commands.ask(self.machines.ip(self.first), number=signal.SIGTERM)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self.script.wait(PBS_KILL_DELAY)
         for host in self.daemons:
-            site_commands.ask(self.machines.ip(host), number=number, by=by)
+            site_commands.ask(self.machines.ip(host), number=signal.SIGKILL)
 
     def await_text(self, text, pattern=None, seconds=120):
         until(lambda: time.sleep(0.1) or text in self.read(pattern or self.log), text, seconds)
@@ -124,10 +132,7 @@ class Site(Place):
                 seconds,
             )
             if self.system != "ssh":
-                if not self.has_script_ended():
-                    self.signal_job(signal.SIGTERM)
-                    time.sleep(KILL_DELAY[self.system])
-                self.signal_job(signal.SIGKILL)
+                self.kill_job()
             return self.script.poll()
         finally:
             print(

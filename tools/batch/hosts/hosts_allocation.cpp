@@ -142,13 +142,15 @@ class HostsAllocation final : public Allocation {
 
   void note_start(uint32_t /*step*/) override {}
 
-  [[nodiscard]] std::optional<int> look_for_end(int signal) override {
-    if (is_notice_of_kill(signal)) {
+  [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
+    // PBS gives notice only on this host, and kills the others once the script has ended.
+    const HostOrders& given = orders_.on_hosts;
+    if (has_had_sigterm && (given.ends_with_first_host || given.time_limit > core::Duration{})) {
       save_and_end();
-      return 128 + signal;
+      return 128 + SIGTERM;
     }
     // If only this host is going down, the job must go on.
-    if (signal == SIGTERM) {
+    if (has_had_sigterm) {
       say("holdfast: ending on SIGTERM. Hosts that got none go on, until `holdfast launch --job {} "
           "--cancel`\n",
           orders_.job);
@@ -177,13 +179,6 @@ class HostsAllocation final : public Allocation {
   void dismiss_task() override {}
 
  private:
-  // PBS sends SIGTERM, and only on the first host. Flux sends the script SIGHUP.
-  [[nodiscard]] bool is_notice_of_kill(int signal) const {
-    const HostOrders& given = orders_.on_hosts;
-    if (given.ends_with_first_host) return signal == SIGTERM || signal == SIGHUP;
-    return signal == SIGTERM && given.time_limit > core::Duration{};
-  }
-
   // The seal fails the programs' writes, so all tasks must be holding their ranks by then.
   void save_and_end() const {
     std::ignore = board_->raise(Noticeboard::kRequeued);
