@@ -9,7 +9,7 @@ from guide_without_slurm import GuideSite
 
 def scenario(site):
     # Its first start stops while it waits for the first analysis.
-    stop = '[[ $1$HOLDFAST_RESTARTS != 10 ]] || (sleep 1; kill -STOP $$) &'
+    stop = "[[ $1$HOLDFAST_RESTARTS != 10 ]] || (sleep 1; kill -STOP $$) &"
     site.start("flux", stop)
     site.await_text("is hung")
     site.power_off("n2")

@@ -19,6 +19,7 @@ type(c_ptr) function ucp_disconnect_nb() bind(c)
 end function
 """
 
+
 def scenario(site):
     source = Path("examples/slurm/member.f90").read_text() + NO_LAST_FLUSH
     member = compiled.build(

@@ -88,7 +88,14 @@ def ssh(*words):
 
 
 def pbs_tmrsh(host, *words):
-    return ask(host, words=words)
+    """It has no shell. Tasks on the first host are not told the list of hosts, which it needs."""
+    if "PBS_NODEFILE" not in os.environ:
+        sys.exit("pbs_tmrsh: cannot find PBS_NODEFILE")
+    return ask(host, words=["env", "-u", "PBS_NODEFILE"] * (host == job()["first"]) + [*words])
+
+
+def script(host, path):
+    return ask(host, words=[path])
 
 
 def qstat(*words):
@@ -105,6 +112,8 @@ def flux(*words):
     own = job()
     if words == ("getattr", "hostlist"):
         return print(f"n[0-{own['hosts'] - 1}]")
+    if words == ("getattr", "tbon.maxlevel"):
+        return print(1 if own["tolerates"] else 2)
     if words == ("job", "timeleft"):
         return print(int(own["began"] + own["limit"] - time.time()) if own["limit"] else 2**32 - 1)
     if words[:2] == ("ping", "--count=1"):

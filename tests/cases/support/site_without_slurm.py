@@ -90,7 +90,7 @@ class Site(Place):
             {script}""",
         )
         self.script = subprocess.Popen(
-            [*STAND_IN.split(), "pbs_tmrsh", self.machines.ip(first), f"{self.root}/{name}"]
+            [*STAND_IN.split(), "script", self.machines.ip(first), f"{self.root}/{name}"]
         )
         self.all.append(self.script)
 

@@ -11,6 +11,7 @@
 #include <list>
 
 #include "base/checksum.h"
+#include "config/launcher.h"
 #include "tools/batch/allocation.h"
 #include "tools/batch/signal_relay.h"
 #include "tools/system/process_tree.h"
@@ -29,6 +30,7 @@ std::string mark_of(const Noticeboard& board) {
 Variables variables_for_processes(const HostOrders& orders) {
   Variables variables(orders.added.begin(), orders.added.end());
   variables.insert(orders.inherited.begin(), orders.inherited.end());
+  if (!core::process_environment("PBS_NODEFILE").empty()) variables.erase("PBS_NODEFILE");
   return variables;
 }
 

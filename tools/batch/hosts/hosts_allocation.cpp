@@ -29,9 +29,10 @@ bool is_of_one_host(const std::string& entry) {
   constexpr auto kStarts = std::to_array<std::string_view>(
       {"PBS_", "FLUX_", "SSH_", "PMI_", "PMIX_", "PALS_",
        "HOSTNAME=", "HOST=", "XDG_RUNTIME_DIR=", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES="});
-  return !entry.starts_with("PBS_O_") && std::ranges::any_of(kStarts, [&](std::string_view start) {
-    return entry.starts_with(start);
-  });
+  // pbs_tmrsh needs the list of hosts, and PBS names it to no task on the first one.
+  if (entry.starts_with("PBS_O_") || entry.starts_with("PBS_NODEFILE=")) return false;
+  return std::ranges::any_of(kStarts,
+                             [&](std::string_view start) { return entry.starts_with(start); });
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.

@@ -104,15 +104,19 @@ std::vector<std::string> pattern_of(const char* option, const std::string& line,
       "{} is {:?}, which lacks {}; see `holdfast launch --help`", option, line, placeholder));
 }
 
+void note_frailty(const Orders& orders, std::string_view lack) {
+  if (orders.spares > 0)
+    throw std::invalid_argument(fmt::format("--spares is given, but {}", lack));
+  say("holdfast: {}\n", lack);
+}
+
 void ask_pbs(const Orders& orders, HostOrders& made) {
   const std::string id = core::process_environment("PBS_JOBID");
   const PbsJob job = parse_pbs_job(ask_batch_system({"qstat", "-f", id}, "--time-limit"));
   if (!job.outlives_nodes) {
-    constexpr const char* kLack =
-        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all";
-    if (orders.spares > 0)
-      throw std::invalid_argument(fmt::format("--spares is given, but {}", kLack));
-    say("holdfast: {}\n", kLack);
+    note_frailty(
+        orders,
+        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
   }
   if (!job.time_limit) return;
   if (!job.began)
@@ -121,8 +125,15 @@ void ask_pbs(const Orders& orders, HostOrders& made) {
   made.ends_at = *job.began + *job.time_limit;
 }
 
-// It gives the largest number that it has if there is no limit.
-void ask_flux(HostOrders& made) {
+void ask_flux(const Orders& orders, HostOrders& made) {
+  // By default, a job of over 33 hosts has some that pass on the others' messages.
+  const std::string depth = ask_batch_system({"flux", "getattr", "tbon.maxlevel"}, "--time-limit");
+  if (depth != "0" && depth != "1") {
+    note_frailty(orders,
+                 "Flux will end this job if it loses one of its routers; submit it with "
+                 "--broker-opts=-Stbon.topo=kary:0");
+  }
+  // It gives the largest number that it has if there is no limit.
   constexpr double kNoLimit = 1e9;
   const std::string text = ask_batch_system({"flux", "job", "timeleft"}, "--time-limit");
   double seconds = 0;
@@ -184,7 +195,7 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
   } else if (options.via == "pbs") {
     ask_pbs(orders, made);
   } else if (options.via == "flux") {
-    ask_flux(made);
+    ask_flux(orders, made);
   }
   return made;
 }
