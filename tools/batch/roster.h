@@ -34,7 +34,7 @@ struct HostOrders {
   std::vector<std::string> mpi;
   std::vector<std::string> probe;     // Succeeds if this node reaches the host.
   std::vector<std::string> resubmit;  // May be empty.
-  bool routes_mpi = false;  // Its launcher is to reach hosts by `remote`.
+  bool routes_mpi = false;            // Its launcher is to reach hosts by `remote`.
   bool ends_with_first_host = false;
   core::Duration time_limit{};  // 0 if there is none.
   core::Duration ends_at{};     // Since 1970.
@@ -42,8 +42,8 @@ struct HostOrders {
   // The script's own variables, and those that the launch adds for its processes.
   std::vector<std::pair<std::string, std::string>> inherited;
   std::vector<std::pair<std::string, std::string>> added;
-  HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit, ends_at,
-                  working_directory, inherited, added)
+  HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit,
+                  ends_at, working_directory, inherited, added)
 };
 
 // What the user asked for. It does not change.
