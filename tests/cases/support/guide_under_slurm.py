@@ -72,6 +72,11 @@ def run(fault="true", wrapper="", hung_after=20, options="", afterwards="true"):
         return output, calm in output
 
 
+def stall_unless(test):
+    """A wrapper with which member 0 goes no further than cycle 3."""
+    return f'if [[ $1 == 0 && ! ({test}) ]]; then "$REAL" 0 2 3; exec sleep 1000; fi'
+
+
 def members_in(output, words):
     """Those of which `launch` has said that."""
     return sorted({int(member) for member in re.findall(rf"member (\d+) {words}", output)})

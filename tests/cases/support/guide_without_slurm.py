@@ -4,7 +4,7 @@ import hashlib
 import os
 import shutil
 
-from guide_under_slurm import EXAMPLE, prepare
+from guide_under_slurm import EXAMPLE, prepare, stall_unless
 from site_without_slurm import Site
 
 
@@ -26,6 +26,20 @@ class GuideSite(Site):
     def await_end(self):
         """Without its script, the job ends on another host."""
         self.await_text("all ranks have ended, with exit code 0", "holdfast-guide/launch.out")
+
+    def resume_at_limit(self, system, first_options="", **job):
+        """One member cannot finish in the first job. Gives the fault, if there is one."""
+        options = f"--resubmit 'touch resubmitted' {first_options}"
+        self.start(system, stall_unless("-e resubmitted"), options, **job)
+        self.finish()
+        if not (self.folder / "resubmitted").exists():
+            return "it was not submitted again"
+        code, output = self.play_script(self.line.removesuffix(first_options))
+        return (
+            (code != 0 and "the second job failed")
+            or ("resuming from" not in output and "it did not resume")
+            or self.wrong_result()
+        )
 
     def wrong_result(self):
         result = self.folder / "depth.nc"
