@@ -7,7 +7,7 @@ namespace holdfast::core {
 namespace {
 
 // A job has as many ranges as ranks, so a range's share is what the limit allows of one rank.
-int64_t share_of(const PrefixLimit& limit, const Context& context) {
+int64_t bytes_allowed_by(const PrefixLimit& limit, const Context& context) {
   const Layout& layout = context.layout().at_launch();
   uint64_t room = for_user_data(context.settings.memory_budget);
   if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
@@ -62,7 +62,7 @@ std::optional<WriteResult> PrefixRoom::refusal_of(const Write& write) const {
   const std::vector<PrefixLimit>& limits = context_.settings.limits;
   for (size_t index = limits.size(); index-- > 0;) {
     const int64_t wanted = replica_.table.tallied(index) + tail_.bytes(index) + change.bytes;
-    if (!change.concerns(index) || wanted <= share_of(limits[index], context_)) continue;
+    if (!change.concerns(index) || wanted <= bytes_allowed_by(limits[index], context_)) continue;
     context_.count("write_over_limit");
     return WriteResult{.status = Status::kFull,
                        .number = kFirstLimit + static_cast<int64_t>(index)};
@@ -80,7 +80,7 @@ void PrefixRoom::add_to(Stats& stats, const Context& context, const Table& table
   const std::vector<PrefixLimit>& limits = context.settings.limits;
   for (size_t index = 0; index < limits.size(); ++index) {
     const auto used = static_cast<uint64_t>(table.tallied(index));
-    const auto share = static_cast<uint64_t>(share_of(limits[index], context));
+    const auto share = static_cast<uint64_t>(bytes_allowed_by(limits[index], context));
     const double ppm = 1e6 * static_cast<double>(used + 1) / static_cast<double>(share + 1);
     stats.add_limit({limits[index].prefix, used, share, static_cast<uint32_t>(std::min(ppm, 1e9))});
   }
