@@ -15,3 +15,36 @@ Written before the code. Each step below is one conditional write of one page.
 
 To see 6, a process reads the counter, the unmarked pages in rising order, and the counter again. A child's index is above its parent's, so a page that is at rest can get no work from a later one. A page is marked as done only when it is full, finished and without a brood, and so never changes again.
 All of it is in the store, so a snapshot, which is one instant, keeps it.
+
+## Where a child's index comes from
+
+| Option | Why not, or why |
+|---|---|
+| Children first, as tentative, and then the parent's finish | A third write for each page, to make them count. Reasoned about, not built |
+| A log of children | A repeat by another process appends them twice, and a log lies in one range. Not built |
+| One record with the count and the pending broods, changed by conditional puts | Indices have no gaps, but all finishes of a job race for one key. Not built |
+| **`add` on a counter, and the brood in the parent's write** | Chosen. The counter has no conflicts. A loser or a crash leaves unused indices |
+
+Claims, leases, takeovers, failed tasks, seats and retiring are the fixed ledger's own code. A page has 8 tasks instead of up to 32, as idle workers all come to the last one.
+A page with an unused index is never marked as done, so each fault leaves a page or so that idle workers keep reading. Nobody may fill the gap, as its owner may only be paused.
+
+A reset can take a page, and with it the only record of its tasks. An empty place then looks like an unused index. So the ledger is `Lost` after any reset, rather than end early.
+
+## Figures
+
+`bench/growing_ledger.py`: 16 ranks on two cores of a busy machine, with uneven tasks. Three trees each, the two ways in turn. The free queue is computed, with no cost for a call.
+
+| Tasks, and their mean time | Free queue | Growing | A ledger for each generation |
+|---|---|---|---|
+| 635 of 50 ms | 2.04 to 2.21 s | 2.36 to 2.48 s | 3.09 to 3.46 s |
+| 6,350 of 50 ms | 19.9 to 20.1 s | 22.1 to 22.2 s | 22.6 to 23.0 s |
+| 6,350 of 5 ms | 2.0 s | 5.4 to 7.5 s | 4.2 to 4.5 s |
+
+Generations lose a fixed time at each one's end, which matters less the wider they are. In the last row the two cores are the limit, and growing loses: a task takes 4.3 writes and 4.1 reads, against 2.4 and 2.7.
+A parent pays three writes more than a leaf: the counter, its children's page, and removing its brood. The last could ride on the next claim, which would save about 0.4 writes a task. That was not tried.
+
+## Wrong guesses
+
+- The first check for the end read all open pages twice, lest a child move to a page that had been read. Its test could not be written: a child's index is always the higher.
+- A brood was left to its maker for 250 ms, and then everybody helped. With 30,000 children of one task, all 16 workers then copied the same pages, and none ran a task: 25.5 s in all.
+  Now a process helps only if no child has come for that long, which it finds by bisection: WIDE.

@@ -16,7 +16,7 @@ constexpr uint64_t kSharesInReach = 8;
 constexpr uint64_t kPagesPerLead = 32;
 // Of a ledger that grows, it tries so many pages that lie ever nearer to the end.
 constexpr uint32_t kJumpsToEnd = 4;
-// A brood is left to the process that made it for this long.
+// A brood is left to whoever delivers it, until none of its tasks has come for this long.
 constexpr Duration kBroodPatience = milliseconds(250);
 constexpr size_t kMostBroodsSeen = 1024;
 constexpr Duration kFirstClaimPause = milliseconds(5);
@@ -273,9 +273,13 @@ void Ledger::deliver_stale_broods() {
   const bool has_seen_many = broods_seen_.size() >= kMostBroodsSeen;
   if (has_seen_many) broods_seen_.clear();
   for (const Brood& brood : std::vector(page_->growth->broods)) {
-    const Time since = broods_seen_.try_emplace(brood.first, client_.now()).first->second;
-    if (!has_seen_many && client_.now() - since < kBroodPatience) continue;
-    if (growth_.deliver(brood)) LedgerGrowth::remove(page_, brood);
+    BroodSighting& seen =
+        broods_seen_.try_emplace(brood.first, BroodSighting{client_.now()}).first->second;
+    if (!has_seen_many && client_.now() - seen.since < kBroodPatience) continue;
+    const uint64_t before = seen.delivered;
+    seen = {client_.now(), growth_.count_delivered(brood, before)};
+    if (seen.delivered > before && seen.delivered < brood.count) continue;
+    if (growth_.deliver(brood, seen.delivered)) LedgerGrowth::remove(page_, brood);
   }
 }
 

@@ -39,6 +39,11 @@ class Ledger {
     Payloads more;
   };
 
+  struct BroodSighting {
+    Time since;
+    uint64_t delivered = 0;
+  };
+
   void start_over();
   std::optional<TaskClaim> recover_claim();
   std::optional<TaskClaim> search_nearby();
@@ -85,9 +90,9 @@ class Ledger {
   uint64_t here_ = 0;            // The page that this process works on,
   LedgerPages::Page page_;       // as it last saw it.
   bool has_claimed_here_ = false;
-  uint32_t busy_pages_met_ = 0;           // Since the last that nobody else worked on.
-  uint64_t first_open_ = 0;               // If it grows, all pages before this one are finished.
-  std::map<uint64_t, Time> broods_seen_;  // By their first task.
+  uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
+  uint64_t first_open_ = 0;      // If it grows, all pages before this one are finished.
+  std::map<uint64_t, BroodSighting> broods_seen_;  // By their first task.
   Takeovers takeovers_{client_, self_};
 };
 

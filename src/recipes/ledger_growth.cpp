@@ -190,10 +190,23 @@ void LedgerGrowth::give_back(std::string_view payload, int64_t task) {
   Birth(*this, 0, {&payload, 1}).leave_to_repeat(task);
 }
 
-bool LedgerGrowth::deliver(const Brood& brood) {
+uint64_t LedgerGrowth::count_delivered(const Brood& brood, uint64_t known) {
+  for (uint64_t most = brood.count; known < most;) {
+    const uint64_t middle = known + (most - known) / 2;
+    const uint64_t task = brood.first + middle;
+    if (pages_.page(task / pages_.page_tasks()).read().has_added(task % pages_.page_tasks())) {
+      known = middle + 1;
+    } else {
+      most = middle;
+    }
+  }
+  return known;
+}
+
+bool LedgerGrowth::deliver(const Brood& brood, uint64_t known) {
   const uint64_t size = pages_.page_tasks();
   const uint64_t end = brood.first + brood.count;
-  for (uint64_t number = brood.first / size; number * size < end; ++number) {
+  for (uint64_t number = (brood.first + known) / size; number * size < end; ++number) {
     LedgerPages::Page page = pages_.page(number);
     page.read();
     const auto add_children = [&](PageGrowth& growth) {

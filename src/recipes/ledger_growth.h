@@ -56,8 +56,10 @@ class LedgerGrowth {
   // `page` is the task's, as it was at any time, or blank.
   std::optional<Value> payload(uint64_t task, TaskPage page);
 
-  // Makes all its tasks exist, or returns false as the ledger is retired.
-  bool deliver(const Brood& brood);
+  // Makes all its tasks exist, or returns false as the ledger is retired. The first `known` do.
+  bool deliver(const Brood& brood, uint64_t known = 0);
+  // How many of its tasks exist. They are always the first.
+  uint64_t count_delivered(const Brood& brood, uint64_t known);
   static void remove(LedgerPages::Page& page, const Brood& delivered);
   // Nothing while a task may still be added or finished. Its count is 0 if none has failed.
   std::optional<FailedEnd> find_end(uint64_t losses, uint64_t first_open);

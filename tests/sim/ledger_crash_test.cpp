@@ -34,6 +34,10 @@ class LedgerFarm : Observer {
       }
       finished = ledger.pages().progress();
     };
+    return run_everywhere(work);
+  }
+
+  bool run_everywhere(const std::function<void(Program&)>& work) {
     for (Process& process : cluster.processes()) {
       programs_.emplace_back(cluster, process, crews_, 60s, programs_.size(), work);
     }
@@ -114,6 +118,40 @@ TEST(LedgerCrashes, AChassisThatDiesNodeByNodeFailsNoTask) {
     for (uint32_t rank = 0; rank < 4; ++rank) farm.kill({rank}, 1s + rank * seed * 200ms);
     ASSERT_TRUE(farm.run(4, [](Program& self, int64_t) { self.sleep(6s); })) << seed;
     EXPECT_EQ(std::tuple(farm.finished, farm.ended_well), std::tuple(4, 12)) << seed;
+  }
+}
+
+// A child's payload is its number in a tree of three branches. Leases are shorter than some tasks.
+TEST(LedgerCrashes, ATreeGrowsWholeWhileRanksDieAndPause) {
+  constexpr size_t kTasks = 400;
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    LedgerFarm farm(uniform_sites(16, 1, 4), seed);
+    harness::History history;
+    Injector faults(farm.cluster, history, seed);
+    farm.kill({1}, 300ms + seed * 70ms);
+    farm.cluster.agenda().after(700ms + seed * 50ms, [&] {
+      faults.apply(FaultKind::kPause, {{2}, {3}}, 3s);
+    });
+    std::map<int, std::set<int64_t>> indices;
+    ASSERT_TRUE(farm.run_everywhere([&](Program& self) {
+      Ledger ledger(self, "l", 1, 50ms, /*grows=*/true);
+      ledger.growth().seal();
+      while (const auto claim = ledger.claim()) {
+        const int number = std::stoi("0" + std::string(ledger.payload(claim->task)->bytes()));
+        indices[number].insert(claim->task);
+        std::vector<std::string> children;
+        for (size_t child = 3 * number + 1; children.size() < 3 && child < kTasks; ++child) {
+          children.push_back(std::to_string(child));
+        }
+        self.sleep(std::chrono::ceil<Duration>(self.dice().magnitude(1ms, 300ms)));
+        ledger.finish(*claim, "", nullptr,
+                      std::vector<std::string_view>(children.begin(), children.end()));
+      }
+      EXPECT_EQ(ledger.pages().progress(), kTasks) << seed;
+      ++farm.ended_well;
+    })) << seed;
+    EXPECT_EQ(std::tuple(indices.size(), farm.ended_well), std::tuple(kTasks, 15)) << seed;
+    for (const auto& [number, found] : indices) EXPECT_EQ(found.size(), 1) << seed;
   }
 }
 

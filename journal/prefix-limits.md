@@ -1,0 +1,31 @@
+# A limit for a prefix
+
+A model testing an ensemble let a diagnostics writer fill the store. The next checkpoint, the ledger and 97 of 100 small puts ended `Full`.
+
+## Who counts
+
+| Option | Why not, or why |
+|---|---|
+| The writer, or its confined handle | It does not know what others wrote, or what a restart left |
+| One total for the job | Exact for any mix of sizes, but needs a key that every write asks, or leases of room that failovers must recover |
+| Each rank, for its copies and fragments | A keeper does not know a fragment's key, and followers would have to report room for each prefix |
+| **Each range, for an equal share** | Chosen. The primary decides alone, in the log's order |
+
+Only the last was built. The sum is kept by the table, in every copy, so it follows from the rows: a failover, a repair or a restore has nothing to carry over, and nothing new is stored.
+The primary adds its uncommitted writes. A coded block counts with all its fragments, by its head.
+
+Only a user's write that makes a value larger is judged. A rewrite, a copy or a restore never is, so a snapshot loads whole under a lower limit.
+The limit is judged before the store's own room, so that refused writes use none of that up.
+
+The log has only the limit's number. The caller's rank adds the prefix, since an answer to a write has credit for no more bytes than the write had. So ranks must agree on the setting, and the start checks that.
+
+## What it costs
+
+Unset, a write tests two null pointers on the primary, and one in each copy. COST
+
+## What is left
+
+- Hashing is uneven, so the first `Full` comes before the job's total is reached, and a value that is dearer than a range's share never fits. Letting each range overshoot by one value would let 64 MiB values fill a small store.
+- A percentage is of the primary's budget. With very uneven budgets, a large rank's range takes more of its small followers.
+- A primary that is still being filled counts only the rows that it has, so it may let up to one more share in.
+- A block is scattered before it is refused, so a writer that ignores `Full` still loads the network.
