@@ -46,5 +46,5 @@ A parent pays three writes more than a leaf: the counter, its children's page, a
 ## Wrong guesses
 
 - The first check for the end read all open pages twice, lest a child move to a page that had been read. Its test could not be written: a child's index is always the higher.
-- A brood was left to its maker for 250 ms, and then everybody helped. With 30,000 children of one task, all 16 workers then copied the same pages, and none ran a task: 25.5 s in all.
-  Now a process helps only if no child has come for that long, which it finds by bisection: WIDE.
+- A brood was left to its maker for 250 ms, and then everybody helped. With 30,000 children of one task, all 16 workers then copied the same pages, and none ran a task: 25.5 s in all, in one run.
+  Now a process helps only if no child has come for that long, which it finds by bisection: 18.8 and 19.7 s. The maker copies one page after another, so its finish took 17 to 18 s of that, while the others worked.

@@ -21,7 +21,8 @@ The log has only the limit's number. The caller's rank adds the prefix, since an
 
 ## What it costs
 
-Unset, a write tests two null pointers on the primary, and one in each copy. COST
+Unset, a write tests two null pointers on the primary, and one in each copy. Set, a write under the prefix looks its key up once more in each copy, and three times more on the primary.
+Batched puts of 100 bytes on 4 ranks and two busy cores, in turn: 84, 69 and 98 thousand a second unset, and 84, 84 and 92 under a limit. The difference is below that noise.
 
 ## What is left
 
