@@ -8,6 +8,9 @@ target_link_libraries(bench_tcp PRIVATE holdfast_tools)
 add_executable(bench_mesh mesh.cpp)
 target_link_libraries(bench_mesh PRIVATE holdfast_tools)
 
+add_executable(key_index_bench key_index_bench.cpp)
+target_link_libraries(key_index_bench PRIVATE holdfast_tools)
+
 add_executable(log_bench log_bench.cpp)
 target_link_libraries(log_bench PRIVATE holdfast_tools)
 

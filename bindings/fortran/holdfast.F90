@@ -64,6 +64,7 @@ module holdfast
             holdfast_get, holdfast_get_into, holdfast_put, holdfast_put_if, holdfast_erase, &
             holdfast_erase_if, holdfast_add, holdfast_wait, holdfast_settle, holdfast_get_many, &
             holdfast_put_many, holdfast_start_get_many, holdfast_start_put_many, holdfast_scan, &
+            holdfast_scan_level, &
             holdfast_erase_prefix, holdfast_snapshot
   public :: holdfast_alive, holdfast_members, holdfast_member, HOLDFAST_MEMBER_RUNNING, &
             HOLDFAST_MEMBER_RESTARTING, HOLDFAST_MEMBER_DONE, HOLDFAST_MEMBER_GIVEN_UP
@@ -86,9 +87,11 @@ module holdfast
             holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
             holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
             holdfast_checkpoints_get_field, holdfast_checkpoints_get_bytes, &
-            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names
+            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names, &
+            holdfast_checkpoints_get_fields
   public :: holdfast_fields, holdfast_fields_add, holdfast_fields_add_bytes, &
-            holdfast_fields_add_file, holdfast_fields_free
+            holdfast_fields_add_file, holdfast_fields_free, holdfast_fields_get, &
+            holdfast_fields_get_bytes, holdfast_fields_names
 
   ! A field left as it is comes from the environment.
   type, public :: holdfast_options
@@ -110,6 +113,7 @@ module holdfast
       erase => holdfast_erase, erase_if => holdfast_erase_if, add => holdfast_add, &
       wait => holdfast_wait, settle => holdfast_settle, &
       start_get_many => holdfast_start_get_many, scan => holdfast_scan, &
+      scan_level => holdfast_scan_level, &
       erase_prefix => holdfast_erase_prefix, snapshot => holdfast_snapshot
     procedure :: open_snapshot => holdfast_open_snapshot, status => holdfast_status, &
       array_shape => holdfast_array_shape, erase_array => holdfast_erase_array, &
@@ -500,6 +504,13 @@ contains
     character(*), intent(in) :: prefix
     type(holdfast_cursor), intent(out) :: cursor
     call adopt(raw_scan(store%raw, prefix, len_trim(prefix, c_size_t), cursor%raw), outcome)
+  end function
+
+  type(holdfast_result) function holdfast_scan_level(store, prefix, cursor) result(outcome)
+    class(holdfast_store), intent(in) :: store
+    character(*), intent(in) :: prefix
+    type(holdfast_cursor), intent(out) :: cursor
+    call adopt(raw_scan_level(store%raw, prefix, len_trim(prefix, c_size_t), cursor%raw), outcome)
   end function
 
   type(holdfast_result) function holdfast_erase_prefix(store, prefix, task) result(outcome)

@@ -17,7 +17,8 @@ module holdfast_checkpointing
             holdfast_checkpoints_start_put, holdfast_checkpoints_start_put_fields, &
             holdfast_checkpoints_wait, holdfast_checkpoints_parts_of, &
             holdfast_checkpoints_get_field, holdfast_checkpoints_get_bytes, &
-            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names
+            holdfast_checkpoints_get_file, holdfast_checkpoints_field_names, &
+            holdfast_checkpoints_get_fields
 
   type, bind(c) :: raw_group
     integer(c_int) :: rank, size
@@ -39,6 +40,7 @@ module holdfast_checkpointing
     procedure :: put_file => holdfast_checkpoints_put_file
     procedure :: wait => holdfast_checkpoints_wait
     procedure :: parts_of => holdfast_checkpoints_parts_of
+    procedure :: get_fields => holdfast_checkpoints_get_fields
     procedure :: get_bytes => holdfast_checkpoints_get_bytes
     procedure :: get_file => holdfast_checkpoints_get_file
     procedure :: field_names => holdfast_checkpoints_field_names
@@ -206,6 +208,13 @@ module holdfast_checkpointing
       integer(c_size_t), value :: length, count
       type(raw_slice), intent(in) :: slices(*)
       type(raw_array), intent(inout) :: into
+    end function
+
+    type(raw_result) function raw_checkpoints_get_fields(saved, step, part, fields) &
+        bind(c, name="holdfast_checkpoints_get_fields")
+      import
+      type(c_ptr), value :: saved, fields
+      integer(c_int64_t), value :: step, part
     end function
 
     type(raw_result) function raw_checkpoints_get_bytes(saved, step, part, name, length) &
@@ -459,6 +468,18 @@ contains
                                      size(slices, kind=c_size_t), array), outcome)
     end if
     call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
+  end function
+
+  ! Read them with fields%get, and then call fields%free.
+  function holdfast_checkpoints_get_fields(saved, step, part, fields) result(outcome)
+    class(holdfast_checkpoints), intent(in) :: saved
+    class(*), intent(in) :: step, part
+    type(holdfast_fields), intent(inout) :: fields
+    type(holdfast_result) :: outcome
+    call check_step(step, outcome)
+    if (.not. outcome%ok) return
+    call open_fields(fields)
+    call adopt(raw_checkpoints_get_fields(saved%raw, whole(step), whole(part), fields%raw), outcome)
   end function
 
   ! The bytes are outcome%value.

@@ -2,10 +2,13 @@
 module holdfast_field_sets
   use holdfast_raw
   use holdfast_raw_ensemble
+  use holdfast_handles
+  use holdfast_ensemble, only: find_section
   implicit none
   private
   public :: holdfast_fields_add, holdfast_fields_add_bytes, holdfast_fields_add_file, &
-            holdfast_fields_free, open_fields
+            holdfast_fields_free, open_fields, holdfast_fields_get, holdfast_fields_get_bytes, &
+            holdfast_fields_names
 
   ! Each add copies its data. The put reports an add that has failed, and frees the set if it is ok.
   type, public :: holdfast_fields
@@ -13,7 +16,8 @@ module holdfast_field_sets
     logical :: is_open = .false.
   contains
     procedure :: add_bytes => holdfast_fields_add_bytes, add_file => holdfast_fields_add_file, &
-      free => holdfast_fields_free
+      free => holdfast_fields_free, get_bytes => holdfast_fields_get_bytes, &
+      names => holdfast_fields_names
 #define SECTION FIELD_METHODS
 #include "holdfast_kinds.inc"
   end type
@@ -51,6 +55,29 @@ module holdfast_field_sets
       type(c_ptr), value :: fields
       character(kind=c_char), intent(in) :: name(*), path(*)
       integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_fields_get(fields, name, length, slices, count, into) &
+        bind(c, name="holdfast_fields_get")
+      import
+      type(c_ptr), value :: fields
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length, count
+      type(raw_slice), intent(in) :: slices(*)
+      type(raw_array), intent(inout) :: into
+    end function
+
+    type(raw_result) function raw_fields_get_bytes(fields, name, length) &
+        bind(c, name="holdfast_fields_get_bytes")
+      import
+      type(c_ptr), value :: fields
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), value :: length
+    end function
+
+    type(raw_result) function raw_fields_names(fields) bind(c, name="holdfast_fields_names")
+      import
+      type(c_ptr), value :: fields
     end function
 
     subroutine raw_fields_free(fields) bind(c, name="holdfast_fields_free")
@@ -105,6 +132,36 @@ contains
     told_by_put = raw_fields_add_file(fields%raw, name, len_trim(name, c_size_t), &
                                       trim(path)//c_null_char)
   end subroutine
+
+  type(holdfast_result) function copy_field(fields, name, values, declared, start) result(outcome)
+    class(holdfast_fields), intent(in) :: fields
+    character(*), intent(in) :: name
+    type(*), intent(inout), target :: values(..)
+    type(declared_type), intent(in) :: declared
+    type(*), intent(in), target, optional :: start(..)
+    type(raw_array) :: array
+    type(raw_slice), allocatable :: slices(:)
+    type(raw_bytes) :: packed
+    packed = pack_bytes(values, unfilled, declared)
+    call describe(values, declared%kind, packed, array)
+    call find_section(array, start, slices)
+    call adopt(raw_fields_get(fields%raw, name, len_trim(name, c_size_t), slices, &
+                              size(slices, kind=c_size_t), array), outcome)
+    call unpack_bytes(values, packed, merge(packed%size, 0_c_size_t, outcome%ok))
+  end function
+
+  ! The bytes are outcome%value.
+  type(holdfast_result) function holdfast_fields_get_bytes(fields, name) result(outcome)
+    class(holdfast_fields), intent(in) :: fields
+    character(*), intent(in) :: name
+    call adopt(raw_fields_get_bytes(fields%raw, name, len_trim(name, c_size_t)), outcome)
+  end function
+
+  ! In outcome%value, each name is followed by c_null_char.
+  type(holdfast_result) function holdfast_fields_names(fields) result(outcome)
+    class(holdfast_fields), intent(in) :: fields
+    call adopt(raw_fields_names(fields%raw), outcome)
+  end function
 
   subroutine holdfast_fields_free(fields)
     class(holdfast_fields), intent(inout) :: fields

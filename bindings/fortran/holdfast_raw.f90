@@ -275,6 +275,15 @@ module holdfast_raw
       type(c_ptr), intent(out) :: cursor
     end function
 
+    type(raw_result) function raw_scan_level(store, prefix, length, cursor) &
+        bind(c, name="holdfast_scan_level")
+      import
+      type(c_ptr), value :: store
+      character(kind=c_char), intent(in) :: prefix(*)
+      integer(c_size_t), value :: length
+      type(c_ptr), intent(out) :: cursor
+    end function
+
     type(raw_result) function raw_cursor_next(cursor, entries) bind(c, name="holdfast_cursor_next")
       import
       type(c_ptr), value :: cursor

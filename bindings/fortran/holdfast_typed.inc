@@ -209,12 +209,16 @@ end function
   end function
 
 #elif SECTION == FIELD_METHODS
-    procedure, private :: TYPED(add_field)
+    procedure, private :: TYPED(add_field), TYPED(copy_field)
     generic :: add => TYPED(add_field)
+    generic :: get => TYPED(copy_field)
 
 #elif SECTION == FIELD_INTERFACES
   interface holdfast_fields_add
     module procedure TYPED(add_field)
+  end interface
+  interface holdfast_fields_get
+    module procedure TYPED(copy_field)
   end interface
 
 #elif SECTION == FIELD_PROCEDURES
@@ -224,6 +228,14 @@ end function
     ELEMENT, intent(in), target :: values(..)
     call add_field(fields, name, values, DECLARED(values))
   end subroutine
+
+  type(holdfast_result) function TYPED(copy_field)(fields, name, values, start) result(outcome)
+    class(holdfast_fields), intent(in) :: fields
+    character(*), intent(in) :: name
+    ELEMENT, intent(inout), target :: values(..)
+    type(*), intent(in), target, optional :: start(..)
+    outcome = copy_field(fields, name, values, DECLARED(values), start)
+  end function
 #endif
 
 #undef ELEMENT

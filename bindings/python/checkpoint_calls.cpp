@@ -49,6 +49,16 @@ struct Fields {
     add_by(holdfast_fields_add_file, name, path.c_str());
   }
 
+  [[nodiscard]] py::object names() const {
+    return returned(HOLDFAST_GET, holdfast_fields_names(raw.get()));
+  }
+
+  [[nodiscard]] Description view(const std::string& name) const {
+    holdfast_array array{};
+    checked(holdfast_fields_view(raw.get(), name.data(), name.size(), &array));
+    return description_of(array);
+  }
+
   Handle<holdfast_fields> raw;
 };
 
@@ -153,6 +163,10 @@ struct Checkpoints {
     });
   }
 
+  [[nodiscard]] bool get_fields(int64_t step, int64_t part, const Fields& fields) const {
+    return step_in(run(holdfast_checkpoints_get_fields, step, part, fields.raw.get())).has_value();
+  }
+
   [[nodiscard]] bool get_file(int64_t step, int64_t part, const std::string& path,
                               const std::string& name) const {
     return step_in(run(holdfast_checkpoints_get_file, step, part, path.c_str(), name.data(),
@@ -174,7 +188,9 @@ void define_checkpoints(py::module_& module) {
       .def(py::init(&Fields::make))
       .def("add", &Fields::add)
       .def("add_bytes", &Fields::add_bytes)
-      .def("add_file", &Fields::add_file);
+      .def("add_file", &Fields::add_file)
+      .def("names", &Fields::names)
+      .def("view", &Fields::view);
   py::class_<Checkpoints>(module, "Checkpoints")
       .def(py::init(&Checkpoints::open))
       .def("put", &Checkpoints::put<holdfast_checkpoints_put>)
@@ -185,6 +201,7 @@ void define_checkpoints(py::module_& module) {
       .def("wait", &Checkpoints::wait)
       .def("parts_of", &Checkpoints::parts_of)
       .def("get_field", &Checkpoints::get_field)
+      .def("get_fields", &Checkpoints::get_fields)
       .def("get_file", &Checkpoints::get_file)
       .def("field_names", &Checkpoints::field_names)
       .def("resume", &Checkpoints::resume)

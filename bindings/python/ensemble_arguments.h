@@ -27,6 +27,13 @@ inline holdfast_array array_of(const Description& description) {
   return array;
 }
 
+inline Description description_of(const holdfast_array& array) {
+  return {reinterpret_cast<uintptr_t>(array.data),
+          array.type,
+          array.order,
+          {array.shape, array.shape + array.dimensions}};
+}
+
 // The description of what was read, and the owner of its elements if the library made room; or
 // None.
 template <class Get>
@@ -47,11 +54,7 @@ py::object read(const Slices& given, const Description& into, const Get& get) {
     });
   }
   checked(result);
-  return py::make_tuple(Description{reinterpret_cast<uintptr_t>(array.data),
-                                    array.type,
-                                    array.order,
-                                    {array.shape, array.shape + array.dimensions}},
-                        owner);
+  return py::make_tuple(description_of(array), owner);
 }
 
 // Runs `call` with a store and a name, without the GIL.

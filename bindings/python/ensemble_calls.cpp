@@ -20,6 +20,18 @@ uint64_t put_array(const py::capsule& store, py::handle key, const Description& 
   return checked(on_name(holdfast_put_array, store, key, &array)).version;
 }
 
+uint64_t put_in_chunks(const py::capsule& store, py::handle key, const Description& bytes,
+                       std::optional<uint64_t> version) {
+  const holdfast_array array = array_of(bytes);
+  return checked(on_name(holdfast_put_in_chunks, store, key, array.data,
+                         static_cast<size_t>(array.shape[0]), version ? &*version : nullptr))
+      .version;
+}
+
+bool names_chunks(std::string_view value) {
+  return holdfast_names_chunks(value.data(), value.size()) != 0;
+}
+
 py::object get_array(const py::capsule& store, py::handle name, const Slices& slices,
                      const Description& into) {
   const Key key(name);
@@ -182,6 +194,8 @@ struct Ledger {
 
 void define_ensemble(py::module_& module) {
   module.def("put_array", put_array)
+      .def("put_in_chunks", put_in_chunks)
+      .def("names_chunks", names_chunks)
       .def("get_array", get_array)
       .def("stat", stat_key)
       .def("erase_array", erase_array)

@@ -320,9 +320,9 @@ struct Store {
     })};
   }
 
-  [[nodiscard]] Cursor scan(py::handle prefix) const {
-    return {on_prefix(holdfast_cursor_free, holdfast_scan, prefix),
-            py::isinstance<py::str>(prefix)};
+  [[nodiscard]] Cursor scan(py::handle prefix, bool is_one_level) const {
+    const auto begin = is_one_level ? holdfast_scan_level : holdfast_scan;
+    return {on_prefix(holdfast_cursor_free, begin, prefix), py::isinstance<py::str>(prefix)};
   }
 
   [[nodiscard]] Queue queue() const {

@@ -55,6 +55,15 @@ typedef struct holdfast_source {
 
 HOLDFAST_API holdfast_result holdfast_source_of(holdfast_store* store, holdfast_source* source);
 
+/* For a format whose values may be larger than one put takes, such as Zarr. Stores the bytes as an
+ * array of "u1" in chunks. With `version` it is conditional, like holdfast_put_if. */
+HOLDFAST_API holdfast_result holdfast_put_in_chunks(holdfast_store* store, const char* key,
+                                                    size_t key_size, const void* bytes, size_t size,
+                                                    const uint64_t* version);
+/* Whether a value that a get has returned only names an array's chunks. Such a value has at most
+ * 128 bytes. */
+HOLDFAST_API int holdfast_names_chunks(const void* value, size_t size);
+
 /* For a claim that the binding could not hand to the program, as when a signal's handler raised.
  * The store's next holdfast_ledger_claim of that ledger returns it, if it still stands. */
 HOLDFAST_API holdfast_result holdfast_ledger_give_back(holdfast_ledger* ledger,

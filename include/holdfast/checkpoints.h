@@ -123,6 +123,20 @@ HOLDFAST_API holdfast_result holdfast_fields_add_bytes(holdfast_fields* fields, 
                                                        size_t size);
 HOLDFAST_API holdfast_result holdfast_fields_add_file(holdfast_fields* fields, const char* name,
                                                       size_t name_size, const char* path);
+/* These read the set's own copies, as after holdfast_checkpoints_get_fields. They are like
+ * holdfast_checkpoints_get_field, holdfast_checkpoints_get_bytes and
+ * holdfast_checkpoints_field_names, but `version` means nothing. */
+HOLDFAST_API holdfast_result holdfast_fields_get(holdfast_fields* fields, const char* name,
+                                                 size_t name_size,
+                                                 const struct holdfast_slice* slices,
+                                                 size_t slice_count, struct holdfast_array* array);
+HOLDFAST_API holdfast_result holdfast_fields_get_bytes(holdfast_fields* fields, const char* name,
+                                                       size_t name_size);
+HOLDFAST_API holdfast_result holdfast_fields_names(holdfast_fields* fields);
+/* Describes a field without copying it. `data` points into the set, may not be aligned for its
+ * type, and lasts until the set is changed, put or freed. */
+HOLDFAST_API holdfast_result holdfast_fields_view(holdfast_fields* fields, const char* name,
+                                                  size_t name_size, struct holdfast_array* array);
 HOLDFAST_API void holdfast_fields_free(holdfast_fields* fields);
 
 /* Like holdfast_checkpoints_put. OK empties the set; an error leaves it for a repeat. */
@@ -178,6 +192,12 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_get_field(holdfast_checkpoints
                                                             const struct holdfast_slice* slices,
                                                             size_t slice_count,
                                                             struct holdfast_array* array);
+/* Reads all fields of a part at once, from one save, in place of those that `fields` has. OK with
+ * their number as `size`. Otherwise the set is as it was. UNAVAILABLE also if the step is saved
+ * again during each try, for 4 tries and for 5 s or `retry_for`. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_get_fields(holdfast_checkpoints* checkpoints,
+                                                             int64_t step, int64_t part,
+                                                             holdfast_fields* fields);
 /* Like holdfast_get, for the bytes of a field of up to 64 MiB. */
 HOLDFAST_API holdfast_result holdfast_checkpoints_get_bytes(holdfast_checkpoints* checkpoints,
                                                             int64_t step, int64_t part,

@@ -7,6 +7,17 @@
 #include "holdfast/handles.h"
 
 namespace holdfast {
+namespace detail {
+
+inline Expected<std::vector<std::string>> names_in(Result result) {
+  std::vector<std::string> names;
+  for (auto rest = result.value(); !rest.empty(); rest.remove_prefix(names.back().size() + 1)) {
+    names.emplace_back(rest.substr(0, rest.find('\0')));
+  }
+  return {std::move(result), std::move(names)};
+}
+
+}  // namespace detail
 
 // Copies of named arrays and byte strings, for one part. The put reports an add that has failed.
 class Fields {
@@ -27,9 +38,32 @@ class Fields {
     holdfast_fields_add_file(raw(), name.data(), name.size(), path.c_str());
     return *this;
   }
+  template <class T>
+  Expected<Array<T>> get(std::string_view name, const Slices& slices = {},
+                         Order order = Order::kAny) const {
+    return Array<T>::read(order, [&](holdfast_array* array) { return read(name, slices, array); });
+  }
+  template <class T>
+  Result get(std::string_view name, const ArrayView<T>& into, const Slices& slices = {}) const {
+    static_assert(!std::is_const_v<T>);
+    holdfast_array array = into.raw();
+    return Result(read(name, slices, &array));
+  }
+  // The bytes are value().
+  [[nodiscard]] Result get_bytes(std::string_view name) const {
+    return Result(holdfast_fields_get_bytes(raw(), name.data(), name.size()));
+  }
+  [[nodiscard]] Expected<std::vector<std::string>> names() const {
+    return detail::names_in(Result(holdfast_fields_names(raw())));
+  }
   [[nodiscard]] holdfast_fields* raw() const { return raw_.get(); }
 
  private:
+  holdfast_result read(std::string_view name, const Slices& slices, holdfast_array* array) const {
+    return holdfast_fields_get(raw(), name.data(), name.size(), slices.data(), slices.size(),
+                               array);
+  }
+
   static holdfast_fields* create() {
     holdfast_fields* fields = nullptr;
     if (holdfast_fields_create(&fields).status != HOLDFAST_OK) throw std::bad_alloc();
@@ -123,6 +157,9 @@ class Checkpoints {
     holdfast_array array = into.raw();
     return Result(read_field(step, part, name, slices, &array));
   }
+  Result get_fields(std::int64_t step, std::int64_t part, Fields& fields) {
+    return Result(holdfast_checkpoints_get_fields(raw_.get(), step, part, fields.raw()));
+  }
   // The bytes are value().
   Result get_bytes(std::int64_t step, std::int64_t part, std::string_view name) {
     return Result(holdfast_checkpoints_get_bytes(raw_.get(), step, part, name.data(), name.size()));
@@ -133,12 +170,7 @@ class Checkpoints {
                                                 name.size()));
   }
   Expected<std::vector<std::string>> field_names(std::int64_t step, std::int64_t part) {
-    Result result(holdfast_checkpoints_field_names(raw_.get(), step, part));
-    std::vector<std::string> names;
-    for (auto rest = result.value(); !rest.empty(); rest.remove_prefix(names.back().size() + 1)) {
-      names.emplace_back(rest.substr(0, rest.find('\0')));
-    }
-    return {std::move(result), std::move(names)};
+    return detail::names_in(Result(holdfast_checkpoints_field_names(raw_.get(), step, part)));
   }
   // The count is number().
   Result parts_of(std::int64_t step) {

@@ -439,6 +439,11 @@ typedef struct holdfast_entry {
  * throughout appears exactly once; one that is added or erased meanwhile at most once. */
 HOLDFAST_API holdfast_result holdfast_scan(holdfast_store* store, const char* prefix,
                                            size_t prefix_size, holdfast_cursor** cursor);
+/* Lists one level, as of a directory: the keys that have no '/' after `prefix`, and the folders of
+ * the others. A folder is a key up to and with that '/', and has version 0. It appears at most
+ * once, and for certain if one of its keys exists throughout. */
+HOLDFAST_API holdfast_result holdfast_scan_level(holdfast_store* store, const char* prefix,
+                                                 size_t prefix_size, holdfast_cursor** cursor);
 /* OK with a page of `size` entries, perhaps none, that last until the cursor's next use; NOT_FOUND
  * once every key has been listed. After UNAVAILABLE, another call carries on where it stopped. */
 HOLDFAST_API holdfast_result holdfast_cursor_next(holdfast_cursor* cursor,

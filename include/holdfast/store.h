@@ -209,6 +209,10 @@ class Store {
     return make<Cursor, holdfast_cursor>(
         [&](auto** out) { return holdfast_scan(raw(), prefix.data(), prefix.size(), out); });
   }
+  Expected<Cursor> scan_level(std::string_view prefix = {}) {
+    return make<Cursor, holdfast_cursor>(
+        [&](auto** out) { return holdfast_scan_level(raw(), prefix.data(), prefix.size(), out); });
+  }
   Expected<Task> erase_prefix(std::string_view prefix) {
     return make<Task, holdfast_task>([&](auto** out) {
       return holdfast_erase_prefix(raw(), prefix.data(), prefix.size(), out);

@@ -8,4 +8,4 @@ Rank: 3. Status: fixed. Test: `cases.checkpoints.get_fields_fails_if_step_is_sav
 
 **Cause.** It checked for another save only after it had read all fields.
 
-**Fix.** It also checks after a refusal, and then begins again.
+**Fix.** It also checks after a refusal, and then begins again. Now it [reads the part at once](../ordinary-sizes.md).

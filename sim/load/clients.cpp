@@ -129,22 +129,22 @@ void Clients::scan(Process& process) {
             std::make_shared<harness::Scan>(harness::Scan{.client = process.member(),
                                                           .prefix = options_.prefix,
                                                           .begin = history_time(cluster_.now())}),
-            0, 0);
+            0, {});
 }
 
 void Clients::scan_page(Process& process, const std::shared_ptr<harness::Scan>& scan,
-                        uint32_t range, uint64_t position) {
+                        uint32_t range, const Page& last) {
   if (range == cluster_.layout().size()) {
     scan->end = history_time(cluster_.now());
     return history_.scans.push_back(*scan);
   }
-  const Call call{.op = Op::kScan, .key = scan->prefix, .argument = position, .target = range};
+  const Call call{Op::kScan, scan->prefix, Value::copy_of(last.next_key), last.next, range};
   timed(process, call, [=, this, &process](std::optional<Outcome> outcome) {
     if (!outcome || outcome->status != Status::kOk) return;
     const std::optional<Page> page = decode_value<Page>(outcome->value);
     if (!page) throw Violation("scan", "its answer is not a page");
     for (const Item& item : page->items) scan->keys.push_back(item.key);
-    scan_page(process, scan, page->last ? range + 1 : range, page->last ? 0 : page->next);
+    scan_page(process, scan, page->last ? range + 1 : range, page->last ? Page{} : *page);
   });
 }
 

@@ -35,7 +35,7 @@ class Clients {
   void timed(Process& process, const Call& call, Answer answer);
   void settle_later(Process& process, const std::string& key, uint64_t ticket);
   void scan_page(Process& process, const std::shared_ptr<harness::Scan>& scan, uint32_t range,
-                 uint64_t position);
+                 const Page& last);
 
   Cluster& cluster_;
   harness::History& history_;

@@ -12,6 +12,7 @@
 #include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 #include "recipes/array_head.h"
+#include "recipes/chunked_put.h"
 #include "recipes/hidden_keys.h"
 
 using namespace holdfast::core;
@@ -28,14 +29,6 @@ std::string array_key(holdfast_store* store, const char* key, size_t size) {
 
 std::string type_of(const holdfast_array& array) {
   return {array.type, strnlen(array.type, sizeof array.type - 1)};
-}
-
-void describe(const ArrayShape& shape, holdfast_array& array) {
-  std::ranges::fill(array.type, '\0');
-  shape.type.copy(array.type, sizeof array.type - 1);
-  array.order = shape.is_column_major ? HOLDFAST_FORTRAN_ORDER : HOLDFAST_C_ORDER;
-  array.dimensions = static_cast<int>(shape.extents.size());
-  std::ranges::copy(shape.extents, array.shape);
 }
 
 holdfast_result found_at(Version version) {
@@ -68,6 +61,14 @@ bool is_same_type(std::string_view left, std::string_view right) {
 }
 
 }  // namespace
+
+void holdfast::core::describe_array(const ArrayShape& shape, holdfast_array& array) {
+  std::ranges::fill(array.type, '\0');
+  shape.type.copy(array.type, sizeof array.type - 1);
+  array.order = shape.is_column_major ? HOLDFAST_FORTRAN_ORDER : HOLDFAST_C_ORDER;
+  array.dimensions = static_cast<int>(shape.extents.size());
+  std::ranges::copy(shape.extents, array.shape);
+}
 
 ArrayShape holdfast::core::shape_of(const holdfast_array& array) {
   if (array.dimensions < 0 || array.dimensions > HOLDFAST_MAX_DIMENSIONS) {
@@ -112,7 +113,7 @@ holdfast_result holdfast::core::read_array(const holdfast_slice* slices, size_t 
                          ? std::nullopt
                          : std::optional(array.order == HOLDFAST_FORTRAN_ORDER);
   const Version version = get({axes, order, place});
-  if (version != 0) describe(found, array);
+  if (version != 0) describe_array(found, array);
   if (version != 0 && made) array.data = made.release();
   return found_at(version);
 }
@@ -126,6 +127,28 @@ holdfast_result holdfast_put_array(holdfast_store* store, const char* key, size_
         put_array(client_of(store), array_key(store, key, key_size), shape_of(*array), elements);
     return result;
   });
+}
+
+holdfast_result holdfast_put_in_chunks(holdfast_store* store, const char* key, size_t key_size,
+                                       const void* bytes, size_t size, const uint64_t* version) {
+  return guarded([&] {
+    if (size <= ArrayHead::kMostInlineBytes) {
+      throw std::invalid_argument("only a value of over 8 MiB is stored in chunks; use a put");
+    }
+    const char* elements = required(static_cast<const char*>(bytes), size, "the value").data();
+    try {
+      return found_at(put_in_chunks(client_of(store), array_key(store, key, key_size),
+                                    {"u1", false, {size}}, {elements, size},
+                                    version != nullptr ? std::optional(*version) : std::nullopt));
+    } catch (const CallFailed& failed) {
+      if (failed.outcome.status != Status::kConflict) throw;
+      return translate(Shape(holdfast_call{.op = HOLDFAST_PUT_IF}), Outcome(failed.outcome));
+    }
+  });
+}
+
+int holdfast_names_chunks(const void* value, size_t size) {
+  return ArrayHead::names_chunks({static_cast<const char*>(value), size}) ? 1 : 0;
 }
 
 holdfast_result holdfast_get_array(holdfast_store* store, const char* key, size_t key_size,
@@ -144,7 +167,7 @@ holdfast_result holdfast_describe_array(holdfast_store* store, const char* key, 
     required(array, "the array") = {};
     const std::string name = array_key(store, key, key_size);
     const KeyStat found = stat_of(client_of(store), name);
-    if (found.shape) describe(*found.shape, *array);
+    if (found.shape) describe_array(*found.shape, *array);
     if (found.version != 0 && !found.shape) throw_no_array(name);
     return found_at(found.version);
   });
@@ -158,7 +181,7 @@ holdfast_result holdfast_stat(holdfast_store* store, const char* key, size_t key
       throw std::invalid_argument(fault);
     }
     const KeyStat found = stat_of(client_of(store), name_in(store, key, key_size));
-    if (found.shape && array != nullptr) describe(*found.shape, *array);
+    if (found.shape && array != nullptr) describe_array(*found.shape, *array);
     holdfast_result result = found_at(found.version);
     result.size = found.bytes;
     return result;

@@ -15,6 +15,7 @@ struct holdfast_fields {
 namespace {
 
 constexpr std::string_view kFieldOfFile = "file";
+constexpr Version kVersionOfCopy = 1;
 
 FieldPacker& packer_of(holdfast_fields* fields) {
   if (required(fields, "the set of fields").failure) std::rethrow_exception(fields->failure);
@@ -49,8 +50,21 @@ holdfast_result bytes_of_step(Version version, std::string_view bytes) {
                    Outcome{.version = version, .value = Value::copy_of(bytes)});
 }
 
-Version read_field_bytes(holdfast_checkpoints* checkpoints, PutQueue::Place from,
-                         std::string_view name, uint64_t most, PartBuffer& bytes) {
+std::string names_of(std::span<const PartField> fields) {
+  std::string names;
+  for (const PartField& field : fields) names.append(field.name).push_back('\0');
+  return names;
+}
+
+using GetField = absl::FunctionRef<Version(std::string_view name, const ArrayRead&)>;
+
+auto getter_of(holdfast_checkpoints* checkpoints, int64_t step, int64_t part) {
+  return [=](std::string_view name, const ArrayRead& read) {
+    return usable(checkpoints).checkpoints.get(step, part, name, read);
+  };
+}
+
+Version read_field_bytes(std::string_view name, GetField get, uint64_t most, PartBuffer& bytes) {
   const auto place = [&](const ArrayShape& shape) {
     if (shape.bytes() > most) {
       throw std::invalid_argument(fmt::format(
@@ -60,7 +74,13 @@ Version read_field_bytes(holdfast_checkpoints* checkpoints, PutQueue::Place from
     bytes.truncate(0);
     return bytes.extend(shape.bytes());
   };
-  return usable(checkpoints).checkpoints.get(from.step, from.part, name, {{}, {}, place});
+  return get(name, {{}, {}, place});
+}
+
+holdfast_result field_as_value(std::string_view name, GetField get) {
+  PartBuffer bytes;
+  const Version version = read_field_bytes(name, get, kMaxValueBytes, bytes);
+  return bytes_of_step(version, bytes.bytes());
 }
 
 }  // namespace
@@ -90,6 +110,42 @@ holdfast_result holdfast_fields_add_file(holdfast_fields* fields, const char* na
   return add_to_fields(fields, [&](FieldPacker& packer) {
     pack_restart_file(packer, text_of(name, name_size), restart_path(path));
   });
+}
+
+holdfast_result holdfast_fields_get(holdfast_fields* fields, const char* name, size_t name_size,
+                                    const holdfast_slice* slices, size_t slice_count,
+                                    holdfast_array* array) {
+  return guarded([&] {
+    return read_array(slices, slice_count, array, [&](const ArrayRead& read) {
+      packer_of(fields).get(text_of(name, name_size), read);
+      return kVersionOfCopy;
+    });
+  });
+}
+
+holdfast_result holdfast_fields_view(holdfast_fields* fields, const char* name, size_t name_size,
+                                     holdfast_array* array) {
+  return guarded([&] {
+    FieldPacker& packer = packer_of(fields);
+    const auto [shape, offset] = packer.table().place_of(text_of(name, name_size));
+    describe_array(shape, required(array, "the array"));
+    array->data = packer.buffer().data() + offset;
+  });
+}
+
+holdfast_result holdfast_fields_get_bytes(holdfast_fields* fields, const char* name,
+                                          size_t name_size) {
+  return guarded([&] {
+    return field_as_value(text_of(name, name_size), [&](auto field, const ArrayRead& read) {
+      packer_of(fields).get(field, read);
+      return kVersionOfCopy;
+    });
+  });
+}
+
+holdfast_result holdfast_fields_names(holdfast_fields* fields) {
+  return guarded(
+      [&] { return bytes_of_step(kVersionOfCopy, names_of(packer_of(fields).table().fields())); });
 }
 
 void holdfast_fields_free(holdfast_fields* fields) { delete fields; }
@@ -175,14 +231,22 @@ holdfast_result holdfast_checkpoints_get_field(holdfast_checkpoints* checkpoints
   });
 }
 
+holdfast_result holdfast_checkpoints_get_fields(holdfast_checkpoints* checkpoints, int64_t step,
+                                                int64_t part, holdfast_fields* fields) {
+  return guarded([&] {
+    FieldPacker& packer = required(fields, "the set of fields").packer;
+    if (usable(checkpoints).checkpoints.get_fields(step, part, packer) == 0) {
+      return result_of(HOLDFAST_NOT_FOUND, kNoWholeStep);
+    }
+    fields->failure = nullptr;
+    return result_with_size(packer.table().fields().size());
+  });
+}
+
 holdfast_result holdfast_checkpoints_get_bytes(holdfast_checkpoints* checkpoints, int64_t step,
                                                int64_t part, const char* name, size_t name_size) {
-  return guarded([&] {
-    PartBuffer bytes;
-    const Version version = read_field_bytes(checkpoints, {step, part}, text_of(name, name_size),
-                                             kMaxValueBytes, bytes);
-    return bytes_of_step(version, bytes.bytes());
-  });
+  return guarded(
+      [&] { return field_as_value(text_of(name, name_size), getter_of(checkpoints, step, part)); });
 }
 
 holdfast_result holdfast_checkpoints_get_file(holdfast_checkpoints* checkpoints, int64_t step,
@@ -192,7 +256,7 @@ holdfast_result holdfast_checkpoints_get_file(holdfast_checkpoints* checkpoints,
     const std::string target = restart_path(path);
     const std::string field = name_size > 0 ? text_of(name, name_size) : std::string(kFieldOfFile);
     PartBuffer contents;
-    if (read_field_bytes(checkpoints, {step, part}, field, UINT64_MAX, contents) == 0) {
+    if (read_field_bytes(field, getter_of(checkpoints, step, part), UINT64_MAX, contents) == 0) {
       return result_of(HOLDFAST_NOT_FOUND, kNoWholeStep);
     }
     replace_restart_file(target, contents.bytes());
@@ -204,8 +268,6 @@ holdfast_result holdfast_checkpoints_field_names(holdfast_checkpoints* checkpoin
                                                  int64_t part) {
   return guarded([&] {
     const Checkpoints::Listing listing = usable(checkpoints).checkpoints.fields(step, part);
-    std::string names;
-    for (const PartField& field : listing.fields) names.append(field.name).push_back('\0');
-    return bytes_of_step(listing.put, names);
+    return bytes_of_step(listing.put, names_of(listing.fields));
   });
 }

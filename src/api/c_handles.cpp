@@ -8,7 +8,6 @@
 #include "api/scanner.h"
 #include "api/task.h"
 #include "api/translate.h"
-#include "recipes/hidden_keys.h"
 #include "snapshot/save.h"
 
 using namespace holdfast::core;
@@ -64,6 +63,16 @@ holdfast_task* start_snapshot(holdfast_store* store, const char* path,
     return static_cast<int64_t>(saved.keys);
   };
   return new holdfast_task{store->session, start_job(session, Need::kOptional, job)};
+}
+
+holdfast_cursor* start_scan(holdfast_store* store, const char* prefix, size_t size, Listed listed) {
+  Session& session = *session_of(store);
+  const Session::Work work(session);
+  return new holdfast_cursor{
+      store->session,
+      Scanner(session.endpoint(), session.ranges(), checked_prefix(store->scope, prefix, size),
+              session.retry_for(), listed),
+      store->scope.prefix().size()};
 }
 
 }  // namespace
@@ -180,15 +189,12 @@ void holdfast_queue_free(holdfast_queue* queue) { destroy(queue); }
 
 holdfast_result holdfast_scan(holdfast_store* store, const char* prefix, size_t prefix_size,
                               holdfast_cursor** cursor) {
-  return create(cursor, [&] {
-    Session& session = *session_of(store);
-    const Session::Work work(session);
-    return new holdfast_cursor{
-        store->session,
-        Scanner(session.endpoint(), session.ranges(),
-                checked_prefix(store->scope, prefix, prefix_size), session.retry_for()),
-        store->scope.prefix().size()};
-  });
+  return create(cursor, [&] { return start_scan(store, prefix, prefix_size, Listed::kUsersKeys); });
+}
+
+holdfast_result holdfast_scan_level(holdfast_store* store, const char* prefix, size_t prefix_size,
+                                    holdfast_cursor** cursor) {
+  return create(cursor, [&] { return start_scan(store, prefix, prefix_size, Listed::kOneLevel); });
 }
 
 holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_entry** entries) {
@@ -210,7 +216,7 @@ holdfast_result holdfast_cursor_next(holdfast_cursor* cursor, const holdfast_ent
     cursor->entries.clear();
     for (const Item& item : cursor->items) {
       const std::string_view key = std::string_view(item.key).substr(cursor->hidden_bytes);
-      if (key.empty() || is_hidden(key)) continue;
+      if (key.empty()) continue;
       cursor->entries.push_back({key.data(), key.size(), item.version});
     }
     *entries = cursor->entries.data();

@@ -18,10 +18,12 @@ struct Scanner::Arrivals {
   std::vector<std::pair<Position, Outcome>> pages;
 };
 
-Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for)
+Scanner::Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for,
+                 Listed listed)
     : endpoint_(endpoint),
       prefix_(std::move(prefix)),
       retry_for_(retry_for),
+      listed_(listed),
       arrivals_(std::make_shared<Arrivals>()) {
   for (uint32_t range = 0; range < ranges; ++range) unread_.push_back({range});
 }
@@ -53,7 +55,7 @@ void Scanner::ask_more() {
     endpoint_.start({.op = Op::kScan,
                      .key = prefix_,
                      .value = position.key,
-                     .argument = position.from,
+                     .argument = static_cast<uint64_t>(listed_),
                      .target = position.range,
                      .retry_for = retry_for_},
                     [arrivals = arrivals_, position](Outcome&& outcome) {
@@ -61,6 +63,11 @@ void Scanner::ask_more() {
                     });
     unread_.pop_front();
   }
+}
+
+bool Scanner::is_repeated_folder(std::string_view name) {
+  return listed_ == Listed::kOneLevel && name.size() > prefix_.size() && name.ends_with('/') &&
+         !folders_.emplace(name).second;
 }
 
 void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
@@ -87,9 +94,9 @@ void Scanner::take_arrivals(std::vector<ScannedPage>& pages) {
       continue;
     }
     ++pages_read_;
+    std::erase_if(page->items, [&](const ItemView& item) { return is_repeated_folder(item.key); });
     if (!page->items.empty()) pages.push_back({outcome.value, std::move(page->items)});
-    if (!page->last)
-      unread_.push_back({position.range, page->next, Value::copy_of(page->next_key)});
+    if (!page->last) unread_.push_back({position.range, Value::copy_of(page->next_key)});
   }
 }
 

@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "runtime/endpoint.h"
+#include "wire/scan.h"
 
 namespace holdfast::core {
 
@@ -18,7 +20,8 @@ struct ScannedPage {
 // Lists the keys with a prefix, reading several ranges at a time. Not thread-safe.
 class Scanner {
  public:
-  Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for = {});
+  Scanner(Endpoint& endpoint, uint32_t ranges, std::string prefix, Duration retry_for = {},
+          Listed listed = Listed::kAll);
 
   // Replaces `items` with the next keys, perhaps none, within 2 s. Returns kOk, kNotFound once
   // every range has been read to its end, or why a range could not be read. A later step tries it
@@ -34,17 +37,19 @@ class Scanner {
  private:
   struct Position {
     uint32_t range = 0;
-    uint64_t from = 0;
     Value key;
   };
   struct Arrivals;
 
   void ask_more();
+  bool is_repeated_folder(std::string_view name);
   void take_arrivals(std::vector<ScannedPage>& pages);
 
   Endpoint& endpoint_;
   std::string prefix_;
   Duration retry_for_;
+  Listed listed_;
+  std::set<std::string, std::less<>> folders_;  // Those that have been listed.
   bool is_lost_ = false;
   std::deque<Position> unread_;
   size_t asked_ = 0;

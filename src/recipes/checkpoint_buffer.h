@@ -23,6 +23,7 @@ class PartBuffer {
   void append(std::string_view bytes) { bytes.copy(extend(bytes.size()), bytes.size()); }
   void truncate(uint64_t size) { size_ = size; }
   [[nodiscard]] const char* data() const { return data_; }
+  [[nodiscard]] char* data() { return data_; }
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] std::string_view bytes() const { return {data_, size_}; }
 

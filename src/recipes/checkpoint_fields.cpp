@@ -3,6 +3,7 @@
 #include <endian.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "wire/codec.h"
@@ -13,6 +14,9 @@ namespace {
 using FieldTableLength = uint32_t;
 // The first read of a part takes so many of its last bytes, which hold about 200 fields' entries.
 constexpr int64_t kUsualFieldTableBytes = 4096;
+// A handle keeps so many tables, with so many fields in all. A field takes about 250 bytes.
+constexpr size_t kMostKeptTables = 1024;
+constexpr size_t kMostKeptFields = 4 * FieldPacker::kMostFields;
 
 [[noreturn]] void throw_damaged_fields() {
   throw std::invalid_argument("this part has the type of named fields, but no valid table of them");
@@ -65,7 +69,24 @@ Version read_field_at(Client& client, const std::string& key, int64_t offset,
   return version;
 }
 
-Version read_field_table(Client& client, const std::string& key, std::vector<PartField>& fields) {
+// How many of a part's last bytes are its table and the table's length.
+size_t table_bytes_in(std::string_view tail) {
+  FieldTableLength length = 0;
+  if (tail.size() < sizeof length) throw_damaged_fields();
+  std::memcpy(&length, &tail[tail.size() - sizeof length], sizeof length);
+  return le32toh(length) + sizeof length;
+}
+
+FieldTable table_in(std::string_view tail) {
+  const size_t bytes = table_bytes_in(tail);
+  if (bytes > tail.size()) throw_damaged_fields();
+  auto fields = decode<std::vector<PartField>>(
+      tail.substr(tail.size() - bytes, bytes - sizeof(FieldTableLength)));
+  if (!fields) throw_damaged_fields();
+  return FieldTable(std::move(*fields));
+}
+
+Version read_field_table(Client& client, const std::string& key, FieldTable& table) {
   std::string tail;
   const auto read_last = [&](int64_t count) {
     return read_packed(client, key, -count, INT64_MAX, [&](uint64_t bytes) {
@@ -75,20 +96,35 @@ Version read_field_table(Client& client, const std::string& key, std::vector<Par
   };
   const Version version = read_last(kUsualFieldTableBytes);
   if (version == 0) return 0;
-  FieldTableLength length = 0;
-  if (tail.size() < sizeof length) throw_damaged_fields();
-  std::memcpy(&length, &tail[tail.size() - sizeof length], sizeof length);
-  const size_t needed = le32toh(length) + sizeof length;
+  const size_t needed = table_bytes_in(tail);
   if (needed > tail.size() && read_last(static_cast<int64_t>(needed)) == 0) return 0;
-  if (needed > tail.size()) throw_damaged_fields();
-  auto table = decode<std::vector<PartField>>(
-      std::string_view(tail).substr(tail.size() - needed, le32toh(length)));
-  if (!table) throw_damaged_fields();
-  fields = std::move(*table);
+  table = table_in(tail);
   return version;
 }
 
 }  // namespace
+
+FieldTable::FieldTable(std::vector<PartField> fields) {
+  fields_.reserve(fields.size());
+  for (PartField& field : fields) {
+    if (field.shape.extents.size() > kMaxDimensions || field_bytes() > INT64_MAX / 2) {
+      throw_damaged_fields();
+    }
+    add(std::move(field));
+  }
+}
+
+void FieldTable::add(PartField field) {
+  offsets_.push_back(field_bytes() + field.shape.bytes());
+  indexes_[field.name] = static_cast<uint32_t>(fields_.size());
+  fields_.push_back(std::move(field));
+}
+
+FieldTable::Place FieldTable::place_of(std::string_view name) const {
+  const auto found = indexes_.find(name);
+  if (found == indexes_.end()) throw_no_field(name, fields_);
+  return {fields_[found->second].shape, offsets_[found->second]};
+}
 
 void FieldPacker::add(PartField field, absl::FunctionRef<void(char*)> fill) {
   const std::string& name = field.name;
@@ -97,29 +133,50 @@ void FieldPacker::add(PartField field, absl::FunctionRef<void(char*)> fill) {
         fmt::format("a field's name has 1 to {} bytes and no NUL, unlike {:?}", kMostNameBytes,
                     name.substr(0, kMostNameBytes + 1)));
   }
-  if (names_.contains(name)) {
+  if (table_.has(name)) {
     throw std::invalid_argument(fmt::format("the part has two fields named {:?}", name));
   }
-  if (table_.size() == kMostFields) {
+  if (table_.fields().size() == kMostFields) {
     throw std::invalid_argument(fmt::format("a part has at most {} fields", kMostFields));
   }
-  buffer_.truncate(field_bytes_);
+  buffer_.truncate(table_.field_bytes());
   fill(buffer_.extend(field.shape.bytes()));
-  names_.insert(name);
-  table_.push_back(std::move(field));
-  field_bytes_ = buffer_.size();
+  table_.add(std::move(field));
 }
 
 ArrayShape FieldPacker::seal() {
-  if (table_.empty()) {
+  if (table_.fields().empty()) {
     throw std::invalid_argument("the part has no fields; add at least one before each put");
   }
-  const std::string table = encode(table_);
+  const std::string table = encode(table_.fields());
   const FieldTableLength length = htole32(table.size());
-  buffer_.truncate(field_bytes_);
+  buffer_.truncate(table_.field_bytes());
   buffer_.append(table);
   buffer_.append({reinterpret_cast<const char*>(&length), sizeof length});
   return {std::string(kTypeOfFields), false, {buffer_.size()}};
+}
+
+Version FieldPacker::fetch(Client& client, const std::string& key) {
+  PartBuffer part;
+  const Version version = read_packed(client, key, 0, INT64_MAX, [&](uint64_t bytes) {
+    part.truncate(0);
+    return part.extend(bytes);
+  });
+  if (version == 0) return 0;
+  FieldTable table = table_in(part.bytes());
+  if (table.field_bytes() > part.size() - table_bytes_in(part.bytes())) throw_damaged_fields();
+  table_ = std::move(table);
+  buffer_ = std::move(part);
+  return version;
+}
+
+void FieldPacker::get(std::string_view name, const ArrayRead& read) const {
+  const auto [shape, offset] = table_.place_of(name);
+  const Selection selection(shape, read.slices,
+                            read.as_column_major.value_or(shape.is_column_major));
+  char* out = read.place(selection.shape());
+  if (out == nullptr || selection.shape().bytes() == 0) return;
+  selection.copy(0, buffer_.bytes().substr(offset, shape.bytes()), out);
 }
 
 Version get_unnamed_array(Client& client, const std::string& key, const ArrayRead& read) {
@@ -133,40 +190,47 @@ Version get_unnamed_array(Client& client, const std::string& key, const ArrayRea
 
 std::shared_ptr<const FieldReader::Table> FieldReader::table_of(const std::string& key) {
   std::unique_lock lock(mutex_);
-  if (last_ && last_->key == key) return last_;
+  const auto found = std::ranges::lower_bound(kept_, key, {}, &Table::key);
+  if (found != kept_.end() && (*found)->key == key) return *found;
   lock.unlock();
   const auto table = std::make_shared<Table>(Table{key});
   table->version = read_field_table(client_, key, table->fields);
   if (table->version == 0) return nullptr;
-  int64_t offset = 0;
-  for (const auto& [name, shape] : table->fields) {
-    if (shape.extents.size() > kMaxDimensions || offset > INT64_MAX / 2) throw_damaged_fields();
-    table->places[name] = {&shape, offset};
-    offset += static_cast<int64_t>(shape.bytes());
+  keep(table);
+  return table;
+}
+
+// Chance decides which table goes. Were it the oldest, parts that are read by turns would all miss
+// as soon as one too many is read.
+void FieldReader::keep(std::shared_ptr<const Table> table) {
+  const std::scoped_lock lock(mutex_);
+  kept_fields_ += table->fields.fields().size();
+  while (!kept_.empty() && (kept_.size() >= kMostKeptTables || kept_fields_ > kMostKeptFields)) {
+    const auto leaving = kept_.begin() + static_cast<ptrdiff_t>(client_.random() % kept_.size());
+    kept_fields_ -= (*leaving)->fields.fields().size();
+    kept_.erase(leaving);
   }
-  lock.lock();
-  return last_ = table;
+  const auto place = std::ranges::lower_bound(kept_, table->key, {}, &Table::key);
+  kept_.insert(place, std::move(table));
 }
 
 Version FieldReader::list(const std::string& key, std::vector<PartField>& fields) {
   const std::shared_ptr<const Table> table = table_of(key);
   if (!table) return 0;
-  fields = table->fields;
+  fields = table->fields.fields();
   return table->version;
 }
 
 Version FieldReader::get(const std::string& key, std::string_view name, const ArrayRead& read) {
   const std::shared_ptr<const Table> table = table_of(key);
   if (!table) return 0;
-  const auto found = table->places.find(name);
-  if (found == table->places.end()) throw_no_field(name, table->fields);
-  const ArrayShape& shape = *found->second.shape;
+  const auto [shape, offset] = table->fields.place_of(name);
   const bool as_column_major = read.as_column_major.value_or(shape.is_column_major);
   const Selection selection(shape, read.slices, as_column_major);
   char* out = read.place(selection.shape());
   if (out == nullptr || selection.shape().bytes() == 0) return table->version;
   const bool is_as_stored = read.slices.empty() && as_column_major == shape.is_column_major;
-  return read_field_at(client_, key, found->second.offset, selection, is_as_stored, out);
+  return read_field_at(client_, key, static_cast<int64_t>(offset), selection, is_as_stored, out);
 }
 
 }  // namespace holdfast::core

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "recipes/arrays.h"
 #include "recipes/checkpoint_buffer.h"
@@ -21,7 +21,31 @@ struct PartField {
   HOLDFAST_FIELDS(name, shape)
 };
 
-// Collects copies of fields, for one put.
+// The names and shapes of a part's fields, and where their elements lie.
+class FieldTable {
+ public:
+  struct Place {
+    const ArrayShape& shape;
+    uint64_t offset;
+  };
+
+  FieldTable() = default;
+  explicit FieldTable(std::vector<PartField> fields);  // Throws if they are not valid.
+
+  void add(PartField field);
+  [[nodiscard]] bool has(std::string_view name) const { return indexes_.contains(name); }
+  [[nodiscard]] Place place_of(std::string_view name) const;  // Throws if it has no such field.
+  // In the order in which they were added.
+  [[nodiscard]] const std::vector<PartField>& fields() const { return fields_; }
+  [[nodiscard]] uint64_t field_bytes() const { return offsets_.back(); }
+
+ private:
+  std::vector<PartField> fields_;
+  std::vector<uint64_t> offsets_{0};  // Of each field, and of their end.
+  absl::btree_map<std::string, uint32_t, std::less<>> indexes_;
+};
+
+// Copies of a part's fields: collected for one put, or fetched by one get.
 class FieldPacker {
  public:
   static constexpr size_t kMostFields = 65536;
@@ -33,10 +57,14 @@ class FieldPacker {
   ArrayShape seal();
   [[nodiscard]] PartBuffer& buffer() { return buffer_; }
 
+  // Takes the fields of the part at `key` in place of its own. Returns 0 if the key is absent.
+  // Then, or if it throws, it changes nothing.
+  Version fetch(Client& client, const std::string& key);
+  void get(std::string_view name, const ArrayRead& read) const;
+  [[nodiscard]] const FieldTable& table() const { return table_; }
+
  private:
-  std::vector<PartField> table_;
-  std::set<std::string> names_;
-  uint64_t field_bytes_ = 0;
+  FieldTable table_;
   PartBuffer buffer_;
 };
 
@@ -44,7 +72,7 @@ class FieldPacker {
 Version get_unnamed_array(Client& client, const std::string& key, const ArrayRead& read);
 
 // Reads the fields of whole steps' parts. The key of such a part is never written again, so the
-// table that was read last is kept. Thread-safe. Calls return 0 if the key is absent.
+// tables that were read are kept. Thread-safe. Calls return 0 if the key is absent.
 class FieldReader {
  public:
   explicit FieldReader(Client& client) : client_(client) {}
@@ -55,22 +83,18 @@ class FieldReader {
 
  private:
   struct Table {
-    struct Place {
-      const ArrayShape* shape = nullptr;
-      int64_t offset = 0;
-    };
-
     std::string key;
     Version version = 0;
-    std::vector<PartField> fields;
-    std::map<std::string_view, Place> places;  // They refer to `fields`.
+    FieldTable fields;
   };
 
   std::shared_ptr<const Table> table_of(const std::string& key);
+  void keep(std::shared_ptr<const Table> table);
 
   Client& client_;
   std::mutex mutex_;
-  std::shared_ptr<const Table> last_;
+  std::vector<std::shared_ptr<const Table>> kept_;  // In the order of their keys.
+  size_t kept_fields_ = 0;
 };
 
 }  // namespace holdfast::core

@@ -25,10 +25,11 @@ void end_upload(Client& client, const UploadProgress& progress) {
 class ChunkedPut {
  public:
   ChunkedPut(Client& client, const std::string& key, const ArrayShape& shape,
-             std::string_view elements)
+             std::string_view elements, std::optional<Version> expected)
       : client_(client),
         key_(key),
         elements_(elements),
+        expected_(expected),
         head_{shape, 0, ArrayHead::kChunkBytes / shape.element_bytes() * shape.element_bytes()},
         uploads_(client, key) {}
 
@@ -62,7 +63,7 @@ class ChunkedPut {
     try {
       open();
       store_chunks();
-      version = uploads_.commit(head_, commit);
+      version = uploads_.commit(head_, commit, expected_);
     } catch (const ClosedByAnother&) {  // NOLINT(bugprone-empty-catch)
     } catch (CallFailed& failed) {
       const bool may_be_committed = commit.may_have_happened();
@@ -199,6 +200,7 @@ class ChunkedPut {
   Client& client_;
   const std::string& key_;
   std::string_view elements_;
+  std::optional<Version> expected_;
   ArrayHead head_;
   Uploads uploads_;
   UploadProgress progress_;
@@ -208,8 +210,8 @@ class ChunkedPut {
 }  // namespace
 
 Version put_in_chunks(Client& client, const std::string& key, const ArrayShape& shape,
-                      std::string_view elements) {
-  return ChunkedPut(client, key, shape, elements).run();
+                      std::string_view elements, std::optional<Version> expected) {
+  return ChunkedPut(client, key, shape, elements, expected).run();
 }
 
 void end_unfinished_puts(Client& client, const std::string& key) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/guard.h"
+#include "wire/guarded_put.h"
 
 namespace holdfast::core {
 
@@ -27,11 +28,13 @@ bool Uploads::renew(uint64_t upload) {
   });
 }
 
-std::optional<Version> Uploads::commit(const ArrayHead& head, WriteFate& fate) {
+std::optional<Version> Uploads::commit(const ArrayHead& head, WriteFate& fate,
+                                       std::optional<Version> expected) {
   for (; is_open(head.upload); record_.read()) {
     const Outcome outcome =
-        client_.run({Op::kPutGuarded, array_, head.with({}), record_.version()}, &fate);
+        client_.run(guarded_put(array_, head.with({}), record_.version(), expected), &fate);
     if (outcome.status == Status::kOk) return outcome.version;
+    if (expected && outcome.version != *expected) throw CallFailed(outcome);
   }
   return std::nullopt;
 }

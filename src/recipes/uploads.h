@@ -47,7 +47,9 @@ class Uploads {
   void refresh() { record_.read(); }  // For an upload that an earlier call began.
   // These two fail if the upload has been closed.
   [[nodiscard]] bool renew(uint64_t upload);
-  [[nodiscard]] std::optional<Version> commit(const ArrayHead& head, WriteFate& fate);
+  // The commit throws kConflict unless the array's key has the `expected` version, if one is given.
+  [[nodiscard]] std::optional<Version> commit(const ArrayHead& head, WriteFate& fate,
+                                              std::optional<Version> expected = {});
   // For its writer: closes it and sweeps. It frees the chunks even if the upload is not listed.
   void end(uint64_t upload, uint64_t chunks);
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/log_keys.h"
+#include "wire/guarded_put.h"
 
 namespace holdfast::core {
 namespace {
@@ -19,6 +20,22 @@ int64_t counter_before_append(const Request& request, const KeyState& current) {
   return current.version != 0 ? current.count : log_tag_in(request.argument);
 }
 
+bool meets_condition(const Request& request, const KeyState& current) {
+  if (GuardedPutIf::is_asked(request.op, request.argument)) {
+    const auto put = decode_value<GuardedPutIf>(request.value);
+    return put && put->guard == current.guard && put->version == current.version;
+  }
+  if (request.op == Op::kPutGuarded) return request.argument == current.guard;
+  const bool conditional = request.op == Op::kPutIf || request.op == Op::kEraseIf;
+  return !conditional || request.argument == current.version;
+}
+
+// For a put that meets its condition.
+Value value_to_put(const Request& request) {
+  if (!GuardedPutIf::is_asked(request.op, request.argument)) return request.value;
+  return Value::copy_of(decode_value<GuardedPutIf>(request.value).value().value);
+}
+
 }  // namespace
 
 Value length_after(const Entry& entry) { return write_counter(entry.result.number + 1); }
@@ -29,9 +46,7 @@ void decide(const Request& request, const KeyState& current, Version version, En
     entry.value = std::move(value);
     entry.result = result;
   };
-  const bool conditional = request.op == Op::kPutIf || request.op == Op::kEraseIf;
-  if ((conditional && request.argument != current.version) ||
-      (request.op == Op::kPutGuarded && request.argument != current.guard)) {
+  if (!meets_condition(request, current)) {
     entry.result = {Status::kConflict, current.version};
     return;
   }
@@ -40,7 +55,7 @@ void decide(const Request& request, const KeyState& current, Version version, En
     case Op::kPut:
     case Op::kPutIf:
     case Op::kPutGuarded:
-      store(request.value, {Status::kOk, version});
+      store(value_to_put(request), {Status::kOk, version});
       break;
     case Op::kRestore:
       if (request.argument == 0 && !request.value.large()) {

@@ -37,6 +37,7 @@ class Range {
 
   [[nodiscard]] RangeId id() const { return id_; }
   [[nodiscard]] const Replica& replica() const { return replica_; }
+  [[nodiscard]] Table& table() { return replica_.table; }
   [[nodiscard]] Table take_table() { return std::move(replica_.table); }
   [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }

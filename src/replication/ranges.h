@@ -4,6 +4,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "replication/key_indexes.h"
 #include "replication/range.h"
 
 namespace holdfast::core {
@@ -66,6 +67,7 @@ class Ranges {
   Services services_;
   // For the rows of cuts, and for discarded tables.
   MemoryAccount::Charge held_{services_.context.memory, MemoryAccount::Use::kHeld};
+  KeyIndexes key_indexes_{services_};
   std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
 };
 

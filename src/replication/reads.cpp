@@ -1,6 +1,7 @@
 #include "replication/reads.h"
 
 #include "base/log_keys.h"
+#include "storage/table_scan.h"
 #include "storage/usage.h"
 #include "wire/codec.h"
 #include "wire/listed_block.h"
@@ -26,7 +27,7 @@ void note_cut_read(const Services& services, const std::string& name) {
 // has gone.
 std::optional<Version> walk_rows(const Services& services, Replica& replica, const Request& request,
                                  Cursor from, Table::Visitor visit) {
-  if (!is_export(request.op) || request.key.empty()) {
+  if (request.key.empty()) {
     replica.table.walk(from, visit);
     return 0;
   }
@@ -40,33 +41,51 @@ bool ends_with_erase(std::string_view key, Version newer_than) {
   return newer_than != 0 && is_length_key(key);
 }
 
+Outcome answer_with(const PageView& page, Version cut = 0) {
+  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
+  if (value.is_refused()) return {Status::kUnavailable};
+  return {.version = cut, .value = std::move(value)};
+}
+
+// For Op::kScan and Op::kUsage.
+Outcome scan_page(const Table& table, const Request& request) {
+  std::optional<ScanPlace> place = ScanPlace::in(request.argument, request.value);
+  if (!place) return {Status::kInvalid};
+  if (request.op == Op::kUsage) {
+    return {.value = encode_value(usage_of(table, request.key, *std::move(place)))};
+  }
+  TableScan scan(table, request.key, *std::move(place));
+  PageView page;
+  size_t bytes = 0;
+  page.last = scan.read(kPageRows, [&](std::string_view name, const Row* row) {
+    page.items.push_back({name, row != nullptr ? row->version() : 0});
+    bytes += name.size();
+    return bytes < kPageBytes;
+  });
+  const std::string next = page.last ? "" : encode(scan.place());
+  page.next_key = next;
+  return answer_with(page);
+}
+
 }  // namespace
 
 Outcome read_page(const Services& services, Replica& replica, const Request& request) {
-  const bool exports = request.op == Op::kExport;
   PageView page{.last = true};
-  size_t rows = 0;
   size_t bytes = 0;
   const Cursor from{request.argument, request.value.bytes()};
   const auto add = [&](uint64_t position, const Row& row) {
-    if (rows >= kPageRows || bytes >= kPageBytes) {
+    if (page.items.size() >= kPageRows || bytes >= kPageBytes) {
       page.next = position;
       page.next_key = row.key();
       return page.last = false;
     }
-    ++rows;
-    if (exports || row.key().starts_with(request.key)) {
-      Value value = exports ? as_listed(row.value()) : Value{};
-      bytes += row.key().size() + value.size();
-      page.items.push_back({row.key(), row.version(), std::move(value)});
-    }
+    Value value = as_listed(row.value());
+    bytes += row.key().size() + value.size();
+    page.items.push_back({row.key(), row.version(), std::move(value)});
     return true;
   };
   const std::optional<Version> cut = walk_rows(services, replica, request, from, add);
-  if (!cut) return {Status::kConflict};
-  Value value = Value::or_refused(encoded_size(page), [&] { return encode_value(page); });
-  if (value.is_refused()) return {Status::kUnavailable};
-  return {.version = *cut, .value = std::move(value)};
+  return cut ? answer_with(page, *cut) : Outcome{Status::kConflict};
 }
 
 Outcome read_block(const Services& services, Replica& replica, const Request& request) {
@@ -129,14 +148,13 @@ Outcome Reads::check_cut(const Request& request) {
 void Reads::answer(Request&& request) {
   if (replica_.recent && needs_missing_key(request)) return turn_away(std::move(request));
   Outcome outcome;
-  if (request.op == Op::kScan || request.op == Op::kExport) {
+  if (request.op == Op::kExport) {
     outcome = read_page(services_, replica_, request);
   } else if (request.op == Op::kExportBlock) {
     outcome = read_block(services_, replica_, request);
     if (outcome.value.is_head()) return answer_with_block(std::move(request), outcome);
-  } else if (request.op == Op::kUsage) {
-    const Cursor from{request.argument, request.value.bytes()};
-    outcome.value = encode_value(usage_of(replica_.table, request.key, from));
+  } else if (request.op == Op::kScan || request.op == Op::kUsage) {
+    outcome = scan_page(replica_.table, request);
   } else if (request.op == Op::kCut) {
     outcome = take_cut(request);
   } else if (request.op == Op::kCheckCut) {

@@ -12,7 +12,7 @@
 
 namespace holdfast::core {
 
-// For Op::kScan and Op::kExport.
+// For Op::kExport.
 Outcome read_page(const Services& services, Replica& replica, const Request& request);
 // For Op::kExportBlock. A coded block is given as its head.
 Outcome read_block(const Services& services, Replica& replica, const Request& request);

@@ -14,6 +14,7 @@
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"
 #include "wire/excerpt.h"
+#include "wire/scan.h"
 #include "wire/uncut_values.h"
 #include "wire/usage.h"
 #include "wire/view_image.h"
@@ -85,26 +86,38 @@ class SavedStore final : public Endpoint {
     return {Status::kNotFound};
   }
 
-  // A page's position is a run of the index.
+  // A place's position is a run of the index.
   Outcome scan(const Call& call) {
     PartReader& reader = reader_of(call.target);
-    const std::string_view prefix = call.key;
-    std::string_view from = std::max(prefix, call.value.bytes());
-    Page page{.next = call.argument};
-    for (; page.next < reader.runs(); ++page.next, from = prefix) {
-      reader.walk(page.next, from, [&](SavedRow&& row) {
-        if (!row.key.starts_with(prefix)) return false;
-        if (page.items.size() == kKeysPerScanPage) {
-          page.next_key = std::move(row.key);
-          return false;
-        }
+    ScanPlace place = ScanPlace::in(call.argument, call.value).value();
+    Page page;
+    while (place.position < reader.runs() && page.items.size() < kKeysPerScanPage) {
+      if (!read_on(reader, call.key, place, page)) ++place.position;
+    }
+    page.last = place.position >= reader.runs();
+    page.next_key = encode(place);
+    return {.value = encode_value(page)};
+  }
+
+  // Reads until the page is full, or there are keys to skip. Returns false at the run's end.
+  static bool read_on(PartReader& reader, const std::string& prefix, ScanPlace& place, Page& page) {
+    const std::string from = std::max(prefix, std::exchange(place.least_key, {}));
+    reader.walk(place.position, from, [&](SavedRow&& row) {
+      if (!row.key.starts_with(prefix)) return false;
+      if (page.items.size() == kKeysPerScanPage) {
+        place.least_key = std::move(row.key);
+        return false;
+      }
+      const ListedKey listed(row.key, prefix, place.listed);
+      if (listed.kind == ListedKey::Kind::kKey) {
         page.items.push_back({std::move(row.key), row.version});
         return true;
-      });
-      if (!page.next_key.empty()) break;
-    }
-    page.last = page.next_key.empty();
-    return {.value = encode_value(page)};
+      }
+      if (listed.kind == ListedKey::Kind::kFolder) page.items.push_back({std::string(listed.name)});
+      place.least_key = listed.end();
+      return false;
+    });
+    return !place.least_key.empty();
   }
 
   // It keeps no reader, so its memory does not grow with the snapshot.

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/upload_keys.h"
+#include "storage/key_index.h"
 #include "storage/leaf.h"
 #include "storage/row_count.h"
 
@@ -50,7 +51,16 @@ struct Table::State {
   // rank each time it doubled. A cursor's key points into its leaf.
   using Leaves = absl::btree_map<Cursor, std::unique_ptr<Leaf>, CursorOrder>;
 
+  struct Ordered {
+    KeyIndex keys;
+    // Rows from here on may be missing from it.
+    uint64_t position = 0;
+    std::string key;
+    bool is_whole = false;
+  };
+
   Leaves leaves;
+  std::unique_ptr<Ordered> ordered;
   std::set<std::string, std::less<>> upload_keys;
   std::unique_ptr<HeadIndex> heads;  // Null until there is one.
   bool has_had_block = false;
@@ -92,6 +102,7 @@ struct Table::State {
 
   void unindex(std::string_view key) {
     unindex_head(key);
+    if (ordered) ordered->keys.remove(key);
     if (upload_keys.empty() || !is_upload_key(key)) return;
     if (const auto found = upload_keys.find(key); found != upload_keys.end()) {
       memory_bytes -= kIndexEntryBytes + key.size();
@@ -228,6 +239,7 @@ void Table::store(std::string_view key, Version version, const Value& value) {
   value.note_stored();
   value.sum_pieces();
   const uint64_t position = position_of(key);
+  const size_t size_before = state_->size;
   std::string key_copy;
   while (true) {
     const auto found = state_->leaf_of({position, key});
@@ -237,6 +249,7 @@ void Table::store(std::string_view key, Version version, const Value& value) {
     state_->split(found);
   }
   if (tally_) tally_->add(change);
+  if (state_->ordered && state_->size > size_before) state_->ordered->keys.add(key);
   state_->defragment(key.size() + value.size());
 }
 
@@ -296,8 +309,40 @@ void Table::walk_upload_keys(absl::FunctionRef<void(const std::string&)> visit) 
   for (const std::string& key : state_->upload_keys) visit(key);
 }
 
+const KeyIndex* Table::index() const {
+  return state_ && state_->ordered && state_->ordered->is_whole ? &state_->ordered->keys : nullptr;
+}
+
+void Table::extend_index(size_t rows) {
+  if (!state_ || index() != nullptr) return;
+  if (!state_->ordered) state_->ordered = std::make_unique<State::Ordered>();
+  State::Ordered& ordered = *state_->ordered;
+  std::optional<Cursor> next;
+  walk({ordered.position, ordered.key}, [&](uint64_t position, const Row& row) {
+    if (rows-- == 0) {
+      next = {position, row.key()};
+      return false;
+    }
+    ordered.keys.add(row.key());
+    return true;
+  });
+  ordered.is_whole = !next;
+  ordered.position = next.value_or(Cursor{}).position;
+  ordered.key = next.value_or(Cursor{}).key;
+}
+
+void Table::drop_index() {
+  if (state_) state_->ordered.reset();
+}
+
+Table::IndexSize Table::index_size() const {
+  if (!state_ || !state_->ordered) return {};
+  return {state_->ordered->keys.size(), state_->ordered->keys.memory_bytes()};
+}
+
 bool Table::free_some() {
   if (!state_) return false;
+  drop_index();
   const size_t rows = state_->size - std::min(state_->size, kRowsFreedAtOnce);
   while (state_->size > rows) state_->remove(state_->leaves.begin());
   if (state_->size == 0) state_.reset();

@@ -16,6 +16,8 @@
 
 namespace holdfast::core {
 
+class KeyIndex;
+
 // One range's keys in memory. No operation moves more than one leaf, however large the table.
 class Table {
  public:
@@ -38,6 +40,17 @@ class Table {
   void walk_upload_keys(absl::FunctionRef<void(const std::string&)> visit) const;
   [[nodiscard]] const HeadIndex& heads() const;
   [[nodiscard]] bool may_have_whole_blocks() const;
+
+  // The keys in the order of their bytes. Null until extend_index has been through all rows. From
+  // its first call, a key that is added or erased pays for the index, and an overwrite does not.
+  [[nodiscard]] const KeyIndex* index() const;
+  void extend_index(size_t rows);
+  void drop_index();
+  struct IndexSize {
+    size_t keys = 0;
+    size_t bytes = 0;  // Not part of memory_bytes.
+  };
+  [[nodiscard]] IndexSize index_size() const;
 
   // Frees a few thousand rows, and returns whether any are left. The table is then good for nothing
   // else. Freeing gigabytes at once would silence the rank.

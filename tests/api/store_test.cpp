@@ -183,6 +183,38 @@ TEST_F(Job, ScansAndErasesAPrefix) {
   EXPECT_THAT(keys, ElementsAre("new"));
 }
 
+TEST_F(Job, ListsOneLevel) {
+  ASSERT_TRUE(all_ok(store().put_many(numbered("top/deep/", 2000))));
+  for (const char* key : {"top/", "top/deep", "top/empty/", "top//a", "topmost"}) {
+    store().put(key, "").check();
+  }
+  const auto level = [&](std::string_view prefix) {
+    std::multiset<std::string> names;
+    for (const std::string_view name : other().scan_level(prefix).value()) names.emplace(name);
+    return names;
+  };
+  EXPECT_THAT(level("top/"), ElementsAre("top/", "top//", "top/deep", "top/deep/", "top/empty/"));
+  EXPECT_THAT(level("top"), ElementsAre("top/", "topmost"));
+  EXPECT_EQ(level("top/deep/").size(), 2000);
+}
+
+TEST_F(Job, FetchesAllFieldsOfAPart) {
+  Checkpoints saved = store().checkpoints("model", 1).value();
+  const std::vector<int> cells{1, 2, 3};
+  Fields fields;
+  saved.put_fields(1, 0, fields.add_bytes("note", "odd").add("cells", ArrayView(cells))).check();
+  EXPECT_EQ(saved.get_fields(2, 0, fields).status(), Status::kNotFound);
+  saved.get_fields(1, 0, fields).check();
+  EXPECT_THAT(fields.names().value(), ElementsAre("note", "cells"));
+  EXPECT_EQ(fields.get_bytes("note").value(), "odd");
+  std::vector<int> got(3);
+  fields.get("cells", ArrayView(got)).check();
+  EXPECT_EQ(got, cells);
+  EXPECT_EQ(fields.get<float>("cells").status(), Status::kInvalidArgument);
+  saved.put_fields(2, 0, fields.add_bytes("more", "!")).check();
+  EXPECT_EQ(saved.get_bytes(2, 0, "note").value(), "odd");
+}
+
 TEST_F(Job, CloseFinishesWorkWhoseHandleWasDropped) {
   store().put("kept", "1").check();
   ASSERT_TRUE(store().snapshot(job.dir() + "/saved"));

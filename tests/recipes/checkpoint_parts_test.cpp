@@ -96,6 +96,20 @@ TEST_P(PartFields, APausedGetNeverUsesTheTableOfAnotherSave) {
   });
 }
 
+TEST_P(PartFields, APausedGetOfAllFieldsHasThoseOfOneSave) {
+  EachCall::run([&](EachCall& each) {
+    FakeJob job;
+    ModelProcess model(job, 1);
+    ModelProcess reader(job, 1, {}, 0);
+    ASSERT_EQ(put_marked(model, 1, 'a', GetParam()), Status::kOk);
+    each.pause(reader, [&] { put_marked(model, 1, 'b', 7); });
+    FieldPacker fields;
+    ASSERT_NE(reader.saved().get_fields(1, 0, fields), 0);
+    const auto got = fields.buffer().bytes().substr(0, fields.table().field_bytes());
+    EXPECT_TRUE(got == std::string(GetParam() + 2, 'a') || got == std::string(9, 'b'));
+  });
+}
+
 TEST(PartFieldTable, ManyFieldsAreReadInSlicesAndInEitherOrder) {
   FakeJob job;
   ModelProcess model(job, 1);

@@ -6,6 +6,7 @@
 #include "replication/follower.h"
 #include "tests/replication/one_rank.h"
 #include "wire/codec.h"
+#include "wire/guarded_put.h"
 
 namespace holdfast::core {
 namespace {
@@ -111,8 +112,10 @@ TEST_F(OneRank, AGuardedPutDependsOnlyOnItsGuardAsTheTailLeavesIt) {
   report_room(pipeline);
   Writes writes(services, replica, pipeline, kTerm.generation);
   uint64_t number = 0;
-  const auto result_of = [&](Op op, const std::string& key, Version expected = 0) {
+  const auto result_of = [&](Op op, const std::string& key, Version expected = 0,
+                             Value value = {}) {
     Request request{.path = {kOther, ++number}, .op = op, .key = key, .argument = expected};
+    request.value = std::move(value);
     EXPECT_TRUE(writes.order(request, /*room_is_fresh=*/true));
     return replica.tail().back().result;
   };
@@ -124,6 +127,16 @@ TEST_F(OneRank, AGuardedPutDependsOnlyOnItsGuardAsTheTailLeavesIt) {
   EXPECT_EQ(result_of(Op::kPutGuarded, "a", newer).status, Status::kOk);
   result_of(Op::kErase, guard_of("a"));
   EXPECT_EQ(result_of(Op::kPutGuarded, "a", newer).status, Status::kConflict);
+
+  const auto put_if = [&](Version guard, Version own) {
+    const Call call = guarded_put("b", Value::copy_of("head"), guard, own);
+    return result_of(call.op, call.key, call.argument, call.value);
+  };
+  EXPECT_EQ(put_if(1, 0).status, Status::kConflict);
+  const Version first = put_if(0, 0).version;
+  EXPECT_EQ(replica.tail().back().value.bytes(), "head");
+  EXPECT_EQ(put_if(0, 0).status, Status::kConflict);
+  EXPECT_EQ(put_if(0, first).status, Status::kOk);
 }
 
 TEST_F(OneRank, AnInheritedListOfErasesCountsUntilItsKeyIsWrittenAgain) {

@@ -15,6 +15,7 @@ import numpy
 import pytest
 import xarray
 import zarr
+from zarr.abc import store as abc
 
 import holdfast
 
@@ -89,12 +90,26 @@ def test_a_copy_never_reads_the_next_job_as_empty(open_rank, tmp_path, was_used)
         copy[0]
 
 
-def test_a_chunk_that_is_too_large_is_refused(rank):
-    array = zarr.create_array(
-        rank.zarr("a"), shape=(65 << 20,), chunks=(65 << 20,), dtype="u1", compressors=None
-    )
-    with pytest.raises(holdfast.InvalidArgument, match="64 MiB"):
-        array[:] = 1
+@pytest.mark.parametrize("size", [64 << 20, (64 << 20) + 1])
+def test_a_chunk_of_any_size_is_read_listed_saved_and_freed(rank, tmp_path, size):
+    values = numpy.random.default_rng(1).integers(256, size=size, dtype="u1")
+    store = rank.zarr("a")
+    array = zarr.create_array(store, shape=(size,), chunks=(size,), dtype="u1", compressors=None)
+    array[:] = values
+    for request, part in [
+        (abc.RangeByteRequest(5, size + 9), values[5:]),
+        (abc.OffsetByteRequest(size - 3), values[-3:]),
+        (abc.OffsetByteRequest(size + 3), values[:0]),
+        (abc.SuffixByteRequest(7), values[-7:]),
+    ]:
+        assert store.get_sync("c/0", byte_range=request).to_bytes() == part.tobytes()
+    assert sorted(rank.scan("a/")) == ["a/c/0", "a/zarr.json"]
+    rank.snapshot(tmp_path / "saved").wait()
+    saved = holdfast.open_snapshot(tmp_path / "saved")
+    assert sorted(saved.scan_level("a/")) == ["a/c/", "a/zarr.json"]
+    assert (zarr.open_array(saved.zarr("a"), mode="r")[:] == values).all()
+    zarr.open_group(store, mode="w")
+    assert rank.snapshot(tmp_path / "emptied").wait() == 1
 
 
 def test_writers_of_regions_give_a_calm_runs_bits_through_a_death_and_a_pause(servers):

@@ -393,6 +393,12 @@ contains
     end do
     call cursor%free()
     call expect(r%status == HOLDFAST_NOT_FOUND .and. length == 6 + 7 + 8, "scan")
+    call holdfast_check(store%scan_level("many", cursor))
+    r = cursor%next(key)
+    call expect(r%ok .and. key == "many/", "scan_level")
+    r = cursor%next(key)
+    call cursor%free()
+    call expect(r%status == HOLDFAST_NOT_FOUND, "the end of scan_level")
     call holdfast_check(store%erase_prefix("many/", task))
     r = task%wait()
     call task%free()

@@ -21,6 +21,16 @@ program fortran_checkpoints
   call holdfast_check(saved%get_field(1, 0, "time  ", time))
   call holdfast_check(saved%get_field(1, 0, "grid", tile, start=[2, 3]))
   if (any(tile /= grid(2:, 3:))) error stop "a section of a field"
+  call holdfast_check(saved%get_fields(1, 0, fields))
+  tile = 0
+  call holdfast_check(fields%get("grid ", tile, start=[2, 3]))
+  if (any(tile /= grid(2:, 3:))) error stop "a section of a fetched field"
+  got = fields%names()
+  if (index(got%value, "time"//c_null_char) /= 6) error stop "names of fetched fields"
+  call holdfast_check(fields%get_bytes("note"))
+  got = fields%get("other", time)
+  if (index(got%message, "no field") == 0) error stop "a field that was not fetched"
+  call fields%free()
   call holdfast_check(saved%get_file(1, 0, "restart.bin", "note"))
   got = saved%get_bytes(1, 0, "note")
 

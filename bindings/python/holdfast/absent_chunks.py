@@ -25,6 +25,16 @@ def is_metadata(key: str) -> bool:
     return _name_in(key) in METADATA
 
 
+def names_in(store: StoreCalls, folder: str) -> set[str]:
+    """Those of one level, without the marks, nor the folders that only a mark in them makes."""
+    listed = {key for key in store.scan_level(folder) if not key.endswith(MARK)}
+    folders = [key for key in listed if key.endswith("/") and key != folder]
+    for key, mark in zip(folders, store.get_many([key[:-1] + MARK for key in folders])):
+        if mark is not None and all(each.endswith(MARK) for each in store.scan_level(key)):
+            listed.remove(key)
+    return {key[len(folder) :].removesuffix("/") for key in listed}
+
+
 def check_not_lost(store: StoreCalls, key: str) -> None:
     """For a key that a get has just missed."""
     folder, _, name = key.rpartition("/")

@@ -5,6 +5,7 @@ from __future__ import annotations
 import operator
 import re
 from collections.abc import Callable
+from functools import lru_cache
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -92,7 +93,19 @@ def _read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arr
     found = read(_slices_of(index), into)
     if found is None or out is not None:
         return found and out
-    (address, name, order, shape), owner = found
+    array = array_at(*found)
+    if dtype is None:
+        return array
+    if found[0][1].startswith("V"):
+        return array.view(dtype)
+    return array.astype(dtype, copy=False)  # Only the byte order can differ.
+
+
+def array_at(description: Description, owner: object) -> Array:
+    """Over the library's memory, which `owner` keeps."""
+    import numpy
+
+    address, name, order, shape = description
     is_c = order == C_ORDER
     interface = {
         "version": 3,
@@ -102,9 +115,7 @@ def _read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arr
     }
     array = numpy.asarray(SimpleNamespace(__array_interface__=interface, owner=owner))
     if name.startswith("V"):
-        array = array.view(_dtype_of(name) if dtype is None else dtype)
-    elif dtype is not None:
-        array = array.astype(dtype, copy=False)  # Only the byte order can differ.
+        array = array.view(_dtype_of(name))
     return array if is_c else array.T
 
 
@@ -123,6 +134,7 @@ def _type_of(dtype: Any) -> str:
     return name
 
 
+@lru_cache
 def _dtype_of(name: str) -> Any:
     import numpy
 

@@ -3,21 +3,19 @@
 from __future__ import annotations
 
 import os
-import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from typing import Any
 
 from . import _native
-from .arrays import Array, Description, Slices, dense, described, read_array, whole_number
-from .errors import InvalidArgument, Unavailable
+from .arrays import Array, Description, Slices, array_at, dense, described, read_array, whole_number
+from .errors import InvalidArgument
 from .exiting import reporting_background_puts
 from .paths import Path, encoded
 
 TYPE_OF_BYTES = "V1[bytes]"
-# While its step is replaced, `get_fields` goes on for at least these, and for `retry_for`.
-LEAST_TRIES, LEAST_SECONDS = 4, 5
-FIRST_BATCH = 32
+# A smaller field is copied out of its part, so that keeping it does not keep all of the part.
+LEAST_SHARED_BYTES = 1 << 20
 HIGHEST_STEP = 2**63 - 1
 
 
@@ -29,12 +27,9 @@ class Checkpoints:
     `resume_all` and `resume_mpi` the lowest `at_most` counts; elsewhere all give the same.
     """
 
-    def __init__(
-        self, store: object, saved: _native.Checkpoints, retry_for: Callable[[], float]
-    ) -> None:
+    def __init__(self, store: object, saved: _native.Checkpoints) -> None:
         self._store = store
         self._saved = saved
-        self._retry_for = retry_for
 
     def resume_alone(self, *, at_most: int | None = None) -> int | None:
         """Resumes as the only writer."""
@@ -151,32 +146,10 @@ class Checkpoints:
 
     def get_fields(self, step: int, part: int) -> dict[str, Any] | None:
         """All fields of a part, from one save. None unless the step is whole and still kept."""
-        listed = self._saved.field_names(*_place(step, part))
-        began, tries = time.monotonic(), 0
-        while listed is not None:
-            spent = time.monotonic() - began
-            if tries >= LEAST_TRIES and spent > LEAST_SECONDS and spent > self._retry_for():
-                raise Unavailable(
-                    f"step {step} was saved again {tries} times while its fields were being read; "
-                    "repeat the call, or give each save a step of its own"
-                )
-            tries += 1
-            save, names = listed.version, list(dict.fromkeys(_names_in(listed.value)))
-            fields: dict[str, Any] = {}
-            # In batches that double, so that a try which is already spoilt ends early.
-            while listed is not None and listed.version == save:
-                if len(fields) == len(names):
-                    return fields
-                refusal = None
-                try:
-                    for name in names[len(fields) : 2 * len(fields) + FIRST_BATCH]:
-                        fields[name] = self.get_field(step, part, name)
-                except InvalidArgument as error:  # A later save of the step may have other fields.
-                    refusal = error
-                listed = self._saved.field_names(*_place(step, part))
-                if refusal is not None and listed is not None and listed.version == save:
-                    raise refusal
-        return None
+        fields = _native.Fields()
+        if not self._saved.get_fields(*_place(step, part), fields):
+            return None
+        return {name: _unpacked(fields, name) for name in _names_in(fields.names().value)}
 
     def field_names(self, step: int, part: int) -> list[str] | None:
         """In the order in which they were given. None unless the step is whole and still kept."""
@@ -207,6 +180,14 @@ def _field_name(name: str) -> bytes:
 
 def _names_in(listing: bytes) -> list[str]:
     return listing.decode(errors="surrogateescape").split("\0")[:-1]
+
+
+def _unpacked(fields: _native.Fields, name: str) -> Any:
+    description = fields.view(_field_name(name))
+    array = array_at(description, fields)
+    if description[1] == TYPE_OF_BYTES:
+        return array.tobytes()
+    return array if array.nbytes >= LEAST_SHARED_BYTES and array.flags.aligned else array.copy("K")
 
 
 def _packed(fields: Mapping[str, Any]) -> _native.Fields:

@@ -13,9 +13,9 @@ from contextlib import suppress
 from functools import cached_property
 from typing import Any
 
-from ._native import Item
 from .absent_chunks import metadata_above
 from .calls import Buffer, Call
+from .chunk_values import Chunk, read_chunk, write_chunk
 from .errors import Conflict, Error, Lost
 from .store_calls import StoreCalls
 
@@ -110,12 +110,12 @@ class ChunkVersions:
         # If the two differ, the chunk may be absent again, and version 0 would match.
         if len(versions) < 2:
             with suppress(Conflict):
-                written = write(store, key, value, *versions)
+                written = write_chunk(store, key, value, *versions)
                 self._last_read.pop(place, None)
                 if place in self._at_start:
                     self._at_start[place] = written
                 return
-        if not _is_value(item := store.get(key), value):
+        if not _is_value(item := read_chunk(store, key), value):
             raise conflict_at(
                 0 if item is None else item.version,
                 f"another writer changed the chunk {key!r} after this write began, and the chunk "
@@ -130,19 +130,8 @@ def conflict_at(version: int, message: str, kind: type[Conflict] = Conflict) -> 
     return conflict
 
 
-def write(store: StoreCalls, key: str, value: Buffer | None, version: int | None = None) -> int:
-    """Replaces that version, or any for None. Returns the new one, which is 0 after an erase."""
-    if value is not None:
-        return store.put(key, value) if version is None else store.put_if(key, value, version)
-    if version is None:
-        store.erase(key)
-    else:
-        store.erase_if(key, version)
-    return 0
-
-
-def _is_value(item: Item | None, value: Buffer | None) -> bool:
+def _is_value(item: Chunk | None, value: Buffer | None) -> bool:
     """Writers that all store the same do not conflict, as when Dask runs a task twice."""
     if item is None or value is None:
         return item is None and value is None
-    return item.value == bytes(value)
+    return bytes(item.view) == bytes(value)

@@ -198,7 +198,15 @@ class Store:
     def scan(self, prefix: AnyStr) -> Scan[AnyStr]: ...
     def scan(self, prefix: Any = "") -> Scan[Any]:
         """Every key with the prefix, once, in no set order, and of the prefix's type."""
-        return Scan(self, self._store.scan(prefix))
+        return Scan(self, self._store.scan(prefix, False))
+
+    @overload
+    def scan_level(self) -> Scan[str]: ...
+    @overload
+    def scan_level(self, prefix: AnyStr) -> Scan[AnyStr]: ...
+    def scan_level(self, prefix: Any = "") -> Scan[Any]:
+        """Like `scan`, but keys with a "/" after the prefix come as their folder, as "a/b/"."""
+        return Scan(self, self._store.scan(prefix, True))
 
     def erase_prefix(self, prefix: Key) -> Task[int]:
         """Starts erasing the keys with a prefix. The task's result is how many it erased."""
@@ -232,8 +240,7 @@ class Store:
     def checkpoints(self, name: Key, parts: int = 1, keep: int = 2) -> Checkpoints:
         """The saved steps of one model, each in `parts` parts. With keep=0 they are only read."""
         numbers = whole_number(parts, "parts"), whole_number(keep, "keep")
-        saved = _native.Checkpoints(self._capsule, name, *numbers)
-        return Checkpoints(self, saved, lambda: _native.source_of(self._capsule)[-1])
+        return Checkpoints(self, _native.Checkpoints(self._capsule, name, *numbers))
 
     def barrier(self, name: Key, timeout: float | None = None) -> list[int]:
         """Waits until every rank has arrived, is down or has closed. All get the same list."""
