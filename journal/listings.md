@@ -47,7 +47,19 @@ A new key takes about 19 µs of processor time over its five copies, so the inde
 
 `bench/listings.py`: 6 ranks and a guest on two cores of the same machine. Where there were three runs, this is the worst.
 
-FIGURES
+| | No other keys | A million: before | After | Ten million: before | After |
+|---|---|---|---|---|---|
+| Scan of 10 keys | 1 to 12 ms | 46 ms | 4.6 ms | 567 ms | 3.9 ms |
+| Put and `erase_prefix` of 10 keys | 5 to 13 ms | 51 ms | 5.4 ms | 667 ms | 2.9 ms |
+| Zarr append | 0.05 to 0.11 s | 1.96 s | 0.08 s | 21.4 s | 0.02 s |
+| Tree of 30 groups | 5.0 to 5.7 s | 44.5 s | 5.8 s | Not run | 2.8 s |
+| Putting those keys, in the ranks' core-seconds | | 18.8 | 18.8 | 256 | 280 |
+| Overwriting them | | 21.0 | 21.9 | | |
+
+The last two rows are single runs, which were not alternated, and the machine's load varied by a factor of two. They rule out a large cost, and no more.
+
+Three ranks with 16 MiB each took 411,331 small keys before the change until they were `Full`, and 411,209 after it. Both restored whole into the same budget.
+In the full store, a scan of 10 keys took 23 ms before, and 1 ms after.
 
 ## Still weak
 
@@ -56,3 +68,4 @@ FIGURES
 - The index shares the caches' room, which is half of what is free, or 16 MiB. Long random keys with tiny values can outgrow that in a nearly full store.
 - Dropping an index frees it in one step, of one `free` for every 200 to 400 bytes.
 - A snapshot of one prefix still reads every row.
+- Keys may arrive faster than an unfinished index is built, as in a restore. Just after that one, the scan took 40 ms.
