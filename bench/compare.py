@@ -66,10 +66,7 @@ class Bench:
         command += [f"--seconds={self.seconds}", f"--warm-up={self.seconds / 4}"]
         command += [{"b": "--batches", "s": "--split"}[flag] for flag in setup.rpartition("/")[2]]
         limit = 60 + 2 * self.seconds
-        settings = os.environ | {"HOLDFAST_READS": "leased" if system == "lease" else "confirmed"}
-        finished = subprocess.run(
-            command, stdout=subprocess.PIPE, text=True, timeout=limit, env=settings
-        )
+        finished = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=limit)
         if finished.returncode != 0:
             sys.exit(f"{case} failed on {system}: {finished.stdout}")
         load = json.loads(finished.stdout)["load"]
@@ -105,8 +102,6 @@ class Bench:
         """Those that run the case after Valkey."""
         systems = ["old3"] if self.earlier_programs else []
         systems += ["hf3", "hf"]
-        if case.startswith("small"):
-            systems.append("lease")
         if case.startswith("get"):
             systems.append("tcp")
         return systems

@@ -16,7 +16,6 @@ Violation::Violation(std::string_view property, std::string_view detail)
 
 Cluster::Cluster(const Job& job, uint64_t seed)
     : settings_(job.settings),
-      leasing_(job.leasing),
       model_(job.model),
       layout_(std::make_shared<Layout>(job.sites, job.copies)),
       dice_(seed),
@@ -34,14 +33,8 @@ Cluster::Cluster(const Job& job, uint64_t seed)
   view_ = launch();
   for (Process& process : processes_) {
     process.start(process.member(), model_.share_views ? view_ : launch(),
-                  settings_of(process.rank()));
+                  settings_);
   }
-}
-
-Settings Cluster::settings_of(Rank rank) const {
-  Settings settings = settings_;
-  if (leasing_.contains(rank)) settings.reads = ReadMode::kLeased;
-  return settings;
 }
 
 Process& Cluster::spawn(Rank rank, Site site, NodeId node) {
@@ -143,7 +136,7 @@ void Cluster::join_through(Process& joiner, Process& sponsor, Span hesitation) {
     if (view->state(rank).address != joiner.address()) return join(joiner, hesitation);
     const Member self = view->member(rank);
     restarts_.push_back({self, moved, {}, joiner.address()});
-    joiner.start(self, std::move(view), settings_of(rank));
+    joiner.start(self, std::move(view), settings_);
     note(joiner, "joined");
   };
   // An earlier attempt may have worked, and its answer been lost.

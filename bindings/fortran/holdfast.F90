@@ -92,7 +92,7 @@ module holdfast
   ! A field left as it is comes from the environment.
   type, public :: holdfast_options
     character(4096) :: dir = "", topology = "", restore = ""
-    character(256) :: node = "", domain = "", address = "", ports = "", memory = "", reads = "", &
+    character(256) :: node = "", domain = "", address = "", ports = "", memory = "", &
                       log = ""
     integer :: rank = -1, size = 0, copies = 0, links = 0
     real(c_double) :: timeout = 0
@@ -199,18 +199,18 @@ contains
     type(holdfast_result), intent(out) :: outcome
     type(holdfast_options) :: given
     character(len(given%dir) + 1), allocatable, target :: texts(:)
-    type(c_ptr) :: text(10)
+    type(c_ptr) :: text(9)
     type(raw_options) :: raw
     integer :: i
     if (present(options)) given = options
     texts = [character(len(texts)) :: given%dir, given%node, given%domain, given%topology, &
-             given%address, given%ports, given%memory, given%restore, given%reads, given%log]
+             given%address, given%ports, given%memory, given%restore, given%log]
     do i = 1, size(text)
       texts(i) = trim(texts(i))//c_null_char
       text(i) = c_loc(texts(i))
     end do
     raw = raw_options(text(1), given%rank, given%size, text(2), text(3), text(4), text(5), &
-                      text(6), given%copies, text(7), given%links, text(8), text(9), text(10), &
+                      text(6), given%copies, text(7), given%links, text(8), c_null_ptr, text(9), &
                       given%timeout, given%all_gather, c_null_funptr, given%context, &
                       given%retry_for)
     call adopt(begin(raw, c_sizeof(raw), store%raw), outcome)

@@ -363,7 +363,6 @@ PYBIND11_MODULE(_native, module) {
       .def_readwrite("memory", &Options::memory)
       .def_readwrite("links", &Options::links)
       .def_readwrite("restore", &Options::restore)
-      .def_readwrite("reads", &Options::reads)
       .def_readwrite("log", &Options::log)
       .def_property(
           "retry_for", [](const Options& self) { return self.retry_for.count(); },

@@ -95,7 +95,7 @@ typedef struct holdfast_options {
   const char* memory;   /* This rank's budget, such as "4GiB". Else a share of the node's. */
   int links;            /* This rank's budget of connections. Else 384. */
   const char* restore;  /* A snapshot to load before open returns. */
-  const char* reads;    /* "confirmed", or else "leased", which is faster but trusts clocks. */
+  const char* unused;   /* Ignored. */
   const char* log;      /* Where the job's events go: "stderr", or else "off". */
   double timeout;       /* How long open and attach wait for the job. Else 300 and 5. */
 

@@ -45,7 +45,6 @@ struct Options {
   std::string memory{};
   int links = 0;
   std::string restore{};
-  std::string reads{};
   std::string log{};
   Seconds timeout{};
   Seconds retry_for{};
@@ -65,7 +64,6 @@ struct Options {
     raw.memory = memory.c_str();
     raw.links = links;
     raw.restore = restore.c_str();
-    raw.reads = reads.c_str();
     raw.log = log.c_str();
     raw.timeout = timeout.count();
     raw.retry_for = retry_for.count();

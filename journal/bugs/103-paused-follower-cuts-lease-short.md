@@ -1,6 +1,6 @@
 # With leased reads, a follower's pause let the old primary serve stale values
 
-Rank: 1. Status: fixed. Tests: `cases.links.paused_follower_cuts_lease_short`, `peer.TheViewComesInTheSameTurnOrLater/Promising.ItCountsFromAfterTheRoundWasRead`.
+Rank: 1. Status: fixed. Leased reads have since been removed, with their tests.
 
 A model following leads in the data path paused a follower for 0.2 s between its reading the clock and reading a socket. The old primary then answered about 60 gets with the old value.
 

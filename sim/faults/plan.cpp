@@ -154,7 +154,6 @@ void draw_combined(Plan& plan, uint64_t seed) {
   }
   plan.other_sites = draw_other_sites(plan.job.sites, dice);
   plan.job.copies = 3;
-  plan.job.leasing.clear();
   plan.job.settings.link_budget = 1;
   plan.job.model.latency = dice.magnitude(10us, 500us);
   plan.job.model.jitter = dice.magnitude(plan.job.model.latency / 10, plan.job.model.latency * 3);
@@ -176,6 +175,15 @@ void draw_slow_snapshots(Plan& plan, uint64_t seed) {
   plan.cut_patience = dice.one_of<Duration>({0s, 3s, 30s});
   plan.workload.keys = dice.one_of({30, 80, 200});
   plan.workload.hollow = false;  // A page has its values' bytes.
+}
+
+// They once chose the ranks with leased reads. Tests name seeds, which must keep their faults.
+void skip_retired_draws(const Plan& plan, Dice& dice) {
+  const auto upsets_clocks = [](Trouble trouble) {
+    return trouble == Trouble::kStoppedClock || trouble == Trouble::kSkew;
+  };
+  if (std::ranges::any_of(plan.troubles, upsets_clocks) || dice.below(5) < 3) return;
+  for (size_t rank = 0; rank < plan.job.sites.size(); ++rank) dice.next();
 }
 
 double chance_of_small_budget(uint64_t seed) { return seed >= kFirstFullSeed ? 1 : 0.08; }
@@ -227,14 +235,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   plan.spares_data = dice.chance(0.95);
   plan.strikes_again = !plan.short_of_memory && dice.chance(0.3);
   plan.closes = dice.chance(0.3);
-  // Leases are right only while clocks keep running, at about the same rate.
-  const bool clocks_hold = std::ranges::none_of(plan.troubles, [](Trouble trouble) {
-    return trouble == Trouble::kStoppedClock || trouble == Trouble::kSkew;
-  });
-  const double leasing = clocks_hold ? dice.one_of({0.0, 0.0, 0.0, 0.5, 1.0}) : 0;
-  for (Rank rank; rank.value < plan.job.sites.size(); rank = rank.next()) {
-    if (dice.chance(leasing)) plan.job.leasing.insert(rank);
-  }
+  skip_retired_draws(plan, dice);
   plan.other_sites = draw_other_sites(plan.job.sites, dice);
   plan.move_chance = dice.one_of({0.0, 0.3, 1.0});
   // Ranges then fall below the floor while the other ranks are full.
@@ -272,12 +273,12 @@ std::string describe(const Plan& plan) {
   const Settings& settings = plan.job.settings;
   const Model& model = plan.job.model;
   return fmt::format(
-      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB, {} leasing\n"
+      "{} ranks, copies {}, link budget {}, repair delay {:.3f} s, memory {} MiB\n"
       "latency {:.6f} s, chances of a hiccup {} ({:.3f} s), a break {}, a late message {}, a "
       "double {}\n"
       "{} keys of up to {} bytes; faults for {:.3f} s, aimed at {}",
       plan.job.sites.size(), plan.job.copies, settings.link_budget,
-      seconds_of(settings.repair_delay), settings.memory_budget >> 20, plan.job.leasing.size(),
+      seconds_of(settings.repair_delay), settings.memory_budget >> 20,
       seconds_of(model.latency), model.hiccup_chance, seconds_of(model.hiccup), model.break_chance,
       model.late_chance, model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
       seconds_of(plan.storm), plan.aims);

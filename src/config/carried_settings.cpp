@@ -40,7 +40,6 @@ std::string settings_to_carry(const holdfast_options& options) {
   add("MEMORY", options.memory);
   add("LINKS", options.links);
   add("RESTORE", options.restore);
-  add("READS", options.reads);
   add("LOG", options.log);
   add("TIMEOUT", options.timeout);
   return text;

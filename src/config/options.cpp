@@ -267,9 +267,6 @@ RankOptions rank_options(const holdfast_options& options, const Environment& env
   }
   read_budgets(options, sources, config);
   config.memory_limits = memory_limits(environment);
-  // ReadMode says what leases gain, and why they are off.
-  config.settings.reads = static_cast<ReadMode>(
-      sources.text("reads", options.reads).as_choice({"confirmed", "leased"}));
   const Setting timeout = sources.number("timeout", options.timeout);
   config.open_timeout = timeout.given() ? timeout.as_seconds() : kOpenTimeout;
   config.restarts = read_restarts(config, sources);

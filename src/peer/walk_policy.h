@@ -50,7 +50,7 @@ class WalkPolicy {
 
   const Context& context_;
   const Router& router_;
-  bool is_on_ = has_walks(context_.layout()) && context_.settings.reads == ReadMode::kConfirmed;
+  bool is_on_ = has_walks(context_.layout());
   AnswerSizes answer_sizes_;
   CrowdMemory crowds_;
   FadingPeak answer_time_;

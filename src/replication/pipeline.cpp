@@ -31,7 +31,6 @@ Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
     links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
   }
   chain_policy_ = ChainPolicy(links_.size());
-  if (services.context.settings.reads == ReadMode::kLeased) lease_.emplace();
   round_wanted_ = term.generation != view.range(term.range).born || replica.last() > 0;
 }
 
@@ -68,16 +67,7 @@ uint64_t Pipeline::want_round() {
 
 uint64_t Pipeline::want_read_round() {
   chain_policy_.on_calls(1, services_.context.now);
-  if (!lease_ || lease_->wants_renewal(services_.context.now)) round_wanted_ = true;
-  return round_ + 1;
-}
-
-uint64_t Pipeline::readable_round() {
-  if (!lease_) return confirmed();
-  lease_->on_confirmed(confirmed());
-  if (lease_->holds(services_.context.now)) return round_ + 1;
-  round_wanted_ = true;
-  return confirmed();
+  return want_round();
 }
 
 uint64_t Pipeline::confirmed() const {
@@ -256,10 +246,6 @@ bool Pipeline::suits_chain() const {
 void Pipeline::begin_round(bool as_chain) {
   stop_awaiting_chain();
   round_began_ = services_.context.now;
-  if (lease_) {
-    lease_->on_confirmed(confirmed());
-    lease_->on_round_begun(round_ + 1, round_began_);
-  }
   ++round_;
   round_answered_ = false;
   round_wanted_ = direct_round_wanted_ = false;
@@ -293,7 +279,6 @@ void Pipeline::ask_each() {
 // The newest round, with the entries after `sent` that fit one message. It advances `sent`.
 Append Pipeline::next_append(Sequence& sent) const {
   Append append{term_, round_, replica_.committed(), inherited_, sent + 1};
-  append.leases = lease_.has_value();
   append.hold = replica_.cuts.hold_left(services_.context.now);
   append.entries.reserve(std::min(shipped_ - std::min(shipped_, sent), Sequence{256}));
   for (size_t bytes = 0; sent < shipped_ && bytes < kAppendBytes;) {

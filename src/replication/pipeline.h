@@ -5,7 +5,6 @@
 
 #include "replication/chain_policy.h"
 #include "replication/chaser.h"
-#include "replication/lease.h"
 #include "replication/replica.h"
 #include "replication/services.h"
 
@@ -58,8 +57,6 @@ class Pipeline {
   uint64_t want_round();
   // The round that must be confirmed before a read that has just arrived is answered.
   uint64_t want_read_round();
-  // The newest round whose reads may be answered now.
-  uint64_t readable_round();
   // The newest round, and the longest log, that every follower has confirmed.
   [[nodiscard]] uint64_t confirmed() const;
   [[nodiscard]] Sequence matched() const;
@@ -111,7 +108,6 @@ class Pipeline {
   bool round_answered_ = false;  // By any follower.
   Duration first_answer_took_{};
   bool keeps_learners_ = false;
-  std::optional<Lease> lease_;  // Only in a job that chose leased reads.
   Sequence shipped_;
   Sequence announced_;  // The commit point that the followers were last told.
   Time announce_at_ = kNever;

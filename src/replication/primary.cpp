@@ -254,7 +254,7 @@ Sequence Primary::committable() {
 }
 
 void Primary::answer_reads() {
-  for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.readable_round();
+  for (const uint64_t readable = unconfirmed_.empty() ? 0 : pipeline_.confirmed();
        !unconfirmed_.empty() && unconfirmed_.front().round <= readable; unconfirmed_.pop_front()) {
     Request& request = unconfirmed_.front().request;
     if (request.op == Op::kWait) request.path.ask_for_rest(pipeline_.rest());
@@ -306,8 +306,7 @@ void Primary::retry_postponed() {
   }
 }
 
-Time Primary::flush(Time leases_end) {
-  if (services_.context.now < leases_end) return std::min(leases_end, pipeline_.flush());
+Time Primary::flush() {
   if (services_.context.now >= retry_at_) retry_postponed();
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
   // Followers count as full until they have answered a round.

@@ -44,8 +44,7 @@ class Primary {
   void on(Member from, const Inventory& inventory);
   void on(Member from, const NeedQuery& query) { census_.on(from, query); }
   void on_link_lost(Member peer);
-  // It neither serves nor promotes before `leases_end`, as an earlier primary may still answer.
-  Time flush(Time leases_end);
+  Time flush();
   // The gets that wait for a round, when the generation ends.
   [[nodiscard]] std::vector<Request> take_gets();
 

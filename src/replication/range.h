@@ -66,8 +66,6 @@ class Range {
   BlockRoom block_room_{services_.context};  // Blocks that are arriving outlive a generation.
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
-  Time leases_end_ = Time::min();   // Of all that this rank had granted by the last flush.
-  bool has_granted_lease_ = false;  // Since then.
   Time discard_at_ = kNever;
   Time unused_since_ = kNever;  // A copy that fails does not end that.
 };

@@ -73,11 +73,8 @@ struct Append {
   Sequence inherited = 0;  // The end of the primary's log when the generation began.
   Sequence first = 0;
   std::vector<Entry> entries;
-  bool leases = false;  // Confirming the round also grants a lease.
   std::optional<Chain> chain;
-  Duration hold{};  // For so long a snapshot keeps writes out of the log. A successor does too.
-  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, leases, chain, hold)
-};
+  Duration hold{};
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
 

@@ -174,34 +174,6 @@ TEST(Race, AWriteThatOnlyAFollowerHasIsNeitherCopiedNorCommitted) {
   EXPECT_EQ(job.get(job.client()), "kept");
 }
 
-// The rank that returns has promised the old primary nothing, so it would serve at once.
-TEST(Race, NoRankIsPromotedWhileADeposedPrimarysLeaseLasts) {
-  Job leased = Script::job(15, 5);
-  leased.leasing = {Script(leased).holder(1)};
-  Script job(leased);
-  job.put("old");
-  job.cluster.process(job.holder(0)).pause(false);
-  job.until([&] { return job.is_listed(job.outsider()); });
-  job.pass(1s);
-
-  // The second primary is suspended while its followers still renew its lease.
-  const Rank deposed = job.holder(1);
-  const Ranks holders = {deposed, job.holder(2), job.holder(3), job.holder(4), job.outsider()};
-  job.faults.obstruct({deposed}, job.faults.all_but(holders), {}, kForGood);
-  const std::function<void()> keep_reading = [&] {
-    job.start(deposed, Op::kGet);
-    job.cluster.agenda().after(2ms, keep_reading);
-  };
-  keep_reading();
-  job.until([&] { return !job.is_listed(deposed); });
-  job.faults.apply(FaultKind::kPartition, {deposed}, kForGood);
-  job.cluster.process(job.holder(0)).resume();
-
-  job.until([&] { return job.is_listed(job.holder(0)); });
-  EXPECT_EQ(job.put("new").status, Status::kOk);
-  job.pass(300ms);
-}
-
 TEST(Race, ADeadCouncilsLastDecisionDoesNotSplitARecovery) {
   Script job(Script::job(7, 5));
   const std::vector<Member> seats = job.view().council();

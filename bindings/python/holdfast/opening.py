@@ -26,7 +26,6 @@ def open(
     memory: str | int | None = None,
     links: int | None = None,
     restore: Path | None = None,
-    reads: str | None = None,
     log: str | None = None,
     timeout: float | None = None,
     retry_for: float | None = None,
@@ -51,7 +50,6 @@ def open(
         ports=ports,
         memory=None if memory is None else str(memory),
         restore=restore,
-        reads=reads,
         log=log,
     )
     counts = dict(rank=rank, size=size, copies=copies, links=links)

@@ -1,7 +1,7 @@
 """With MPI, if one rank's working directory has been removed, its `open` fails without telling the
 others, which hang in theirs far beyond HOLDFAST_TIMEOUT.
 
-HOLDFAST_DIR is a relative path. With --control the rank has a misspelt HOLDFAST_READS instead.
+HOLDFAST_DIR is a relative path. With --control the rank has a misspelt HOLDFAST_LOG instead.
 """
 
 import os
@@ -28,7 +28,7 @@ int main(int count, char** words) {
   return MPI_Finalize();
 }
 """ % (
-    'setenv("HOLDFAST_READS", "lease", 1)' if CONTROL else 'chdir("scratch"), rmdir("../scratch")'
+    'setenv("HOLDFAST_LOG", "of", 1)' if CONTROL else 'chdir("scratch"), rmdir("../scratch")'
 )
 
 with tempfile.TemporaryDirectory() as folder:

@@ -45,12 +45,6 @@ def short_pauses(trial: Trial) -> None:
 
 
 @scenario
-def short_pauses_leased(trial: Trial) -> None:
-    """The same, with reads that trust the clocks."""
-    _flicker(trial, {"READS": "leased"})
-
-
-@scenario
 def two_of_one_rank(trial: Trial) -> None:
     """A paused rank is started again, and then the old process wakes with calls queued."""
     job = trial.launch(Shape(nodes=6, nodes_per_domain=2))

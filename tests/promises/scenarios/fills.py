@@ -91,7 +91,7 @@ def members_pause_in_a_fill(trial: Trial) -> None:
 def storm_in_a_fill(trial: Trial) -> None:
     """Whoever is in a range's list is paused or cut off, again and again, and two are restarted."""
     cables = Cables()
-    kinds: list[dict[str, str]] = [{}, FORWARDING, {"READS": "leased"}]
+    kinds: list[dict[str, str]] = [{}, FORWARDING, {}]
     settings = trial.dice.choice(kinds)
     paused, _ = loaded_job(trial, cables, has_old_keys=True, megabits=40, **settings)
     job, killed, cut = trial.job, list[int](), list[int]()

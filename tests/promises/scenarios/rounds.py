@@ -36,8 +36,8 @@ def broken_chains(trial: Trial) -> None:
 
 @scenario
 def broken_long_chains(trial: Trial) -> None:
-    """The same with 5 copies, and reads that trust the clocks."""
-    _break_links(trial, {"COPIES": "5", "READS": "leased"})
+    """The same with 5 copies."""
+    _break_links(trial, {"COPIES": "5"})
 
 
 @scenario
