@@ -32,8 +32,7 @@ Cluster::Cluster(const Job& job, uint64_t seed)
   };
   view_ = launch();
   for (Process& process : processes_) {
-    process.start(process.member(), model_.share_views ? view_ : launch(),
-                  settings_);
+    process.start(process.member(), model_.share_views ? view_ : launch(), settings_);
   }
 }
 

@@ -125,6 +125,8 @@ std::string describe(const RangeState& range) {
   for (const auto& [who, first, last] : range.reserves) {
     text += fmt::format(", reserve {} from {} to {}", describe(who), first, last);
   }
+  if (!range.roster.dropped.empty()) text += ", voters " + describe(range.voters());
+  if (range.roster.exists()) text += ", notaries " + describe(range.roster.notaries);
   return text;
 }
 std::string describe(Epoch epoch) {

@@ -96,6 +96,7 @@ class Trial final : Observer {
       cluster_.agenda().run_for(100ms);
     }
     nemesis_.stop();
+    if (nemesis_.struck_benches() > 0) ++result_.rare_paths["(holders struck during a bench)"];
     departures_.stop_restarts();
     injector_.heal();
     if (memory_faults_) memory_faults_->heal();

@@ -10,6 +10,7 @@
 #include "kademlia/placement.h"
 #include "replication/replica.h"
 #include "sim/checks/fragments.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 #include "sim/faults/departures.h"
 #include "wire/codec.h"
@@ -127,7 +128,18 @@ void Aftermath::stop_if_ended() const {
 
 bool Aftermath::is_lost(RangeId range) {
   const auto runs = [&](Member who) { return cluster_.find(who) != nullptr; };
-  return cluster_.view().range(range).first_among(runs) != kWholeLog;
+  const RangeState& state = cluster_.view().range(range);
+  return state.roster.exists() && std::ranges::any_of(state.holders, runs)
+             ? std::ranges::none_of(players_of(cluster_, range), runs)
+             : state.first_among(runs) != kWholeLog;
+}
+
+std::set<RangeId> Aftermath::ranges_in_doubt() {
+  std::set<RangeId> ranges;
+  for (RangeId id; id.value < probes_.size(); id = id.next()) {
+    if (is_in_doubt(cluster_, id)) ranges.insert(id);
+  }
+  return ranges;
 }
 
 // Durability checks that a filler knows every key that it should.
@@ -205,6 +217,14 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool accept_old_values = false;
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
+    // The log asks for the flag for these.
+    for (const RangeId range : ranges_in_doubt()) {
+      accept_old_values = was_told_of_others = true;
+      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
+    }
+    for (const RangeId range : accept_old_values ? at_risk : std::set<RangeId>{}) {
+      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
+    }
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts(), cluster_.thinnings()};
     recovery.lowerings = cluster_.lowerings();
     Ranks gone;
@@ -226,9 +246,6 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
     was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
     if (outcome.status == Status::kCancelled) {
       if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
-      for (Observer* observer : cluster_.observers()) {
-        for (const RangeId range : at_risk) observer->on_old_values(range);
-      }
       accept_old_values = true;
     }
     return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
@@ -304,7 +321,7 @@ void Aftermath::act_on_lack_of_hardware() {
     everyone.push_back(cluster_.view().member(rank));
   }
   if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().spans_floor(everyone) ||
-      restart_awaits_word()) {
+      restart_awaits_word() || !ranges_in_doubt().empty()) {
     recover(false);
   }
 }

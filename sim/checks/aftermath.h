@@ -51,6 +51,7 @@ class Aftermath {
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
+  [[nodiscard]] std::set<RangeId> ranges_in_doubt();
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   [[nodiscard]] Members survivors();  // Those that run, and stay or wait.
   void erase_lost_blocks();

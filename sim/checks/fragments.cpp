@@ -7,6 +7,7 @@
 #include "coding/keeper.h"
 #include "kademlia/odds.h"
 #include "replication/replica.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 
 namespace holdfast::sim {
@@ -78,12 +79,12 @@ HeadsByKey latest_heads(Cluster& cluster, RangeId range) {
   if (!cluster.view().codes_blocks()) return {};
   const RangeState& state = cluster.view().range(range);
   std::map<StripeName, std::pair<std::string, Head>> by_name;
-  for (const Member member : state.list()) {
+  for (const Member member : state.roster.exists() ? players_of(cluster, range) : state.list()) {
     const Process* process = cluster.find(member);
     // One that has yet to hear of a reset still has the rows from before it.
     if (process == nullptr || process->peer().view().range(range).born != state.born) continue;
     if (const Replica* replica = process->peer().replica(range)) {
-      add_latest(*replica, state.first_of(member), by_name);
+      add_latest(*replica, state.roster.exists() ? kWholeLog : state.first_of(member), by_name);
     }
   }
   HeadsByKey heads;

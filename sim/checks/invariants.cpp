@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "harness/checker/checker.h"
 #include "replication/replica.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -325,18 +326,23 @@ void Durability::check(const std::string& key, const Written& written) {
   if (out_of_date_ || generation_of(written.acknowledged) < state.born) return;
   const bool may_be_absent = written.erased > written.acknowledged ||
                              (written.open_erases > 0 && ran_alone_.contains(range));
-  const auto require = [&](Member who, Sequence first) {
+  const auto has_it = [&](Member who, Sequence first) {
     const Process* process = cluster_.find(who);
-    if (process == nullptr ||
-        holds(process->peer(), range, first, key, written.acknowledged, may_be_absent)) {
-      return;
-    }
+    return process == nullptr ||
+           holds(process->peer(), range, first, key, written.acknowledged, may_be_absent);
+  };
+  const auto require = [&](Member who, Sequence first) {
+    if (has_it(who, first)) return;
     throw Violation("durability",
                     fmt::format("{} is listed for range {} in view {} but lacks {} of \"{}\"",
                                 describe(who), range.value, cluster_.view().epoch().value,
                                 describe(Outcome{.version = written.acknowledged}), key));
   };
-  for (const Member holder : state.holders) require(holder, kWholeLog);
+  if (is_in_doubt(cluster_, range)) return;
+  for (const Member player : players_of(cluster_, range)) require(player, kWholeLog);
+  for (const Member holder : state.holders) {
+    if (!has_it(holder, kWholeLog)) check_bench(cluster_, range, holder);
+  }
   const auto found = written.places.find(written.acknowledged);
   if (found == written.places.end()) return;
   const Sequence place = found->second;
@@ -418,7 +424,11 @@ void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
         throw Violation("bounded memory", fmt::format("{} keeps {} of range {}",
                                                       describe(process.member()), what, id.value));
       };
-      if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
+      // A former primary keeps its cut, in case the asker is still there.
+      if (!contains(view.range(id).holders, process.member())) {
+        if (replica->cuts.is_idle()) fail("a spare copy");
+        continue;
+      }
       if (!std::ranges::all_of(replica->tail(), is_rewrite, &Entry::id))
         fail("an uncommitted tail");
       if (id == just_written && replica->records.size() > cluster.layout().size()) {

@@ -65,9 +65,9 @@ class ProcessRules final : public Observer {
   std::set<Rank> declared_dead_;
 };
 
-// Every acknowledged write is on every listed holder that still has its memory, unless a primary
-// has ordered a later erase. So it is on every filler and reserve whose part of the log includes
-// it, and those know that they have it.
+// Every acknowledged write is on every player that still has its memory, unless a primary has
+// ordered a later erase. A holder that lacks it is known to be benched. So it is on every filler
+// and reserve whose part of the log includes it, and those know that they have it.
 class Durability final : public Observer {
  public:
   explicit Durability(Cluster& cluster) : cluster_(cluster) { note_lone_holders(); }

@@ -18,14 +18,20 @@ Members listed_with_oldest_rows(const View& view, RangeId id) {
 
 }  // namespace
 
-void KeptCopies::on_view(const Process& /*process*/) {
+void KeptCopies::on_view(const Process& process) {
   const ViewPtr before = std::exchange(last_, cluster_.shared_view());
   const View& view = *last_;
   if (view.epoch() != before->epoch().next()) return;
+  std::vector<Promotion> promotions;
+  for (const Change& last : process.peer().view().last_changes(1)) promotions = last.promotions;
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
     const RangeState& was = before->range(id);
     const RangeState& now = view.range(id);
-    if (now == was || now.waived) continue;
+    // The benched are left off, as they lack writes. Durability checks that the others do not.
+    const auto lists_players = [&](const Promotion& each) {
+      return each.range == id && each.is_lineup;
+    };
+    if (now == was || now.waived || std::ranges::any_of(promotions, lists_players)) continue;
     const Members keepers = listed_with_oldest_rows(view, id);
     if (view.meets_floor(keepers) || before->meets_floor(keepers) ||
         (now.thin && keepers.size() >= view.floor().nodes)) {

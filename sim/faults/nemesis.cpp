@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "membership/view/rosters.h"
 #include "sim/checks/fragments.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 #include "wire/codec.h"
 
@@ -11,6 +13,7 @@ namespace {
 
 constexpr uint32_t kMostBursts = 80;
 constexpr uint32_t kMostFillStrikes = 12;
+constexpr uint32_t kMostBenchStrikes = 4;
 constexpr size_t kMostCallsInFlight = 300;
 
 Ranks ranks_in(std::span<const Member> members) {
@@ -31,6 +34,7 @@ Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departu
       dice_(seed),
       bursts_left_(kMostBursts),
       fill_strikes_left_(kMostFillStrikes),
+      bench_strikes_left_(kMostBenchStrikes),
       view_(cluster.shared_view()),
       busy_(cluster.layout().range_of(clients.workload_of(cluster.process({})).key(0))) {
   cluster.watch(*this);
@@ -44,6 +48,7 @@ Nemesis::Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departu
     cluster_.agenda().after(dice_.up_to(6 * cluster_.model().latency),
                             [this] { strike(draw_victims()); });
   });
+  if (plan.lateness_gap > Span{}) repeat(plan.lateness_gap, [this] { make_late(); });
   if (plan.aims.empty()) return;
   repeat(plan.fault_gap / 2, [this] { aim_ = dice_.pick(plan_.aims); });
 }
@@ -79,6 +84,9 @@ void Nemesis::burst() {
 }
 
 void Nemesis::on_send(const Process& from, Member to, const Envelope& envelope) {
+  if (const auto* message = std::get_if<LineupMessage>(&envelope.message)) {
+    if (const auto* note = std::get_if<LineupNote>(message)) strike_a_bench(*note);
+  }
   if (aim_.empty() || kind_of(envelope.message) != aim_ || dice_.chance(0.6)) return;
   aim_ = {};
   const Rank target = dice_.chance(0.5) ? from.rank() : to.rank;
@@ -120,6 +128,52 @@ void Nemesis::strike_a_fill() {
   const Span latency = cluster_.model().latency;
   cluster_.agenda().after(dice_.magnitude(latency / 2, plan_.fill_strike_latencies * latency),
                           [this, victims] { strike(victims); });
+}
+
+// The delay ranges from before the note has arrived to after the benched could be back. All but one
+// or two of the voters are struck, so that those depend on the notaries.
+void Nemesis::strike_a_bench(const LineupNote& note) {
+  const RangeState& range = view_->range(note.term.range);
+  if (bench_strikes_left_ == 0 || note.lineup.has_all(range.holders) ||
+      !dice_.chance(plan_.bench_strike_chance / (note.term.range == busy_ ? 1 : 8))) {
+    return;
+  }
+  --bench_strikes_left_;
+  burst();
+  Ranks victims = ranks_in(dice_.chance(0.4) ? note.lineup.players : range.voters());
+  dice_.shuffle(victims);
+  victims.resize(std::min<size_t>(victims.size(), dice_.between(3, 4)));
+  if (dice_.chance(0.2)) {
+    std::ranges::copy(some_of(ranks_in(range.roster.notaries)), std::back_inserter(victims));
+  }
+  const Trouble trouble = dice_.chance(0.6) ? dice_.one_of({Trouble::kKill, Trouble::kPowerLoss})
+                                            : dice_.pick(plan_.troubles);
+  cluster_.agenda().after(dice_.magnitude(cluster_.model().latency / 2, 200ms), [=, this] {
+    const RangeId id = note.term.range;
+    if (!stopped_ && players_of(cluster_, id) != view_->range(id).holders) {
+      ++struck_benches_;
+    }
+    strike(trouble, victims);
+  });
+}
+
+// Too short for the detector, so that holders are benched, take over and come back.
+void Nemesis::make_late() {
+  const RangeId range = dice_.chance(0.8) ? busy_ : RangeId{dice_.below(view_->layout().size())};
+  const Members& holders = view_->range(range).holders;
+  if (holders.empty()) return;
+  const Ranks victims = around((dice_.chance(0.4) ? holders.front() : dice_.pick(holders)).rank);
+  const Span length = dice_.magnitude(10ms, 800ms);
+  switch (dice_.below(5)) {
+    case 0:
+      return injector_.apply(FaultKind::kPause, victims, length);
+    case 1:
+      return injector_.obstruct(victims, some_of(injector_.all_but(victims)), length, length);
+    case 2:
+      return injector_.obstruct(some_of(injector_.all_but(victims)), victims, length, length);
+    default:
+      return injector_.pause_with_clock_stopped(victims, length);
+  }
 }
 
 void Nemesis::on_fault(std::string_view /*text*/) { burst(); }
@@ -316,6 +370,11 @@ bool Nemesis::can_spare(const Ranks& victims) {
   bool anyone_left = false;
   for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) {
     if (plan_.spares_data && view.range(id).first_among(survives) != kWholeLog) return false;
+    if (plan_.spares_data && view.range(id).roster.exists() &&
+        !(can_elect(view, id, survives) &&
+          std::ranges::any_of(players_of(cluster_, id), survives))) {
+      return false;
+    }
     anyone_left = anyone_left || survives(view.member({id.value}));
   }
   return anyone_left && (!plan_.spares_data || keeps_all_blocks(cluster_, survives));

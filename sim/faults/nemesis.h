@@ -14,6 +14,7 @@ class Nemesis final : public Observer {
   Nemesis(Cluster& cluster, Injector& injector, Clients& clients, Departures& departures,
           const Plan& plan, uint64_t seed);
   void stop() { stopped_ = true; }
+  [[nodiscard]] uint32_t struck_benches() const { return struck_benches_; }
 
   void on_send(const Process& from, Member to, const Envelope& envelope) override;
   void on_view(const Process& process) override;
@@ -26,6 +27,8 @@ class Nemesis final : public Observer {
   void strike(const Ranks& victims) { strike(dice_.pick(plan_.troubles), victims); }
   void strike(Trouble trouble, const Ranks& victims);
   void strike_a_fill();
+  void strike_a_bench(const LineupNote& note);
+  void make_late();
   void destroy(Trouble trouble, const Ranks& victims, Span length);
   [[nodiscard]] Ranks outside_a_majority();
   void lose_views(const Ranks& victims, Span length);
@@ -46,6 +49,8 @@ class Nemesis final : public Observer {
   std::string_view aim_;  // The kind of message that the next aimed fault waits for.
   uint32_t bursts_left_;
   uint32_t fill_strikes_left_;
+  uint32_t bench_strikes_left_;
+  uint32_t struck_benches_ = 0;
   ViewPtr view_;
   RangeId busy_;                      // The range of the hottest key.
   std::vector<Process*> overlooked_;  // They run, though a recovery has declared them dead.

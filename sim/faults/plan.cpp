@@ -17,6 +17,7 @@ constexpr uint64_t kOneCodedSeedIn = 7;
 constexpr uint64_t kLastQuickSeed = 1000;  // The tests run these, and coded ones besides.
 
 bool is_coded_seed(uint64_t seed, bool overload_alone) {
+  if (seed >= kFirstBenchSeed) return seed % 4 == 0;
   if (seed >= kFirstFullSeed) return seed % 3 != 0;
   return seed >= kFirstCodedSeed ||
          (!overload_alone && seed > kLastQuickSeed && seed % kOneCodedSeedIn == 2);
@@ -169,12 +170,43 @@ void draw_combined(Plan& plan, uint64_t seed) {
 
 // The keys would fill about half of the store or more, and are overwritten many times.
 void draw_slow_snapshots(Plan& plan, uint64_t seed) {
-  if (seed < kFirstFullSeed) return;
+  if (seed < kFirstFullSeed || seed >= kFirstBenchSeed) return;
   Dice dice(seed ^ hash_of("snapshots"));
   plan.time_per_saved_page = dice.magnitude(100ms, 5s);
   plan.cut_patience = dice.one_of<Duration>({0s, 3s, 30s});
   plan.workload.keys = dice.one_of({30, 80, 200});
   plan.workload.hollow = false;  // A page has its values' bytes.
+}
+
+// The least job that has notaries, with few keys and enough calls for a late holder to miss some.
+void draw_benches(Plan& plan, uint64_t seed) {
+  if (seed < kFirstBenchSeed || plan.overload == Overload::kAlone) return;
+  Dice dice(seed ^ hash_of("benches"));
+  const uint32_t nodes = dice.between(10, 16);
+  const uint32_t domains = dice.one_of({1U, 2U, 3U, 5U, nodes, nodes});
+  const size_t ranks_per_node = dice.one_of({1, 1, 2});
+  plan.job.sites.clear();
+  for (uint32_t node = 0; node < nodes; ++node) {
+    plan.job.sites.insert(plan.job.sites.end(), ranks_per_node,
+                          {fmt::format("n{}", node), fmt::format("d{}", node % domains)});
+  }
+  plan.other_sites = draw_other_sites(plan.job.sites, dice);
+  plan.job.copies = dice.one_of({4, 5, 5, 5, 6});
+  plan.job.model.latency = dice.magnitude(10us, 1ms);
+  plan.job.model.jitter = dice.magnitude(plan.job.model.latency / 10, plan.job.model.latency * 3);
+  if (!plan.short_of_memory) plan.workload.keys = dice.one_of({1, 2, 3, 10});
+  if (!plan.short_of_memory && !plan.job.codes_blocks && dice.chance(0.7)) {
+    plan.workload.min_value_bytes = harness::kStampBytes;
+    plan.workload.max_value_bytes = 200;
+  }
+  plan.storm = dice.magnitude(1s, 5s);
+  plan.calls_per_second = dice.one_of({300, 1000}) / seconds_of(plan.storm);
+  plan.fault_gap = plan.storm / dice.one_of({1, 2, 5, 12});
+  plan.longest_fault = plan.storm / dice.one_of({1, 2, 5});
+  plan.lateness_gap = dice.magnitude(50ms, 500ms);
+  plan.bench_strike_chance = dice.one_of({0.0, 0.02, 0.1});
+  plan.spares_data = dice.chance(0.5);
+  if (dice.chance(0.2)) plan.time_per_saved_page = dice.magnitude(10ms, 500ms);
 }
 
 // They once chose the ranks with leased reads. Tests name seeds, which must keep their faults.
@@ -186,7 +218,9 @@ void skip_retired_draws(const Plan& plan, Dice& dice) {
   for (size_t rank = 0; rank < plan.job.sites.size(); ++rank) dice.next();
 }
 
-double chance_of_small_budget(uint64_t seed) { return seed >= kFirstFullSeed ? 1 : 0.08; }
+double chance_of_small_budget(uint64_t seed) {
+  return seed >= kFirstFullSeed && seed < kFirstBenchSeed ? 1 : 0.08;
+}
 
 // A request that strikes a minute late would take a rank out of the final checks.
 double drain_chance(const Model& model) { return model.late_chance == 0 ? 0.4 : 0; }
@@ -262,6 +296,7 @@ Plan draw_plan(uint64_t seed, bool overload_alone) {
   draw_coding(plan, seed);
   draw_combined(plan, seed);
   draw_slow_snapshots(plan, seed);
+  draw_benches(plan, seed);
   return plan;
 }
 
@@ -278,9 +313,9 @@ std::string describe(const Plan& plan) {
       "double {}\n"
       "{} keys of up to {} bytes; faults for {:.3f} s, aimed at {}",
       plan.job.sites.size(), plan.job.copies, settings.link_budget,
-      seconds_of(settings.repair_delay), settings.memory_budget >> 20,
-      seconds_of(model.latency), model.hiccup_chance, seconds_of(model.hiccup), model.break_chance,
-      model.late_chance, model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
+      seconds_of(settings.repair_delay), settings.memory_budget >> 20, seconds_of(model.latency),
+      model.hiccup_chance, seconds_of(model.hiccup), model.break_chance, model.late_chance,
+      model.double_chance, plan.workload.keys, plan.workload.max_value_bytes,
       seconds_of(plan.storm), plan.aims);
 }
 

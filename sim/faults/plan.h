@@ -17,6 +17,8 @@ inline constexpr uint64_t kFirstCombinedSeed = 2 * kFirstCodedSeed;
 inline constexpr uint64_t kFirstScarceSeed = 3 * kFirstCodedSeed;
 // From here on, budgets are small and snapshots are slow. Two seeds in three code their blocks.
 inline constexpr uint64_t kFirstFullSeed = 4 * kFirstCodedSeed;
+// From here on, jobs have notaries, holders are often late, and faults are aimed at their benches.
+inline constexpr uint64_t kFirstBenchSeed = 5 * kFirstCodedSeed;
 
 // The kinds of trouble that the nemesis draws from.
 enum class Trouble : uint8_t {
@@ -72,7 +74,9 @@ struct Plan {
   // The chance that a view with fillers draws a fault on the members of such a range.
   double fill_strike_chance = 0;
   int fill_strike_latencies = 300;  // That fault comes at most so many latencies later.
-  std::vector<Site> other_sites;  // Where ranks may be restarted: spares, and the job's own nodes.
+  Span lateness_gap{};             // Between short faults of one holder. There are none if it is 0.
+  double bench_strike_chance = 0;  // That a note draws a fault on most of its range's holders.
+  std::vector<Site> other_sites;   // Where ranks may be restarted: spares, and the job's own nodes.
   double move_chance = 0;
   bool spares_council = true;  // Deaths leave a majority.
   bool spares_data = true;     // Deaths leave a copy of each key.

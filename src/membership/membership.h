@@ -31,6 +31,9 @@ class Membership {
   void promote(Promotion promotion);
   // `follower` has blocked one of this primary's ranges for a while. Repeated while that lasts.
   void complain(Member follower);
+  // A range has waited for `holder` since then, and cannot go on without it. If it is silent, it
+  // is denied the patience that benches allow. Returns when to say so again.
+  Time on_stalled_by(Member holder, Time since);
   // `follower` has held up a write for kHoldUp, though it may answer small messages.
   void doubt_path(Member follower, bool is_block);
   // A round or a block has waited for `follower` far longer than it needed elsewhere.

@@ -8,7 +8,9 @@ namespace holdfast::core {
 bool Origin::send_as_walk(uint64_t number, Pending& pending) {
   const bool is_first = std::exchange(pending.way, Way::kToPrimary) == Way::kUnsent;
   const std::optional<Rank> entry =
-      is_first && pending.is_plain_get() ? walk_policy_.entry_for(pending.as_get()) : std::nullopt;
+      is_first && pending.is_plain_get() && deputies_.ballot_in(pending.range) == 0
+          ? walk_policy_.entry_for(pending.as_get())
+          : std::nullopt;
   if (!entry) {
     walk_policy_.on_sent_to_primary();
     return false;

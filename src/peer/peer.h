@@ -60,6 +60,7 @@ class Peer {
   // The lasting links, which a driver may open ahead of use.
   [[nodiscard]] std::vector<Rank> neighbours() const;
   // This rank's copy of a range, without its uncommitted tail; null if it has none.
+  [[nodiscard]] std::optional<Lineup> lineup_of(RangeId range) const;
   [[nodiscard]] const Table* table(RangeId range) const;
   // The same, with the tail.
   [[nodiscard]] const Replica* replica(RangeId range) const;

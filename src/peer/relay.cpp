@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "peer/hedges.h"
 #include "storage/table.h"
 
 namespace holdfast::core {
@@ -37,6 +38,7 @@ void Relay::refuse(ReturnPath path) {
 }
 
 Rank Relay::next_hop_of(const Request& request) const {
+  if (request.hedge != Hedge::kNone) return hop_by_seat(context_, router_, request.target);
   return request.is_block() ? request.target : router_.next_hop(request.target);
 }
 
@@ -56,7 +58,9 @@ Rank Relay::send_on(Request request) {
 void Relay::forward(Request&& request) {
   if (request.value.is_refused() || request.path.hops.size() >= kMaxHops)
     return refuse(request.path);
-  if (groups_.size() >= kMaxGroups || context_.host.spare_memory().critical) {
+  // A hedge must not wait behind the attempt that it is to overtake.
+  if (request.hedge != Hedge::kNone || groups_.size() >= kMaxGroups ||
+      context_.host.spare_memory().critical) {
     // Passing it on costs less than refusing it. If it is lost, the origin has its backstop.
     request.path.hops.push_back(context_.self.rank);
     send_on(std::move(request));
@@ -125,8 +129,11 @@ void Relay::send_next(Group& group) {
 }
 
 void Relay::on(Reply&& reply) {
-  gate_.on(reply);
-  const auto found = groups_.empty() ? groups_.end() : groups_.find(key_of(reply.path));
+  // It says nothing of another attempt that has passed here.
+  const bool is_of_hedge = reply.verdict == Verdict::kHedgeTaken;
+  if (!is_of_hedge) gate_.on(reply);
+  const auto found =
+      groups_.empty() || is_of_hedge ? groups_.end() : groups_.find(key_of(reply.path));
   if (found != groups_.end() && found->second.upstream.path.origin == reply.path.origin &&
       found->second.upstream.path.number == reply.path.number) {
     Group& group = found->second;

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kShortGathering = milliseconds(30);
 constexpr size_t kMostGathered = 16;  // They fill a packet.
 
+bool is_left_to_visit(const Walk& walk, size_t place) {
+  return ((walk.confirmed | walk.benched) >> place & 1) == 0;
+}
+
 }  // namespace
 
 void Walker::visit(Walk&& walk, bool is_handed_back) {
@@ -75,26 +79,44 @@ void Walker::confirm_node(Walk&& walk, bool is_new) {
     context_.count("walk_outdated");
     return end(std::move(walk), Verdict::kNeedsRound);
   }
-  const std::optional<Member> primary = view.primary(walk.term.range);
   const NodeId here = view.layout().node_of(context_.self.rank);
   for (size_t place = 0; place < list.size(); ++place) {
     const Member member = list[place];
-    if ((walk.confirmed >> place & 1) != 0 || view.layout().node_of(member.rank) != here) continue;
+    if (!is_left_to_visit(walk, place) || view.layout().node_of(member.rank) != here) continue;
+    // The first member's ballot must be that of all. Otherwise a deputy may have served meanwhile.
+    if (walk.confirmed == 0) walk.term.ballot = ballot_of(member, walk.term.range);
+    const std::optional<Member> primary = view.leader(walk.term);
+    const bool knows_bench = range.roster.exists() && (walk.confirmed == 0 || member == primary);
+    const uint32_t benched = knows_bench ? benched_by(member, walk.term) : walk.benched;
     if (member == context_.self ? !confirm_self(walk, member == primary)
                                 : !confirm_mate(walk, member, member == primary)) {
       return;
     }
     walk.confirmed |= 1U << place;
+    walk.benched = benched;
     if (member == primary) ++context_.stats.served;
   }
   if (walk.answer) walk.key.clear();
   move_on(std::move(walk), list, is_new);
 }
 
+uint32_t Walker::ballot_of(Member member, RangeId range) const {
+  if (member == context_.self) return ranges_.ballot_in(range);
+  const Board* board = context_.host.board_of(member);
+  return board != nullptr ? board->ballot_in(range) : 0;
+}
+
+uint32_t Walker::benched_by(Member member, Term term) const {
+  const Board* board =
+      member == context_.self ? context_.host.own_board() : context_.host.board_of(member);
+  return board != nullptr ? board->benched_in(term) : 0;
+}
+
 bool Walker::confirm_self(Walk& walk, bool is_primary) {
-  if (!is_primary) return true;
-  walk.answer = ranges_.answer_walk(walk.term.range, walk.key);
-  if (walk.answer) return true;
+  if (ranges_.ballot_in(walk.term.range) == walk.term.ballot) {
+    if (is_primary) walk.answer = ranges_.answer_walk(walk.term.range, walk.key);
+    if (!is_primary || walk.answer) return true;
+  }
   context_.count("walk_needs_round");
   end(std::move(walk), Verdict::kNeedsRound);
   return false;
@@ -136,7 +158,7 @@ void Walker::move_on(Walk&& walk, const Members& list, bool is_new) {
   };
   std::optional<Rank> next;
   for (size_t place = 0; place < list.size(); ++place) {
-    if ((walk.confirmed >> place & 1) != 0) continue;
+    if (!is_left_to_visit(walk, place)) continue;
     const Rank stop = stop_for(list[place].rank, walk);
     if (!next || steps_to(stop) < steps_to(*next)) next = stop;
   }
@@ -156,8 +178,11 @@ void Walker::move_on(Walk&& walk, const Members& list, bool is_new) {
   if (walk.stamp != 0) {
     const Duration path = context_.least_round_trip * std::ssize(list) / 2;
     measured_at_ = context_.now;
-    queueing_ = context_.now - time_of(walk.stamp) - path;
+    // One walk that has met a pause shows no queue.
+    const Duration waited = context_.now - time_of(walk.stamp) - path;
+    queueing_ = std::min(waited, std::max(2 * queueing_, kLeastQueueDelay));
   }
+  if (walk.answer && walk.benched != 0) context_.count("walk_skipped_the_benched");
   const Verdict verdict = walk.answer ? Verdict::kAnswered : Verdict::kNeedsRound;
   end(std::move(walk), verdict);
 }

@@ -7,9 +7,10 @@ namespace holdfast::core {
 // Serves the walks that visit this rank. Only their origins see to it that they end.
 //
 // A walk does what a round does: it shows that no member of the range's list had left the
-// generation when the get began. This rank confirms that for the member on its own node, by reading
+// term when the get began. This rank confirms that for the member on its own node, by reading
 // that member's Board. If the member is the primary, it also takes the answer from there. So the
 // walks of all ranges of a group of nodes share the same few links, and no clock is involved.
+// A walk leaves out the members that the leader's rounds skip.
 class Walker {
  public:
   Walker(const Context& context, Ranges& ranges, Replier& replier)
@@ -29,6 +30,8 @@ class Walker {
   [[nodiscard]] Time gather_until() const;
   void begin(Walk&& walk);
   void confirm_node(Walk&& walk, bool is_new);
+  [[nodiscard]] uint32_t ballot_of(Member member, RangeId range) const;
+  [[nodiscard]] uint32_t benched_by(Member member, Term term) const;
   // Both return false if they have passed the walk on or ended it.
   bool confirm_self(Walk& walk, bool is_primary);
   bool confirm_mate(Walk& walk, Member mate, bool is_primary);

@@ -211,6 +211,7 @@ void assess_figures(const Reading& earlier, const Reading& now, HealthReport& he
   }
   const Stats& total = job.sum;
   health["repair"] = {{"copies_under_way", total.learners},
+                      {"copies_benched", total.benched_copies},
                       {"bytes_per_second", growth.rate(&Stats::repair_bytes_sent)}};
   health["data"] = {{"keys", total.primary_keys}, {"bytes", total.primary_bytes}};
   health["memory"] = {{"used_bytes", total.memory_bytes},

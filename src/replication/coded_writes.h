@@ -45,6 +45,9 @@ class CodedWrites {
   bool renew(const Request& upload, Member source, const std::function<void()>& pull);
   void on(Member from, Scattered&& scattered);
   void on_link_lost(Member peer);
+  void send_back() {  // As in Primary.
+    for (auto& [id, pending] : pending_) services_.replier.send_back(pending.request.path);
+  }
   void give_up_idle();  // A keeper needs the room of the stripes that no call waits for.
 
   // Takes out the writes that have come to an end here. The value of each is its head, or the block

@@ -8,6 +8,8 @@ constexpr Duration kStagedLife = std::chrono::seconds(10);
 // The time that the write has left is added, up to this, as a slower follower may need all of it.
 constexpr Duration kLongestStaging = std::chrono::minutes(10);
 
+auto term_of(const Entry& entry) { return std::pair(entry.generation, entry.ballot); }
+
 // Keeps the lesser of two reports of room, both now and once the tails have committed.
 void lower_room(auto& report, const auto& other) {
   const uint64_t later =
@@ -62,15 +64,20 @@ void Follower::on(Append&& append) {
     for (const Entry& entry : append.entries) rest = charge(entry.value.size());
   }
   replica_.cuts.follow_hold(append.hold, services_.context.now);
-  // Whatever is committed is on every listed holder already. A learner has no such past.
-  if (is_listed_) matched_ = std::max(matched_, std::min(append.committed, replica_.last()));
+  // That much is on every listed holder already, though not all that is committed: this one may
+  // have been benched. A learner has no such past.
+  if (const Sequence stable = append.committed - std::min(append.kept, append.committed);
+      is_listed_) {
+    matched_ = std::max(matched_, std::min(stable, replica_.last()));
+    replica_.keep_after(stable);
+  }
   std::optional<Append> chained;  // A copy, as take() moves the entries out.
   if (append.chain && !append.chain->onward.empty()) chained = append;
   const Lack lack = take(append);
   lacks_value_ = lack == Lack::kValue;
 
   // Tail agreement ends here. Only now is it known that the rest of an old tail was never
-  // committed: the primary, a listed holder, did not have it.
+  // committed: the primary, a player, did not have it.
   if (matched_ >= append.inherited && replica_.last() > matched_) {
     services_.context.count("tail_truncated");
     replica_.truncate_after(matched_);
@@ -132,7 +139,7 @@ Lack Follower::take(Append& append) {
   for (size_t index = matched_ + 1 - append.first; index < append.entries.size(); ++index) {
     Entry& entry = append.entries[index];
     const bool occupied = replica_.last() > matched_;
-    if (!occupied || replica_.at(matched_ + 1).generation != entry.generation) {
+    if (!occupied || term_of(replica_.at(matched_ + 1)) != term_of(entry)) {
       // A write that was refused leaves its staged value here too.
       auto staged = staged_.extract(entry.id);
       if (auto uploaded = entry.upload ? staged_.extract(*entry.upload) : decltype(staged){}) {

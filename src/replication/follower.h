@@ -11,7 +11,7 @@ namespace holdfast::core {
 // Sends a staged value to the first of the followers that are to get it from this rank.
 void pass_on(const Services& services, Stage stage);
 
-// The receiving end of a range's log for one generation, at a member of its list or a learner.
+// The receiving end of a range's log for one term, at a member of its list or a learner.
 class Follower {
  public:
   // A holder or a filler.

@@ -17,6 +17,9 @@ class HeldAnswers {
   // Answers a committed write, now or later. A settle only asks what has happened, so it does not
   // wait for a block that cannot be rewritten.
   void answer(ReturnPath path, Outcome outcome, bool is_settle);
+  void send_back() {  // As in Primary.
+    for (Held& held : held_) services_.replier.send_back(std::move(held.path));
+  }
   Time tick();
 
  private:

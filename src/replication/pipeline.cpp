@@ -18,20 +18,64 @@ constexpr Duration kAnnounceDelay = milliseconds(250);
 
 }  // namespace
 
-Pipeline::Pipeline(const Services& services, const Replica& replica, Term term)
+Pipeline::Pipeline(const Services& services, const Replica& replica, Term term,
+                   const Mandate& mandate)
     : services_(services),
       replica_(replica),
       term_(term),
+      is_deputy_(term.ballot > 0 &&
+                 services.context.view->primary(term.range) != services.context.self),
       inherited_(replica.last()),
       shipped_(replica.committed()),
-      announced_(replica.committed()) {
+      announced_(replica.stable()),
+      bench_(services, *this, term, mandate) {
   const View& view = *services.context.view;
   for (const Member holder : view.range(term.range).list()) {
     if (holder == services.context.self || !view.is_up(holder)) continue;
-    links_.push_back({.member = holder, .sent = shipped_, .matched = shipped_});
+    links_.push_back({.member = holder, .sent = announced_, .matched = announced_});
   }
   chain_policy_ = ChainPolicy(links_.size());
-  round_wanted_ = term.generation != view.range(term.range).born || replica.last() > 0;
+  round_wanted_ =
+      term.generation != view.range(term.range).born || replica.last() > 0 || mandate.lineup;
+}
+
+void Pipeline::post_skipped() const {
+  services_.post_benched(term_, [&](Member who) {
+    const Link* link = find(who);
+    return link != nullptr && link->is_skipped;
+  });
+}
+
+void Pipeline::skip(Member member) {
+  link_to(member)->is_skipped = true;
+  post_skipped();
+}
+
+// Walks must visit it again before any lineup has it.
+void Pipeline::stop_skipping(Member member) {
+  Link& link = *link_to(member);
+  if (!std::exchange(link.is_skipped, false)) return;
+  post_skipped();
+  link.awaited_since = services_.context.now;
+  ship(link);
+}
+
+bool Pipeline::is_level(Member member) const {
+  const Link* link = find(member);
+  return link != nullptr && link->round > 0 &&
+         link->matched >= std::max(inherited_, replica_.committed());
+}
+
+bool Pipeline::prepare_promotion() {
+  if (!services_.context.view->has_ballots(term_.range)) return true;
+  if (!bench_.is_calm()) {
+    forgo_promotion();
+    bench_.recall_all();
+    return false;
+  }
+  if (final_round_ == 0) final_round_ = want_round();
+  return std::ranges::all_of(
+      links_, [&](const Link& link) { return link.copy != 0 || link.round >= final_round_; });
 }
 
 void Pipeline::add_learner(Member member, uint32_t copy) {
@@ -65,6 +109,11 @@ uint64_t Pipeline::want_round() {
   return round_ + 1;
 }
 
+uint64_t Pipeline::hurry_round() {
+  round_hurried_ = true;
+  return want_round();
+}
+
 uint64_t Pipeline::want_read_round() {
   chain_policy_.on_calls(1, services_.context.now);
   return want_round();
@@ -72,11 +121,18 @@ uint64_t Pipeline::want_read_round() {
 
 uint64_t Pipeline::confirmed() const {
   uint64_t least = round_;
-  for (const Link& link : links_) least = std::min(least, link.round);
+  for (const Link& link : playing()) least = std::min(least, link.round);
   return least;
 }
 
 Sequence Pipeline::matched() const {
+  if (!lineups().has_any_in_force()) return replica_.committed();
+  Sequence least = replica_.last();
+  for (const Link& link : playing()) least = std::min(least, link.matched);
+  return least;
+}
+
+Sequence Pipeline::matched_by_list() const {
   Sequence least = replica_.last();
   for (const Link& link : links_) least = std::min(least, link.matched);
   return least;
@@ -84,7 +140,7 @@ Sequence Pipeline::matched() const {
 
 Room Pipeline::room() const {
   Room least = services_.room();
-  for (const Link& link : links_) {
+  for (const Link& link : playing()) {
     least = {std::min(least.now, link.room.now), std::min(least.later, link.room.later)};
   }
   return least;
@@ -92,13 +148,13 @@ Room Pipeline::room() const {
 
 Duration Pipeline::rest() const {
   Duration longest{};
-  for (const Link& link : links_) longest = std::max(longest, link.rest);
+  for (const Link& link : playing()) longest = std::max(longest, link.rest);
   return longest;
 }
 
 Time Pipeline::waits_only_for(Member learner) const {
   const Link* late = find(learner);
-  const bool is_last = late != nullptr && std::ranges::all_of(links_, [&](const Link& link) {
+  const bool is_last = late != nullptr && std::ranges::all_of(playing(), [&](const Link& link) {
                          return link.copy != 0 || link.round > late->round;
                        });
   return is_last && late->round < round_ ? late->awaited_since : kNever;
@@ -114,17 +170,20 @@ void Pipeline::use_room(uint64_t bytes) {
 void Pipeline::on(Member from, const Appended& appended) {
   Link* link = link_to(from);
   if (link == nullptr || link->copy != appended.copy) return;
+  if (link->is_skipped && !appended.ends_chain) return on_skipped_answer(*link, appended);
   const auto before = std::pair(confirmed(), matched());
   if (appended.ends_chain) {
-    if (appended.round == chained_round_) time_chain();
+    // An earlier chain may have passed other followers.
+    if (appended.round != chained_round_) return;
+    time_chain();
     if (appended.round == round_) awaits_chain_ = false;
     // A learner that was added since has not seen it, and a direct answer has newer figures.
     for (Link& each : links_) {
-      if (each.copy == 0 && each.round < appended.round) on_answer(each, appended);
+      if (each.is_chained && each.round < appended.round) on_answer(each, appended);
     }
   } else {
     const bool is_first = link->round < round_ && appended.round == round_;
-    const bool broke_chain = is_first && awaits_chain_;
+    const bool broke_chain = is_first && awaits_chain_ && link->is_chained;
     on_answer(*link, appended);
     if (broke_chain) {
       ask_each();
@@ -132,6 +191,7 @@ void Pipeline::on(Member from, const Appended& appended) {
       time_direct_answer(from);
     }
     if (appended.lack == Lack::kEntries && appended.round > link->rewound) rewind(*link);
+    if (link->sent < shipped_ && link->matched >= link->sent) ship(*link);
   }
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
     chaser_.on_progress();
@@ -146,6 +206,13 @@ void Pipeline::on_answer(Link& link, const Appended& appended) {
   link.room = {appended.room_kib << 10, (appended.room_kib + appended.freeing_kib) << 10};
   link.rest = appended.rest;
   link.lacks_value = appended.lack == Lack::kValue;
+}
+
+void Pipeline::on_skipped_answer(Link& link, const Appended& appended) {
+  on_answer(link, appended);
+  if (appended.lack != Lack::kNothing) link.sent = link.matched;
+  const bool is_far_behind = appended.lack == Lack::kEntries || link.is_far_behind;
+  if (appended.lack != Lack::kValue) bench_.on_answer(link.member, !is_far_behind);
 }
 
 void Pipeline::time_direct_answer(Member from) {
@@ -170,7 +237,7 @@ void Pipeline::time_chain() {
   const Duration round_trip = chain_policy_.on_chain_returned(took);
   services_.congestion.note(round_trip, context.now);
   if (is_far_later(took, context.least_round_trip)) {
-    for (const Link& link : links_) {
+    for (const Link& link : playing()) {
       services_.membership.on_held_up(link.member, took / std::ssize(links_));
     }
   }
@@ -184,9 +251,8 @@ void Pipeline::time_chain() {
 
 void Pipeline::on_value_restaged(Member from) {
   Link* link = link_to(from);
-  if (link != nullptr && link->lacks_value) {
-    rewind(*link);
-  }
+  if (link == nullptr || !link->lacks_value) return;
+  link->is_skipped ? ship(*link) : rewind(*link);
 }
 
 void Pipeline::on_link_lost(Member peer) {
@@ -203,16 +269,22 @@ void Pipeline::rewind(Link& link) {
 }
 
 bool Pipeline::owes(const Link& link) const {
-  return link.round < round_ || link.matched < link.sent;
+  return !link.is_skipped && (link.round < round_ || link.matched < link.sent);
 }
 
 Time Pipeline::flush() {
+  bench_.review_lineup();
+  const Time round_at = begin_due_round();
+  return std::min(round_at, bench_.tick());
+}
+
+Time Pipeline::begin_due_round() {
   const Time now = services_.context.now;
-  if (announce_at_ == kNever && announced_ < replica_.committed()) {
+  if (announce_at_ == kNever && announced_ < replica_.stable()) {
     announce_at_ = now + kAnnounceDelay;
   }
   const Sequence unshipped = replica_.last() - std::min(replica_.last(), shipped_);
-  if (unshipped >= kEntriesWorthOwnRound) {
+  if (unshipped >= kEntriesWorthOwnRound || round_hurried_) {
     begin_round();
   } else if ((round_wanted_ || unshipped > 0 || now >= announce_at_) && confirmed() == round_) {
     const bool as_chain = suits_chain();
@@ -228,12 +300,10 @@ Time Pipeline::flush() {
 // own answer, to tell whether calls should yield.
 bool Pipeline::suits_chain() const {
   const Context& context = services_.context;
-  const auto is_level = [&](const Link& link) {
-    return link.copy == 0 && link.matched == shipped_;
-  };
-  if (direct_round_wanted_ || links_.size() < 2 ||
+  const auto has_all = [&](const Link& link) { return link.copy == 0 && link.matched == shipped_; };
+  if (direct_round_wanted_ || std::ranges::distance(playing()) < 2 ||
       !chain_policy_.allows(context.now, context.least_round_trip) ||
-      context.precedence.is_copying() || !std::ranges::all_of(links_, is_level)) {
+      context.precedence.is_copying() || !std::ranges::all_of(playing(), has_all)) {
     return false;
   }
   size_t bytes = 0;
@@ -248,14 +318,14 @@ void Pipeline::begin_round(bool as_chain) {
   round_began_ = services_.context.now;
   ++round_;
   round_answered_ = false;
-  round_wanted_ = direct_round_wanted_ = false;
+  round_wanted_ = direct_round_wanted_ = round_hurried_ = false;
   chain_policy_.on_calls(replica_.last() - shipped_, round_began_);
   shipped_ = replica_.last();
-  announced_ = replica_.committed();
+  announced_ = replica_.stable();
   announce_at_ = kNever;
   for (Link& link : links_) {
     if (link.round + 1 == round_) link.awaited_since = round_began_;
-    if (!as_chain) ship(link);
+    if (!as_chain && !link.is_skipped) ship(link);
   }
   if (as_chain) ship_chain();
 }
@@ -263,7 +333,9 @@ void Pipeline::begin_round(bool as_chain) {
 // What goes directly may overtake the chain, so it must bring the chain's entries too.
 void Pipeline::stop_awaiting_chain() {
   if (!std::exchange(awaits_chain_, false)) return;
-  for (Link& link : links_) link.sent = link.matched;
+  for (Link& link : links_) {
+    if (link.is_chained) link.sent = link.matched;
+  }
 }
 
 void Pipeline::ask_each() {
@@ -277,9 +349,12 @@ void Pipeline::ask_each() {
 }
 
 // The newest round, with the entries after `sent` that fit one message. It advances `sent`.
-Append Pipeline::next_append(Sequence& sent) const {
+Append Pipeline::next_append(Sequence& sent, uint64_t confirmed_round) const {
   Append append{term_, round_, replica_.committed(), inherited_, sent + 1};
   append.hold = replica_.cuts.hold_left(services_.context.now);
+  append.kept = replica_.committed() - replica_.stable();
+  if (confirmed_round < lineups().first_round()) append.lineup = lineups().newest();
+  append.is_final = final_round_ != 0;
   append.entries.reserve(std::min(shipped_ - std::min(shipped_, sent), Sequence{256}));
   for (size_t bytes = 0; sent < shipped_ && bytes < kAppendBytes;) {
     Entry& entry = append.entries.emplace_back(replica_.at(++sent));
@@ -289,17 +364,19 @@ Append Pipeline::next_append(Sequence& sent) const {
   return append;
 }
 
+// What a follower has missed on the bench goes in one message at a time, as it may be much.
 void Pipeline::ship(Link& link) {
   link.sent = std::max(link.sent, link.matched);
   do {
-    services_.context.send(link.member, next_append(link.sent));
-  } while (link.sent < shipped_);
+    services_.context.send(link.member, next_append(link.sent, link.round));
+  } while (link.sent < shipped_ && link.sent >= replica_.committed());
+  link.is_far_behind = link.sent < shipped_;
 }
 
 // By rising rank from this one, round the end, or by falling. The first is last, as in Chain.
 absl::InlinedVector<Rank, 4> Pipeline::route(bool is_reversed) const {
   absl::InlinedVector<Rank, 4> ranks;
-  for (const Link& link : links_) ranks.push_back(link.member.rank);
+  for (const Link& link : playing()) ranks.push_back(link.member.rank);
   const uint32_t self = services_.context.self.rank.value;
   std::ranges::sort(ranks, {}, [&](Rank rank) { return rank.value - self; });
   if (is_reversed) std::ranges::reverse(ranks);
@@ -334,11 +411,14 @@ void Pipeline::ship_chain() {
               .onward = route(last.is_reversed),
               .room_kib = UINT64_MAX,
               .is_reversed = last.is_reversed};
-  for (Link& link : links_) link.sent = shipped_;
+  for (Link& link : links_) {
+    link.is_chained = !link.is_skipped;
+    if (link.is_chained) link.sent = shipped_;
+  }
   const Rank first = chain.onward.back();
   chain.onward.pop_back();
-  Sequence sent = links_.front().matched;
-  Append append = next_append(sent);
+  Sequence sent = playing().front().matched;
+  Append append = next_append(sent, confirmed());
   append.chain = std::move(chain);
   context.send(first, std::move(append));
   awaits_chain_ = true;

@@ -16,11 +16,11 @@ size_t queued_bytes_of(const Request& request) {
 }  // namespace
 
 Primary::Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
-                 BlockRoom& block_room)
+                 BlockRoom& block_room, const Mandate& mandate)
     : services_(services),
       replica_(replica),
       serves_(services.context.view->serves(term.range)),
-      pipeline_(services, replica, term),
+      pipeline_(services, replica, term, mandate),
       stripes_(services, replica, pipeline_, term),
       census_(services, replica, pipeline_, stripes_, term.range),
       coded_writes_(services, replica, pipeline_, stripes_, term),
@@ -60,12 +60,10 @@ void Primary::charge(Request& request) {
 
 void Primary::on(Request&& request) {
   request.path.rest_ms = 0;
+  request.path.deputy = pipeline_.is_deputy() ? pipeline_.term().ballot : 0;
   if (request.is_upload() && renew(request, services_.context.self, nullptr)) return;
   if (services_.context.precedence.is_copying()) charge(request);
-  if (request.op == Op::kCut) {
-    replica_.cuts.on_asked(request, services_.context.now);
-    pipeline_.want_round();  // Even under a lease, as it tells the followers of the hold.
-  }
+  if (request.op == Op::kCut) replica_.cuts.on_asked(request, services_.context.now);
   if (!is_write(request.op)) {
     // The round begins after the read arrived. If every follower confirms it, no later generation
     // can have served before then, however long this rank was paused and whatever its clock says.
@@ -174,9 +172,24 @@ std::vector<Request> Primary::take_gets() {
   reads_.refuse_gathering();
   std::vector<Request> gets;
   for (Unconfirmed& each : std::exchange(unconfirmed_, {})) {
-    if (each.request.op == Op::kGet) gets.push_back(std::move(each.request));
+    each.request.op == Op::kGet ? gets.push_back(std::move(each.request))
+                                : unconfirmed_.push_back(std::move(each));
   }
   return gets;
+}
+
+void Primary::send_back() {
+  Replier& replier = services_.replier;
+  for (const Unconfirmed& each : unconfirmed_) replier.send_back(each.request.path);
+  for (const Unconfirmed& each : short_of_room_) replier.send_back(each.request.path);
+  for (const Request& request : postponed_) replier.send_back(request.path);
+  for (const Request& request : backlog_) replier.send_back(request.path);
+  writes_.send_back();
+  held_answers_.send_back();
+  reads_.send_back();
+  staging_.send_back();
+  coded_writes_.send_back();
+  stripes_.leave_to_primary();
 }
 
 void Primary::shed(Request&& request) {
@@ -265,6 +278,7 @@ void Primary::answer_reads() {
 void Primary::advance() {
   // With too few holders up, a write on all of them is still not on every listed holder.
   if (!serves_) return answer_reads();
+  replica_.keep_after(pipeline_.matched_by_list());
   for (const Sequence matched = committable(); replica_.committed() < matched;) {
     publisher_.on_commit(replica_.at(replica_.committed() + 1));
     reads_.on_commit(replica_.at(replica_.committed() + 1));
@@ -311,7 +325,12 @@ Time Primary::flush() {
   if (services_.context.precedence.wants_answer(services_.context.now)) pipeline_.want_round();
   // Followers count as full until they have answered a round.
   if (pipeline_.round() == 0 && !block_room_.is_idle()) pipeline_.want_round();
-  Time repair_at = std::min({repair_.tick(), rewrites_.tick()});
+  pipeline_.bench().review_lineup();
+  // Blocks that were on their way through such a follower take another.
+  for (const Member skipped : pipeline_.bench().take_newly_skipped())
+    staging_.on_link_lost(skipped);
+  const bool is_deputy = pipeline_.is_deputy();
+  Time repair_at = is_deputy ? kNever : std::min({repair_.tick(), rewrites_.tick()});
   take_coded_writes();
   for (Request& request : staging_.take_ready()) {
     if (writes_.admit(request)) order(std::move(request));
@@ -333,7 +352,7 @@ Time Primary::flush() {
   const Time room_at = block_room_.is_idle() ? kNever : block_room_.review(block_limit());
   return std::min({repair_at, pipeline_at, staging_.tick(), reads_.tick(), retry_at_,
                    coded_writes_.due(), uploads_.due(), held_answers_.tick(), stripes_.tick(),
-                   census_.tick(), room_at});
+                   is_deputy ? kNever : census_.tick(), room_at});
 }
 
 }  // namespace holdfast::core

@@ -11,15 +11,18 @@
 
 namespace holdfast::core {
 
-// A range's primary for one generation. What it has not answered when the generation ends is
-// dropped with it: the origins learn of the same view, and send their calls again. Only gets are
-// spared that, if the same rank serves the next generation.
+// A range's leader for one term. What it has not answered when the generation ends is dropped with
+// it: the origins learn of the same view, and send their calls again. Only gets are spared that, if
+// the same rank serves the next generation.
+//
+// A deputy leads in place of the view's primary, and serves only small calls.
 class Primary {
  public:
   Primary(const Services& services, Replica& replica, Term term, const RanksUntil& awaited,
-          BlockRoom& block_room);
+          BlockRoom& block_room, const Mandate& mandate = {});
 
   [[nodiscard]] bool serves() const { return serves_; }
+  [[nodiscard]] const Pipeline& pipeline() const { return pipeline_; }
   [[nodiscard]] Publisher& publisher() { return publisher_; }
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
@@ -36,6 +39,7 @@ class Primary {
   void on_missed(const Request& request) { staging_.on_missed(request.write_id()); }
   void on(Member from, const Appended& appended);
   void on(Member from, const Staged& staged);
+  void on(Member from, const Noted& noted) { pipeline_.bench().on(from, noted); }
   // As in Ranges.
   bool leave_at_origin(const Request& request, const BlockHandle& offer,
                        const std::function<void()>& pull);
@@ -47,6 +51,8 @@ class Primary {
   Time flush();
   // The gets that wait for a round, when the generation ends.
   [[nodiscard]] std::vector<Request> take_gets();
+  // Has all other calls sent again. No view tells their origins that a ballot has ended.
+  void send_back();
 
  private:
   struct Unconfirmed {

@@ -3,13 +3,18 @@
 #include <memory>
 
 #include "replication/cut_reader.h"
+#include "replication/election.h"
 #include "replication/follower.h"
+#include "replication/leader_doubt.h"
 #include "replication/primary.h"
 
 namespace holdfast::core {
 
 // A copy of a range at this rank, and the role that the view gives it: primary, follower, or none
 // while it is a reserve, or is kept only in case the rank is taken back.
+//
+// Where the range has ballots, its holders may give the lead to another of them for a while. That
+// is in range_ballots.cpp.
 class Range {
  public:
   Range(const Services& services, RangeId id);
@@ -24,6 +29,20 @@ class Range {
   void on(Member from, CopyStop&& stop);
   void on(Member from, CopyAsk&& ask);
   void on(Member from, CopyPage&& page);
+  void on(Member from, AskVote&& ask);
+  void on(Member from, Vote&& vote);
+  void on(Member from, Noted&& noted);
+  void on(Member from, Doubting&& doubting);
+  void on(Member from, SignOfLife&& sign);
+  void on(Member from, Summons&& summons);
+  // Whether the request has to wait until this rank leads, or has lost its election.
+  [[nodiscard]] bool is_too_early(const Request& request) const;
+  // Passes a small call on if another holder leads. Returns whether it has.
+  bool passes_on(Request& request);
+  [[nodiscard]] Term term() const { return {id_, state_.generation, ballot_}; }
+  [[nodiscard]] std::optional<Member> leader() const {
+    return services_.context.view->leader(term());
+  }
   [[nodiscard]] bool wants(const Stage& stage) const {
     return follower_ && follower_->wants(stage);
   }
@@ -46,7 +65,28 @@ class Range {
   }
 
  private:
+  // What a follower knows that bears on standing for the next ballot.
+  struct Outlook {
+    uint64_t round = 0;  // The newest of this ballot.
+    bool is_pledged = false;
+    Time stand_at = kNever;  // Only at the view's primary.
+  };
+
   void begin_generation(const RangeState& state);
+  void begin_term();
+  void lead(const Mandate& mandate);
+  [[nodiscard]] bool is_primary() const {
+    return services_.context.view->primary(id_) == services_.context.self;
+  }
+  [[nodiscard]] bool is_player(Member who) const;
+  bool hears(Member from, Term term);
+  void enter_ballot(uint32_t ballot);
+  void on_round(const Append& append);
+  void on_leader_heard();
+  void doubt_leader(const Request& hedge);
+  void stand(std::optional<Member> late);
+  void on_elected();
+  Time review_ballot();
   void prepare_replica(const RangeState& state);
   void discard_recent_keys();
   void consider_discarding();
@@ -62,10 +102,19 @@ class Range {
   CutReader cut_reader_{services_, replica_};
   RangeState state_;
   RanksUntil awaited_;
-  uint32_t newest_copy_ = 0;                 // In this generation.
+  uint32_t ballot_ = 0;
+  uint32_t newest_copy_ = 0;                 // In this term.
   BlockRoom block_room_{services_.context};  // Blocks that are arriving outlive a generation.
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Follower> follower_;
+  std::optional<Election> election_;
+  std::optional<Member> late_leader_;  // That election is to replace it.
+  Outlook outlook_;
+  std::optional<LeaderDoubt> doubt_;
+  bool must_step_up_ = false;       // Another rank was the primary when this one last led.
+  uint32_t fruitless_ballots_ = 0;  // Since a leader was last heard.
+  uint32_t relapses_ = 0;           // Takeovers in quick succession.
+  Time handed_back_at_ = Time::min();
   Time discard_at_ = kNever;
   Time unused_since_ = kNever;  // A copy that fails does not end that.
 };

@@ -24,6 +24,17 @@ class Ranges {
   bool renew(const Request& upload, Member source, const std::function<void()>& pull);
   // For this rank's keeper, one of its scatters, or one of its primaries.
   void on(Member from, CodingMessage&& message);
+  // These two need no copy of the range, as they also go to notaries.
+  void on(Member from, AskVote ask);
+  void on(Member from, LineupNote note);
+  // Whether the request is to wait for take_news().
+  [[nodiscard]] bool is_too_early(const Request& request) const;
+  bool take_news() { return std::exchange(services_.has_new_leader, false); }
+  [[nodiscard]] std::vector<Request>& requeued() { return services_.requeued; }
+  [[nodiscard]] uint32_t ballot_in(RangeId id) const;
+  [[nodiscard]] std::optional<Lineup> lineup_of(RangeId id) const {
+    return services_.lineups.find(id);
+  }
   std::optional<Outcome> answer_walk(RangeId id, std::string_view key);  // As in Publisher.
   [[nodiscard]] LastChain& last_chain() { return services_.last_chain; }
   // A message between a primary and a follower, of the range's current generation.
@@ -64,7 +75,7 @@ class Ranges {
 
   RepairShare repair_;
   Services services_;
-  // For the rows of cuts, and for discarded tables.
+  // For the rows of cuts, the entries that are kept for the benched, and discarded tables.
   MemoryAccount::Charge held_{services_.context.memory, MemoryAccount::Use::kHeld};
   std::vector<std::unique_ptr<Range>> ranges_;  // About as many as there are copies.
 };

@@ -238,6 +238,12 @@ void Reads::on_erased(const std::string& key) {
   if (found->second.empty()) waiters_.erase(found);
 }
 
+void Reads::send_back() {
+  for (const auto& [key, waiters] : waiters_) {
+    for (const auto& [way, waiter] : waiters) services_.replier.send_back(waiter.path);
+  }
+}
+
 void Reads::make_cuts_give_way() {
   if (replica_.cuts.give_way(services_.context.now, services_.cuts_read_at)) {
     services_.context.count("cut_given_up_for_room");

@@ -27,6 +27,7 @@ class Reads {
   void answer(Request&& request);
   void on_commit(const Entry& entry);  // Before it is applied.
   void refuse_gathering() { coded_.refuse_all(); }
+  void send_back();           // As in Primary.
   void make_cuts_give_way();  // Their old values have used up some rank's budget.
   Time tick();
 

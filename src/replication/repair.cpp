@@ -4,6 +4,7 @@
 
 #include "kademlia/placement.h"
 #include "membership/view/leavers.h"
+#include "membership/view/rosters.h"
 
 namespace holdfast::core {
 namespace {
@@ -361,6 +362,8 @@ void Repair::plan() {
        std::ranges::is_permutation(next_.list, state().list()))) {
     next_ = {};
   }
+  plan_new_roster();
+  if (next_.list.empty()) pipeline_.forgo_promotion();
 
   for (auto next = copies_.begin(); next != copies_.end();) {
     const Copy& copy = *next++;
@@ -372,6 +375,26 @@ void Repair::plan() {
     stop(copy.learner());
   }
   if (!next_.list.empty()) start_copies();
+}
+
+// Any promotion begins a new roster, even one for the same list. A range that does not serve can
+// put no lineup in force. So its roster must end before a copy changes a dropped member's rows.
+void Repair::plan_new_roster() {
+  const Context& context = services_.context;
+  const auto is_dropped = [&](Member who) { return state().roster.has_dropped(who); };
+  if (!context.view->serves(term_.range) && std::ranges::any_of(next_.learners, is_dropped)) {
+    next_ = {.list = state().list()};
+  }
+  if (!next_.list.empty() || !state().fillers.empty() || state().thin) return;
+  const std::optional<Duration> wait =
+      term_.ballot > kLastBallot / 2 ? Duration{} : wait_for_new_roster(*context.view, term_.range);
+  renew_roster_at_ = wait ? std::min(renew_roster_at_, context.now + *wait) : kNever;
+  if (context.now >= renew_roster_at_) {
+    context.count("roster_renewed");
+    next_ = {.list = state().list()};
+  } else {
+    plan_at_ = std::min(plan_at_, renew_roster_at_);
+  }
 }
 
 void Repair::plead_for_room() {
@@ -408,8 +431,8 @@ void Repair::stop(Member learner) {
 void Repair::on(Member from, CopyAsk&& ask) {
   const Context& context = services_.context;
   const auto copy = std::ranges::find(copies_, ask.copy, &Copy::number);
-  if (copy == copies_.end() || copy->learner() != from) {
-    context.send(from, CopyStop{term_, ask.copy});
+  if (copy == copies_.end() || copy->learner() != from || ask.term.ballot != term_.ballot) {
+    context.send(from, CopyStop{ask.term, ask.copy});
   } else if (ask.step != CopyStep::kFull) {
     copy->on(std::move(ask));
   } else if (!copy->done()) {
@@ -493,12 +516,14 @@ void Repair::promote_if_ready() {
   for (const Member member : next_.list) {
     const auto copy = std::ranges::find(copies_, member, &Copy::learner);
     const bool is_learner = contains(next_.learners, member);
-    if (is_learner && (copy == copies_.end() || !copy->is_complete())) return;
+    if (is_learner && (copy == copies_.end() || !copy->is_complete())) {
+      return pipeline_.forgo_promotion();
+    }
     const Sequence first = is_learner ? copy->first() : state().first_of(member);
     first == kWholeLog ? promotion.holders.push_back(member)
                        : promotion.fillers.push_back({member, first});
   }
-  if (next_.is_thin && !put_on_record()) return;
+  if (!pipeline_.prepare_promotion() || (next_.is_thin && !put_on_record())) return;
   pipeline_.keep_learners();
   asked_ = true;
   services_.context.count(next_.is_thin ? "thin_list_asked" : "promotion_asked");
@@ -508,7 +533,9 @@ void Repair::promote_if_ready() {
 Time Repair::tick() {
   const Context& context = services_.context;
   // The calls that waited for this generation go first.
-  if (replica_.committed() < pipeline_.inherited() && context.view->serves(term_.range)) {
+  const bool has_begun =
+      replica_.committed() >= pipeline_.inherited() && pipeline_.lineups().has_any_in_force();
+  if (!has_begun && context.view->serves(term_.range)) {
     return context.now + kSetbackPause;
   }
   Time next = kNever;

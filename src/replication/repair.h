@@ -71,6 +71,7 @@ class Repair {
   [[nodiscard]] Members with_log_only_members(const Members& list);
   [[nodiscard]] bool may_run(Member who) const;
   void plead_for_room();
+  void plan_new_roster();
   void start_copies();
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
@@ -97,6 +98,7 @@ class Repair {
   Step next_;
   Time urgent_seen_at_ = kNever;
   Time begin_at_ = kNever;
+  Time renew_roster_at_ = kNever;
   // Once the council is asked, it may list the learners at any time. So they stay followers until
   // the generation rises, whatever happens to them.
   bool asked_ = false;

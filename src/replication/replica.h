@@ -89,8 +89,12 @@ class Replica {
 
   [[nodiscard]] Sequence committed() const { return committed_; }
   [[nodiscard]] Sequence last() const { return committed_ + tail_.size(); }
-  // For committed() < sequence <= last().
+  // Every member of the list has the log up to here. The later entries are kept for the benched.
+  [[nodiscard]] Sequence stable() const { return committed_ - kept_.size(); }
+  // For stable() < sequence <= last().
   [[nodiscard]] const Entry& at(Sequence sequence) const {
+    if (sequence <= committed_) [[unlikely]]
+      return kept_[sequence - stable() - 1];
     return tail_[sequence - committed_ - 1];
   }
   [[nodiscard]] const std::deque<Entry>& tail() const { return tail_; }
@@ -103,6 +107,15 @@ class Replica {
   // How much of that the tail's erases and shorter values will free.
   [[nodiscard]] size_t freeing_bytes() const { return tail_shrinkage_; }
   [[nodiscard]] size_t largest_value() const { return largest_value_; }  // That was ever appended.
+  [[nodiscard]] size_t kept_bytes() const { return kept_bytes_; }
+
+  // Says how much of the log every member of the list has, committed or not.
+  void keep_after(Sequence sequence) {
+    keeps_after_ = sequence;
+    for (; !kept_.empty() && stable() < sequence; kept_.pop_front()) {
+      kept_bytes_ -= bytes_of(kept_.front());
+    }
+  }
 
   void append(Entry&& entry) {
     largest_value_ = std::max(largest_value_, entry.value.size());
@@ -132,6 +145,8 @@ class Replica {
     }
     records.add(entry);
     uncount(entry);
+    if (committed_ >= keeps_after_)
+      kept_bytes_ += bytes_of(kept_.emplace_back(std::move(tail_.front())));
     tail_.pop_front();
     ++committed_;
   }
@@ -152,6 +167,7 @@ class Replica {
   void restart_after(Sequence sequence) {
     if (sequence < committed_) cuts = {};  // Their rows would be written again.
     truncate_after(committed_);
+    keep_after(kNoLog);
     committed_ = sequence;
     records = {};
     thin_log.reset();
@@ -165,6 +181,9 @@ class Replica {
 
   Sequence committed_ = 0;
   std::deque<Entry> tail_;
+  std::deque<Entry> kept_;
+  size_t kept_bytes_ = 0;
+  Sequence keeps_after_ = kNoLog;
   size_t largest_value_ = 0;
   size_t tail_growth_ = 0;
   size_t tail_shrinkage_ = 0;

@@ -20,6 +20,7 @@ class Replier {
   void note_epoch(Epoch epoch) { writers_epoch_ = std::max(writers_epoch_, epoch); }
   [[nodiscard]] Epoch epoch() const { return std::max(context_.view->epoch(), writers_epoch_); }
   void answer(ReturnPath path, Outcome outcome);
+  void send_back(ReturnPath path) { pass_back({std::move(path), Verdict::kMoved}); }
   void pass_back(Reply&& reply);
   // Offers the value to the rank that the reply goes to next.
   void offer_back(Reply& reply, const Value& value);

@@ -5,13 +5,16 @@
 #include <vector>
 
 #include "coding/coding.h"
+#include "flow/patience.h"
 #include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "kademlia/codes.h"
 #include "membership/membership.h"
+#include "replication/known_lineups.h"
 #include "replication/last_chain.h"
 #include "replication/last_exit.h"
 #include "replication/replier.h"
+#include "storage/board.h"
 #include "storage/table.h"
 
 namespace holdfast::core {
@@ -83,12 +86,32 @@ struct Services {
   std::function<uint64_t()> largest_value = [] { return 0; };  // Likewise.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
+  mutable KnownLineups lineups;
+  mutable Patience round_patience{milliseconds(8)};
+  mutable std::vector<Request> requeued;  // A role has ended, and left them to be served anew.
+  mutable bool has_new_leader = false;    // In some range, for which requests may be waiting.
   // When a page of each cut was last read, in any range here.
   mutable std::map<std::string, Time> cuts_read_at;
   // For the old values that readers are still pulling.
   mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven,
+  // and benches would only add to the load.
+  [[nodiscard]] Duration patience() const {
+    return round_patience.limit() + 4 * context.lateness.usual();
+  }
+
+  // Shows walks which holders they need not visit. On a follower's board that is only a hint.
+  void post_benched(Term term, absl::FunctionRef<bool(Member)> is_benched) const {
+    const Members& holders = context.view->range(term.range).holders;
+    uint32_t bits = 0;
+    for (size_t place = 0; place < holders.size(); ++place) {
+      if (is_benched(holders[place])) bits |= 1U << place;
+    }
+    if (Board* board = context.host.own_board()) board->post_benched(term, bits);
+  }
 
   // For a keeper that is suspended.
   [[nodiscard]] Absence& absence_of(Rank keeper) const {

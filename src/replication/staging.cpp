@@ -38,7 +38,7 @@ void Staging::on_missed(WriteId id) {
 void Staging::on_lacking(Member follower) {
   const Pipeline::Link* link = pipeline_.find(follower);
   if (link == nullptr || !link->lacks_value) return;
-  const Sequence first = std::max(link->matched, replica_.committed()) + 1;
+  const Sequence first = std::max(link->matched, replica_.stable()) + 1;
   for (Sequence sequence = first; sequence <= replica_.last(); ++sequence) {
     const Entry& entry = replica_.at(sequence);
     if (entry.effect != Effect::kStoreStaged) continue;
@@ -86,17 +86,23 @@ void Staging::on_link_lost(Member peer) {
   }
 }
 
+void Staging::send_back() {
+  for (auto& [id, pending] : pending_) {
+    if (pending.ordered == 0) services_.replier.send_back(std::move(pending.request.path));
+  }
+}
+
 std::vector<Request> Staging::take_ready() {
   std::vector<Request> ready;
   for (auto entry = pending_.begin(); entry != pending_.end();) {
     Pending& pending = entry->second;
     if (pending.ordered != 0) {
-      entry = pending.ordered <= replica_.committed() ? pending_.erase(entry) : std::next(entry);
+      entry = pending.ordered <= replica_.stable() ? pending_.erase(entry) : std::next(entry);
       continue;
     }
     const bool is_everywhere =
         pending.is_whole && std::ranges::all_of(pipeline_.links(), [&](const Pipeline::Link& link) {
-          return contains(pending.kept_by, link.member);
+          return link.is_skipped || contains(pending.kept_by, link.member);
         });
     const bool is_late =
         (!is_everywhere || pending.has_failed) &&
@@ -122,8 +128,9 @@ void Staging::send(WriteId id, Pending& pending) {
   const Request& request = pending.request;
   Stage stage{term_, id};
   for (const Pipeline::Link& link : pipeline_.links()) {
-    const bool needs_it = pending.ordered == 0 ? link.copy == 0 || link.round > 0
-                                               : link.lacks_value && link.matched < pending.ordered;
+    const bool needs_it = pending.ordered == 0
+                              ? !link.is_skipped && (link.copy == 0 || link.round > 0)
+                              : link.lacks_value && link.matched < pending.ordered;
     if (needs_it && !contains(pending.sent_to, link.member)) {
       stage.onward.push_back(link.member);
       pending.sent_to.push_back(link.member);
@@ -164,7 +171,7 @@ void Staging::doubt_followers(Pending& pending) {
   pending.doubt_at = kNever;
   pipeline_.want_direct_round();
   for (const Pipeline::Link& link : pipeline_.links()) {
-    if (!contains(pending.kept_by, link.member))
+    if (!link.is_skipped && !contains(pending.kept_by, link.member))
       services_.membership.doubt_path(link.member, /*is_block=*/true);
   }
 }

@@ -31,6 +31,7 @@ class Staging {
   // Returns whether a write that is yet to be ordered was waiting for this.
   bool on(Member from, const Staged& staged);
   void on_link_lost(Member peer);
+  void send_back();  // As in Primary.
   // Takes out the writes whose values every follower has, or one had no memory for. Those whose
   // time is up are cancelled.
   std::vector<Request> take_ready();

@@ -190,7 +190,7 @@ void Stripes::on(Member from, const Inventory& inventory) {
 // When to look again at a stripe that is not in the table. Not after now, if nothing needs it.
 Time Stripes::needed_until(const Watched& watched, bool lacks_room) const {
   const Time now = services_.context.now;
-  if (!watched.hold.expired()) return kNever;
+  if (!watched.hold.expired() || leaves_to_primary_) return kNever;
   if (now < watched.lent_until && !lacks_room) return watched.lent_until;
   return replica_.cuts.needs(watched.head.name, watched.version) ? now + kHoldUp : now;
 }
@@ -213,7 +213,7 @@ void Stripes::drop_unneeded(bool lacks_room) {
     if (const Time until = needed_until(watched, lacks_room); now < until) {
       due_ = std::min(due_, until);
       if (!watched.is_live && !std::exchange(watched.keepers_know, true)) tell_keepers(&Drop::held);
-      return false;
+      return leaves_to_primary_ && watched.hold.expired();
     }
     tell_keepers(&Drop::names);
     services_.coding.gathers.forget(name);
@@ -228,6 +228,11 @@ void Stripes::drop_unneeded(bool lacks_room) {
     // A keeper that returns lists all that it has.
     if (services_.context.view->is_up(keeper)) services_.coding.send(keeper, std::move(drop));
   }
+}
+
+void Stripes::leave_to_primary() {
+  leaves_to_primary_ = true;
+  drop_unneeded(/*lacks_room=*/false);
 }
 
 Time Stripes::tick() {

@@ -58,6 +58,8 @@ class Stripes {
 
   void on_commit(const Entry& entry);  // Before it is applied.
   void on(Member from, const Inventory& inventory);
+  // The term ends within its generation, so keepers must ask the primary about what is undropped.
+  void leave_to_primary();
   Time tick();
 
  private:
@@ -96,7 +98,8 @@ class Stripes {
   std::map<StripeName, Reports> reports_;
   StripeName rewritten_;
   std::weak_ptr<const void> rewrite_;
-  uint64_t undropped_bytes_ = 0;  // Of the blocks replaced since the last review.
+  uint64_t undropped_bytes_ = 0;                    // Of the blocks replaced since the last review.
+  bool leaves_to_primary_ = pipeline_.is_deputy();  // It knows which cuts are away.
   uint64_t denials_ = 0;
   Time review_at_;
   Time due_ = kNever;

@@ -19,6 +19,9 @@ struct Published {
 constexpr size_t kMostPublishedBytes = Board::kMostItemBytes + 128;
 using PublishedWords = std::array<uint64_t, kMostPublishedBytes / sizeof(uint64_t)>;
 constexpr size_t kBoardBytesPerEntry = 128;
+constexpr int kBallotBits = std::bit_width(kLastBallot);
+constexpr int kRangeShift = kBallotBits + 64 - kSequenceBits;
+static_assert(kRangeShift + std::bit_width(kMaxRanks) <= 64);
 constexpr uint64_t kLogPlaceMask = (uint64_t{1} << 48) - 1;
 
 constexpr size_t words_for(size_t bytes) {
@@ -27,9 +30,12 @@ constexpr size_t words_for(size_t bytes) {
 constexpr uint64_t word_of(Era era) { return (uint64_t{era.count} << 32) | era.tag; }
 // Never 0, which marks a free place.
 constexpr uint64_t word_of(Term term) {
-  return (uint64_t{term.range.value + 1} << 32) | term.generation.value;
+  return (uint64_t{term.range.value + 1} << kRangeShift) |
+         (uint64_t{term.generation.value} << kBallotBits) | term.ballot;
 }
-constexpr bool is_notice_of(uint64_t word, RangeId range) { return word >> 32 == range.value + 1; }
+constexpr bool is_notice_of(uint64_t word, RangeId range) {
+  return word >> kRangeShift == range.value + 1;
+}
 constexpr bool is_entry_for(uint64_t entry, uint64_t hash) {
   return entry != 0 && (entry ^ hash) <= kLogPlaceMask;
 }
@@ -45,11 +51,29 @@ Board::Board(std::span<std::byte> memory) : header_(*reinterpret_cast<Header*>(m
 
 void Board::post(Era era) { header_.era = word_of(era); }
 
+std::optional<size_t> Board::place_of(uint64_t notice) const {
+  for (size_t place = 0; place < header_.notices.size(); ++place) {
+    if (header_.notices[place] == notice) return place;
+  }
+  return std::nullopt;
+}
+
 void Board::post(Term term) {
   withdraw(term.range);
-  auto* const place =
-      std::ranges::find(header_.notices, 0U, [](Word& word) { return word.load(); });
-  if (place != header_.notices.end()) *place = word_of(term);
+  if (const std::optional<size_t> place = place_of(0)) {
+    header_.benched[*place] = 0;
+    header_.notices[*place] = word_of(term);
+  }
+}
+
+void Board::post_benched(Term term, uint32_t members) {
+  static_assert(kMaxCopies <= 8);
+  if (const auto place = place_of(word_of(term))) header_.benched[*place] = members;
+}
+
+uint32_t Board::benched_in(Term term) const {
+  const std::optional<size_t> place = place_of(word_of(term));
+  return place ? header_.benched[*place].load() : 0;
 }
 
 void Board::withdraw(RangeId range) {
@@ -69,10 +93,16 @@ Board::LinePart Board::part_in(Line line) const {
   return std::bit_cast<LinePart>(words);
 }
 
+uint32_t Board::ballot_in(RangeId range) const {
+  for (const uint64_t notice : header_.notices) {
+    if (is_notice_of(notice, range)) return notice & kLastBallot;
+  }
+  return 0;
+}
+
 // The era is read after the notice, as a new era may use the same generations again.
 bool Board::confirms(Term term, Era era) const {
-  return std::ranges::any_of(header_.notices, [&](Word& word) { return word == word_of(term); }) &&
-         header_.era == word_of(era) && is_alive();
+  return place_of(word_of(term)) && header_.era == word_of(era) && is_alive();
 }
 
 std::span<Board::Word, Board::kWays> Board::bucket_of(uint64_t hash) const {

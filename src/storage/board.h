@@ -34,6 +34,8 @@ class Board {
   void post(Era era);
   void post(Term term);  // Replaces the range's notice. A board has room for 64.
   void withdraw(RangeId range);
+  // Adds to the notice a bit for each member of the list that is benched. A new notice has none.
+  void post_benched(Term term, uint32_t members);
   // Both replace what the cache has for the key. The oldest answers make room for new ones.
   void publish(Term term, std::string_view key, const Outcome& answer);
   void forget(std::string_view key);
@@ -58,6 +60,8 @@ class Board {
   void post(Line line, const LinePart& part);
   [[nodiscard]] LinePart part_in(Line line) const;
 
+  [[nodiscard]] uint32_t ballot_in(RangeId range) const;  // A hint, for confirms().
+  [[nodiscard]] uint32_t benched_in(Term term) const;     // It counts as find() does.
   // Whether the owner lives, and has not left the term.
   [[nodiscard]] bool confirms(Term term, Era era) const;
   // The answer counts only if confirms() holds afterwards.
@@ -72,6 +76,7 @@ class Board {
     std::atomic<uint32_t> life;
     Word era;
     std::array<Word, 64> notices;
+    std::array<std::atomic<uint8_t>, 64> benched;  // One for each of those.
     // The paddings keep what often changes off the cache lines of the others.
     std::array<Word, 6> padding;
     std::array<std::array<Word, kLinePartWords>, 2> lines;
@@ -79,6 +84,7 @@ class Board {
     Word log_end;  // In words since the start. It rises before they are written.
   };
 
+  [[nodiscard]] std::optional<size_t> place_of(uint64_t notice) const;
   [[nodiscard]] std::span<Word, kWays> bucket_of(uint64_t hash) const;
 
   Header& header_;

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "wire/coding_messages.h"
+#include "wire/lineup_messages.h"
 #include "wire/membership_messages.h"
 #include "wire/replication_messages.h"
 #include "wire/transfer_messages.h"
@@ -32,9 +33,10 @@ struct DialBack {
   HOLDFAST_FIELDS(stamp)
 };
 
-using Forwardable = std::variant<LinkProbe, DetourTaken, DialBack, Request, Reply,
-                                 MembershipMessage, TransferMessage, CodingMessage, Append,
-                                 Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk, CopyPage>;
+using Forwardable =
+    std::variant<LinkProbe, DetourTaken, DialBack, Request, Reply, MembershipMessage,
+                 TransferMessage, CodingMessage, Append, Appended, Stage, Staged, CopyStart,
+                 CopyStop, CopyAsk, CopyPage, LineupMessage>;
 
 // Goes from one end of a bad link to a hop, and from there to the other end.
 struct Forwarded {

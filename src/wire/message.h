@@ -4,6 +4,7 @@
 
 #include "wire/coding_messages.h"
 #include "wire/detour_messages.h"
+#include "wire/lineup_messages.h"
 #include "wire/membership_messages.h"
 #include "wire/replication_messages.h"
 #include "wire/request_messages.h"
@@ -15,7 +16,7 @@ namespace holdfast::core {
 
 using Message = std::variant<Request, Reply, Append, Appended, Stage, Staged, CopyStart, CopyStop,
                              CopyAsk, CopyPage, RoutingMessage, MembershipMessage, TransferMessage,
-                             CodingMessage, Walk, LinkProbe, Forwarded, TurnHasCome>;
+                             CodingMessage, Walk, LinkProbe, Forwarded, TurnHasCome, LineupMessage>;
 
 // Every message carries its sender's epoch, so that a rank that missed a view finds out.
 struct Envelope {

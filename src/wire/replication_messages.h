@@ -5,14 +5,33 @@
 
 #include "wire/head.h"
 #include "wire/request_messages.h"
+#include "wire/view_image.h"
 
 namespace holdfast::core {
+
+inline constexpr uint32_t kLastBallot = (1U << 19) - 1;  // A Board has room for no more.
 
 // The range and generation that a replication message belongs to. Any other generation ignores it.
 struct Term {
   RangeId range;
   Generation generation;
-  HOLDFAST_FIELDS(range, generation)
+  uint32_t ballot = 0;  // Says which holder leads; see View::leader.
+  HOLDFAST_FIELDS(range, generation, ballot)
+};
+
+// A leader's word that its players have every acknowledged write, and will until a later lineup has
+// replaced this one. See replication/lineups.h.
+struct Lineup {
+  Generation generation;
+  uint32_t ballot = 0;
+  uint32_t serial = 0;
+  Members players;
+
+  [[nodiscard]] auto age() const { return std::tuple(generation, ballot, serial); }
+  [[nodiscard]] bool has_all(const Members& members) const {
+    return std::ranges::all_of(members, [&](Member who) { return contains(players, who); });
+  }
+  HOLDFAST_FIELDS(generation, ballot, serial, players)
 };
 
 struct WriteResult {
@@ -40,7 +59,8 @@ struct Entry {
   // be.
   static constexpr bool kCannotBeRefused = true;
 
-  Generation generation;  // In which it was ordered. With the sequence, this identifies it.
+  Generation
+      generation;  // In which it was ordered. With the ballot and sequence, this identifies it.
   WriteId id;
   uint64_t released = 0;
   WriteResult result;
@@ -50,7 +70,9 @@ struct Entry {
   uint64_t replaced_bytes = 0;  // Of the keys and values that it overwrites or erases.
   // The ID under which the value was staged, if that was not this write's own.
   std::optional<WriteId> upload;
-  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value, replaced_bytes, upload)
+  uint32_t ballot = 0;
+  HOLDFAST_FIELDS(generation, id, released, result, effect, key, value, replaced_bytes, upload,
+                  ballot)
 };
 
 // Makes an Append pass from follower to follower. The last one answers for all.
@@ -70,11 +92,17 @@ struct Append {
   Term term;
   uint64_t round = 0;
   Sequence committed = 0;
-  Sequence inherited = 0;  // The end of the primary's log when the generation began.
+  Sequence inherited = 0;  // The end of the primary's log when its term began.
   Sequence first = 0;
   std::vector<Entry> entries;
   std::optional<Chain> chain;
-  Duration hold{};
+  Duration hold{};    // For so long a snapshot keeps writes out of the log. A successor does too.
+  Sequence kept = 0;  // So many of the committed entries may be missing at a benched holder.
+  std::optional<Lineup> lineup;  // The leader's newest, until the follower has confirmed it.
+  bool is_final = false;         // A promotion may follow, so the follower is to begin no ballot.
+  HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, chain, hold, kept, lineup,
+                  is_final)
+};
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };
 

@@ -60,7 +60,8 @@ struct ReturnPath {
   // The origin's own link to the primary is in doubt, so a large answer is to take the hops too.
   bool by_hops = false;
   Coder coder = Coder::kPrimary;
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder)
+  uint32_t deputy = 0;  // Set by a leader that is not the view's primary: its ballot.
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder, deputy)
 
   [[nodiscard]] bool asks_alone() const { return sharing >= Sharing::kAlone; }
 
@@ -78,6 +79,13 @@ struct ReturnPath {
 // have this rank in their ID, which no origin or guest has.
 inline constexpr Rank kRewriter{UINT32_MAX};
 constexpr bool is_rewrite(const WriteId& id) { return id.origin.rank == kRewriter; }
+
+enum class Hedge : uint8_t {
+  kNone,
+  kToFollower,  // An earlier attempt is late, so this one goes by another way to another holder.
+  kToLeader,    // That holder has passed it on, and takes over unless it gets a SignOfLife.
+  kLast = kToLeader,
+};
 
 // One attempt at a call, on its way through the buckets to `target`.
 struct Request {
@@ -98,6 +106,7 @@ struct Request {
   std::optional<GuestLife> life;  // As in Authorship.
   // The number of an upload of the origin's, or 0. See is_upload and is_commit.
   uint64_t upload = 0;
+  Hedge hedge = Hedge::kNone;
   TimeLeft time_left;
   Time expires = kNever;   // By the clock of the rank that has the request. It is not sent.
   Duration age{};          // Of the call, when this left the last rank.
@@ -107,7 +116,7 @@ struct Request {
   // A block's place in its primary's memory, which lasts as long as any copy of this. Not sent.
   std::shared_ptr<const void> room;
   HOLDFAST_FIELDS(path, target, range, generation, op, key, value, argument, released, hold, guest,
-                  epoch, life, upload, time_left, age)
+                  epoch, life, upload, hedge, time_left, age)
 
   // Between the clock of the rank that has the request, and what travels.
   void note_departure(Time now) {
@@ -132,6 +141,11 @@ struct Request {
   // A commit is a write with no value of its own. Its primary takes that from the upload.
   [[nodiscard]] bool is_commit() const {
     return op != Op::kSettle && upload != path.number && upload != 0;
+  }
+  // Whether any leader may serve it. All else waits for the view's primary.
+  [[nodiscard]] bool is_small_call() const {
+    return (op <= Op::kAdd || op == Op::kSettle) && !value.large() &&
+           (upload == 0 || op == Op::kSettle);
   }
   [[nodiscard]] WriteId upload_id() const { return {path.origin, upload}; }
 
@@ -159,7 +173,9 @@ enum class Verdict : uint8_t {
   kNeedsRound,  // A walk cannot answer this get, so it must go to the primary.
   kImpassable,  // The same, as a link or a board is missing that other walks need too.
   kUploaded,    // The upload is complete, and waits for a commit.
-  kLast = kUploaded,
+  kMoved,       // Another holder leads now, so the call is to be sent again at once.
+  kHedgeTaken,  // A follower sees to this hedge, so another would only add to the load.
+  kLast = kHedgeTaken,
 };
 
 struct Reply {

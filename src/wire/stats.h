@@ -68,13 +68,14 @@ struct Stats {
   uint64_t latency_sum_us = 0;
   uint64_t served = 0;  // Users' requests that this rank has served, as primary or for a walk.
   BlockStats blocks;
+  uint32_t benched_copies = 0;  // In the ranges that this rank leads.
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, walks, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, live_bytes,
                   memory_budget, primary_keys, primary_bytes, learners, records, epoch, full_writes,
                   slow_sent, slow_unsent, slowest, slowest_range, events, saves, unknown_writes,
                   lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks,
-                  ranges_without_room)
+                  ranges_without_room, benched_copies)
 };
 
 }  // namespace holdfast::core

@@ -25,8 +25,8 @@ void add_stats(Stats& sum, const Stats& more) {
                            &Stats::live_bytes, &Stats::memory_budget}) {
     sum.*field += more.*field;
   }
-  for (const auto field :
-       {&Stats::learners, &Stats::ranges_without_room, &Stats::slow_sent, &Stats::slow_unsent}) {
+  for (const auto field : {&Stats::learners, &Stats::ranges_without_room, &Stats::benched_copies,
+                           &Stats::slow_sent, &Stats::slow_unsent}) {
     sum.*field += more.*field;
   }
   for (size_t bucket = 0; bucket < sum.latency.size(); ++bucket) {

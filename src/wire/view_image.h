@@ -154,6 +154,20 @@ struct Reserve {
   HOLDFAST_FIELDS(member, first, last)
 };
 
+// Lets a range's holders go on without a late one. It lasts from one promotion to the next, and
+// meanwhile a listed holder may lack acknowledged writes: only the newest Lineup says who has them.
+// A range without notaries has no roster, and each member of its list has every write.
+struct RangeRoster {
+  Generation since;
+  Members notaries;             // On other nodes than the list.
+  std::vector<Member> dropped;  // From the list since. They keep their copies, and vote.
+
+  [[nodiscard]] bool exists() const { return !notaries.empty(); }
+  [[nodiscard]] bool has_dropped(Member who) const { return std::ranges::count(dropped, who) > 0; }
+  bool operator==(const RangeRoster&) const = default;
+  HOLDFAST_FIELDS(since, notaries, dropped)
+};
+
 struct RangeState {
   Generation generation;
   Generation born;          // The generation of the launch, or of the last reset.
@@ -170,6 +184,9 @@ struct RangeState {
   Generation emptied;  // That of the last reset that kept nothing, not even the records of writes.
   // It has not served at some time since the seal; see membership/view/view_last_save.cpp.
   bool answers_only_saves = false;
+  RangeRoster roster;
+  // The user has accepted old values, so an election does without the members that are gone.
+  bool excuses_the_gone = false;
 
   // The members that every round goes to: the holders, and then the fillers.
   [[nodiscard]] Members list() const {
@@ -188,6 +205,12 @@ struct RangeState {
     return std::ranges::find(reserves, who, &Reserve::member) != reserves.end();
   }
   [[nodiscard]] bool counts_on(Member who) const { return lists(who) || has_reserve(who); }
+  // The holders that the roster began with.
+  [[nodiscard]] Members voters() const {
+    Members members = holders;
+    members.insert(members.end(), roster.dropped.begin(), roster.dropped.end());
+    return members;
+  }
   // The earliest place from which the members that are `usable` have every write between them.
   template <class Predicate>
   [[nodiscard]] Sequence first_among(Predicate usable) const {
@@ -207,7 +230,7 @@ struct RangeState {
   [[nodiscard]] bool was_reset_after(Epoch epoch) const { return reset_in && *reset_in > epoch; }
   bool operator==(const RangeState&) const = default;
   HOLDFAST_FIELDS(generation, born, holders, thin, waived, thin_after, reset_in, fillers, reserves,
-                  given_up_before, kept_from, emptied, answers_only_saves)
+                  given_up_before, kept_from, emptied, answers_only_saves, roster, excuses_the_gone)
 };
 
 // The least that the holders that are up must span for a range to take writes.
@@ -265,8 +288,10 @@ struct Promotion {
   bool thin = false;  // The list is to serve though its rows stay below the floor.
   std::vector<Filler> fillers;
   Sequence committed = 0;  // Every member of the present list has the log up to here.
+  // Instead, `holders` are the players of the newest Lineup, whether or not they are up.
+  bool is_lineup = false;
   bool operator==(const Promotion&) const = default;
-  HOLDFAST_FIELDS(range, generation, holders, thin, fillers, committed)
+  HOLDFAST_FIELDS(range, generation, holders, thin, fillers, committed, is_lineup)
 };
 
 // A process that was about to confirm its Join, as noted in the job's directory.

@@ -22,8 +22,10 @@ struct Walk {
   bool is_crowded = false;  // As in Sharing.
   std::string key;          // Until there is an answer.
   std::optional<Outcome> answer;  // It counts once every member is confirmed.
+  uint32_t benched =
+      0;  // Like `confirmed`: those that it leaves out. The leader has the last word.
   HOLDFAST_FIELDS(origin, number, term, entry, plane, confirmed, is_reversed, stamp, is_crowded,
-                  key, answer)
+                  key, answer, benched)
 };
 
 }  // namespace holdfast::core

@@ -26,6 +26,7 @@ constexpr WayRound way_round(const T& /*message*/) {
                       NeedAnswer, CutFragment, FragmentExcerpt, PassedOver, HasBlocks, AskBlock,
                       OfferBlock> ||
                 OneOf<T, Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally> ||
+                OneOf<T, AskVote, Vote, LineupNote, Noted, Doubting, SignOfLife, Summons> ||
                 OneOf<T, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Roll>) {
     return WayRound::kDetour;
   } else if constexpr (OneOf<T, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,

@@ -49,6 +49,7 @@ std::string help_of_gauge(const std::string& name) {
       {"survives_five_percent_nodes", "Five percent of the nodes that answered"},
       {"survives_five_percent_loss_chance", "Highest chance of a loss if so many die at once"},
       {"repair_copies_under_way", "Copies that are being made"},
+      {"repair_copies_benched", "Copies whose holders are late, so that calls go on without them"},
       {"repair_bytes_per_second", "Rate at which repair sends"},
       {"data_keys", "Keys, counting one copy"},
       {"data_bytes", "Keys and values, counting one copy"},

@@ -317,6 +317,9 @@ std::string health_text(const HealthReport& health) {
                      in_bytes(of("blocks", "fragment_bytes")), of("blocks", "unsafe"),
                      of("blocks", "unavailable"), of("blocks", "lost")));
   }
+  if (const uint64_t benched = of("repair", "copies_benched"); benched > 0) {
+    line("benched", fmt::format("{} copies lag behind, as their holders are late", benched));
+  }
   line("repair", repair(health));
   line("survives", survival(health));
   line("odds", odds(health));

@@ -190,7 +190,8 @@ void prune(Requests& requests, const View& view) {
 
 bool is_urgent(const Promotion& promotion, const View& view) {
   // Its primary waits for every learner until the generation rises, even for one that has failed.
-  return !view.serves(promotion.range) || !view.range(promotion.range).fillers.empty() ||
+  return promotion.is_lineup || !view.serves(promotion.range) ||
+         !view.range(promotion.range).fillers.empty() ||
          std::ranges::any_of(promotion.holders, [&](Member who) { return !view.is_up(who); });
 }
 

@@ -98,7 +98,10 @@ std::vector<Rank> LastingLinks::wanted() const {
   const size_t for_detector = ranks.size();
   std::ranges::copy(listeners_of(view, self), std::back_inserter(ranks));
   // Any holder may become the primary.
-  for (const RangeId range : view.ranges_of(context_.self)) add(view.range(range).list());
+  for (const RangeId range : view.ranges_of(context_.self)) {
+    add(view.range(range).list());
+    add(view.range(range).roster.notaries);
+  }
   if (view.codes_blocks()) {
     std::ranges::copy(view.layout().crew_of({self.value}), std::back_inserter(ranks));
   }

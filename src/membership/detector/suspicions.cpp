@@ -5,6 +5,7 @@
 #include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/witness.h"
+#include "membership/view/rosters.h"
 
 namespace holdfast::core {
 namespace {
@@ -19,6 +20,8 @@ constexpr int kWaitsPerOverflow = 4;
 constexpr Duration kRunningRankWait = seconds(2);
 // TCP resends a probe by itself. Another is needed only if the far end has dropped the connection.
 constexpr Duration kProbeInterval = seconds(1);
+// Small calls go round such a rank, so a freeze of half a second need cost no view and no copy.
+constexpr Duration kSpareRankWait = milliseconds(470);
 constexpr Duration kKilledNodeWait = milliseconds(15);
 constexpr Duration kRoundMargin = milliseconds(60);
 constexpr Duration kSlowestRound = milliseconds(500);
@@ -54,8 +57,10 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   suspicion->watcher.reset();
   suspicion->is_deaf = suspicion->is_deaf || doubt == Doubt::kDeaf;
   suspicion->missed = suspicion->missed || doubt != Doubt::kBlocks;
-  suspicion->needs_answer = suspicion->needs_answer || doubt != Doubt::kOverdue;
-  if (doubt == Doubt::kOverdue && !suspicion->node) suspicion->ask_at = context_.now;
+  const bool is_silent = doubt == Doubt::kOverdue || doubt == Doubt::kStalls;
+  suspicion->stalls = suspicion->stalls || doubt == Doubt::kStalls;
+  suspicion->needs_answer = suspicion->needs_answer || !is_silent;
+  if (is_silent && !suspicion->node) suspicion->ask_at = context_.now;
 }
 
 void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
@@ -301,6 +306,15 @@ Duration Suspicions::slack_for_answer(Member suspect) const {
   return timeouts_.slack_for_answer(heartbeats_.slack_asked_by(suspect));
 }
 
+bool Suspicions::is_spare(Suspicion& suspicion) const {
+  const View& view = *context_.view;
+  if (suspicion.stalls) return false;
+  if (suspicion.spare_in != view.epoch() && can_go_round(view, suspicion.suspect)) {
+    suspicion.spare_in = view.epoch();
+  }
+  return suspicion.spare_in == view.epoch();
+}
+
 // Linux frees a process's memory before it closes its sockets, so ranks that were killed together
 // are found dead tens of milliseconds apart. One dead rank is no more than a crash. With a second
 // gone and none answering, the node is.
@@ -339,6 +353,9 @@ Time Suspicions::judge(Suspicion& suspicion) {
   const bool many_probes = node && node->is_silent() && node->is_broad();
   const int answers = many_probes ? 1 : kAnswersAllowed;
   wait += (suspicion.may_run ? kSlacksToStall : answers) * suspicion.slack;
+  if (context_.now >= began + wait && wait < kSpareRankWait && is_spare(suspicion)) {
+    wait = kSpareRankWait;
+  }
   // Flow control keeps no queue that long. It has overflowed, and TCP backs off for seconds.
   wait += kWaitsPerOverflow * std::max(suspicion.slack - kHoldUp, Duration{});
   const Time due = began + wait;

@@ -17,6 +17,7 @@ class CouncilClient;
 enum class Doubt : uint8_t {
   kOverdue,  // Its heartbeat is late.
   kDeaf,     // It says that it hears nobody. Only an answer to a probe clears it.
+  kStalls,   // It is silent, and one of this rank's ranges cannot go on without it.
   kBlocks,   // It holds up one of this rank's ranges. Only an answer to a probe clears it.
 };
 
@@ -73,6 +74,8 @@ class Suspicions {
     std::optional<NodeCheck> node;
     Time witness_heard_node = Time::min();
     bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
+    bool stalls = false;
+    std::optional<Epoch> spare_in;  // The view in which its ranges could all go on without it.
     bool accused = false;
     bool accused_dead = false;
 
@@ -95,6 +98,7 @@ class Suspicions {
   void forget_orphans_with_watchers();
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
   [[nodiscard]] Duration slack_for_answer(Member suspect) const;
+  [[nodiscard]] bool is_spare(Suspicion& suspicion) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
   void accuse(Suspicion& suspicion, bool dead, bool whole_node);

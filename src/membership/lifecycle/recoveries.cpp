@@ -47,7 +47,8 @@ void Recoveries::on_call(CallId id, const Call& call, ProbeAnswer::Work own) {
   dead.erase(std::unique(dead.begin(), dead.end()), dead.end());
   std::set<Member> willing;
   if (own != ProbeAnswer::Work::kMustGo) willing.insert(context_.self);
-  begin(id, {.recoveries = {{dead, recovery->reset_lost}}}, *recovery, std::move(willing));
+  begin(id, {.recoveries = {{dead, recovery->reset_lost, recovery->accept_old_values}}}, *recovery,
+        std::move(willing));
 }
 
 void Recoveries::force_join(const Join& join) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/view/rosters.h"
+
 namespace holdfast::core {
 
 std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) {
@@ -27,6 +29,10 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
     for (const Member holder : range.holders) keep_if_needed(holder, kWholeLog);
     for (const Filler& filler : range.fillers) keep_if_needed(filler.member, filler.first);
     for (const Reserve& reserve : range.reserves) keep_if_needed(reserve.member, reserve.first);
+    if (!range.roster.exists()) continue;
+    for (const Member voter : range.voters()) {
+      if (may_all_be_benched(view, id, stays)) going.erase(voter);
+    }
   }
   return {going.begin(), going.end()};
 }

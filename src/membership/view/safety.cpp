@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "membership/view/rosters.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -48,7 +49,8 @@ Safety::Copies Safety::copies_of(RangeId range) const {
   const bool all_answer =
       std::ranges::all_of(state.list(), [&](Member who) { return answers(who); });
   return {.domains = domains.size(),
-          .serves = view_.serves_all(range) && !view_.restoring() && all_answer,
+          .serves = view_.serves_all(range) && !view_.restoring() && all_answer &&
+                    can_elect(view_, range, [&](Member who) { return answers(who); }),
           .is_short = nodes.size() < layout.copies(),
           // `recover` and moves lower the floor, but not what was promised at launch.
           .is_in_one_domain = domains.size() == 1 && full_floor(layout.at_launch()).domains > 1,
@@ -102,7 +104,8 @@ size_t Safety::ranges_lost(std::span<const Rank> dead) const {
   const auto runs = [&](Member who) { return may_run(who, dead); };
   size_t count = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    count += view_.range(range).first_among(runs) != kWholeLog ? 1 : 0;
+    const bool has_rows = view_.range(range).first_among(runs) == kWholeLog;
+    count += has_rows && can_elect(view_, range, runs) ? 0 : 1;
   }
   return count;
 }
@@ -137,7 +140,10 @@ bool Safety::can_lose(std::span<const Member> going) const {
     return answers(who) && std::ranges::count(going, who) == 0;
   };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    if (view_.range(range).first_among(stays) > view_.lost_before(range)) return false;
+    if (view_.range(range).first_among(stays) > view_.lost_before(range) ||
+        may_all_be_benched(view_, range, stays)) {
+      return false;
+    }
   }
   return spare_fragments_without(going) >= 0;
 }

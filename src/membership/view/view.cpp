@@ -8,6 +8,7 @@
 #include "kademlia/placement.h"
 #include "membership/view/leavers.h"
 #include "membership/view/restoring.h"
+#include "membership/view/rosters.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -57,6 +58,7 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
+  for (RangeId id; id.value < view->ranges_.size(); id = id.next()) view->renew_roster(id);
   return view;
 }
 
@@ -72,6 +74,8 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   require(known(image.council), "its council is empty or names an unknown rank");
   for (const RangeState& range : image.ranges) {
     require(known(range.list()), "a range has no holder or an unknown one");
+    require(!range.roster.exists() || (known(range.roster.notaries) && known(range.voters())),
+            "a range has an unknown voter");
     for (const Reserve& reserve : range.reserves) {
       require(known({&reserve.member, 1}), "a range has an unknown reserve");
     }
@@ -163,7 +167,10 @@ bool View::is_seated(Member who) const { return std::ranges::count(council_, who
 
 bool View::has_handed_over(Member who) const {
   if (state(who.rank).departure == Departure::kReleased) return true;
-  return is_leaving(who.rank) && !is_seated(who) && ranges_of(who).empty();
+  const auto needs_it = [&](const RangeState& each) {
+    return each.counts_on(who) || each.roster.has_dropped(who);
+  };
+  return is_leaving(who.rank) && !is_seated(who) && std::ranges::none_of(ranges_, needs_it);
 }
 
 Incarnation View::next_incarnation(Rank rank) const {
@@ -221,6 +228,11 @@ const View::LastHolders& View::last_holders() const {
     if (has_one_copy_up && !suspended.empty() && is_being_copied(id)) {
       spare.insert(spare.end(), suspended.begin(), suspended.end());
     }
+    // Those that are up may all have been benched. The primary finds out, and ends the roster.
+    if (may_all_be_benched(*this, id, [&](Member who) { return is_up(who); })) {
+      std::ranges::copy_if(state.voters(), std::back_inserter(spare),
+                           [&](Member who) { return !is_up(who); });
+    }
   }
   std::ranges::sort(last);
   std::ranges::sort(spare);
@@ -239,6 +251,21 @@ std::optional<Member> View::primary(RangeId id) const {
     if (is_up(filler.member)) return filler.member;
   }
   return std::nullopt;
+}
+
+std::optional<Member> View::leader(Term term) const {
+  if (term.ballot == 0) return primary(term.range);
+  if (!has_ballots(term.range)) return std::nullopt;
+  const Members& holders = range(term.range).holders;
+  return holders[term.ballot % holders.size()];
+}
+
+// A lineup leaves out at most two, so such a list always has a player. And its own votes are
+// enough.
+bool View::has_ballots(RangeId id) const {
+  const RangeState& state = range(id);
+  return state.roster.exists() && state.holders.size() > kMostBenched &&
+         state.roster.dropped.size() <= kMostBenched && serves(id);
 }
 
 bool View::serves(RangeId id) const {

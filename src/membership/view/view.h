@@ -7,6 +7,7 @@
 
 #include "kademlia/placement.h"
 #include "membership/view/ring.h"
+#include "wire/replication_messages.h"
 #include "wire/view_image.h"
 
 namespace holdfast::core {
@@ -24,7 +25,8 @@ enum class Admission : uint8_t {
   kOutdated,   // Another process has taken the rank, or the claim has lapsed.
   kUp,         // The process that it would replace is not suspended.
   kLastCopy,   // That process may still run, and a range has no other holder that is up.
-  kSpareCopy,  // Likewise with one other, which is being copied. That ends by itself.
+  kSpareCopy,  // Likewise with one other, which is being copied, or with others that may have been
+               // benched. That ends by itself.
 };
 
 // The agreed answer to "who is up, and who holds each range now?".
@@ -153,6 +155,10 @@ class View {
   [[nodiscard]] const RangeState& range(RangeId id) const { return ranges_[id.value]; }
   // The closest holder that is up, or else the filler that has the most of the log.
   [[nodiscard]] std::optional<Member> primary(RangeId id) const;
+  // The primary in ballot 0, and then each holder in turn. Nothing if there is no such ballot.
+  [[nodiscard]] std::optional<Member> leader(Term term) const;
+  // Whether a holder other than the primary may lead in this generation.
+  [[nodiscard]] bool has_ballots(RangeId id) const;
   // Whether every member of the list is up. If not, the range waits for a new list. Both this and
   // the primary stay the same throughout a generation.
   [[nodiscard]] bool serves(RangeId id) const;
@@ -191,6 +197,7 @@ class View {
   // or domains, it is enough to span all that stay. Such a list serves only reads.
   [[nodiscard]] bool meets_floor(std::span<const Member> holders) const;
   [[nodiscard]] bool spans_floor(std::span<const Member> holders) const;  // With no such allowance.
+  [[nodiscard]] Floor span_of(std::span<const Member> members) const;
   // Whether the range refuses writes, until restarts widen its list or a recovery lowers the floor.
   [[nodiscard]] bool is_below_floor(RangeId id) const;
   // The ranges that list `who`, or keep it in reserve. Takes time in proportion to the job.
@@ -224,6 +231,8 @@ class View {
   void admit(const Join& join, std::vector<Move>& moves);
   void apply_promotion(const Promotion& promotion);
   void relist(RangeId id, std::vector<Filler> members, Sequence committed);
+  void relist_players(RangeId id, const Members& players);
+  void renew_roster(RangeId id);
   void extend_list(RangeId id, const std::vector<Filler>& copied, Sequence committed);
   bool drop_suspended(RangeState& range) const;
   void prune_reserves(RangeId id);
@@ -238,7 +247,6 @@ class View {
   void remember(const Change& change);
   [[nodiscard]] Floor span_of_ranks(absl::FunctionRef<bool(const RankState&)> counts) const;
   [[nodiscard]] Members those_up(std::span<const Member> members) const;
-  [[nodiscard]] Floor span_of(std::span<const Member> members) const;
 
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const Ring> ring_;

@@ -9,6 +9,7 @@
 
 #include "membership/view/leavers.h"
 #include "membership/view/reset.h"
+#include "membership/view/rosters.h"
 #include "membership/view/view.h"
 
 namespace holdfast::core {
@@ -38,6 +39,9 @@ void end_fill(RangeState& range) {
 bool View::drop_suspended(RangeState& range) const {
   Members up = those_up(range.holders);
   if (up.size() == range.holders.size() + range.fillers.size() || !meets_floor(up)) return false;
+  for (const Member who : range.holders) {
+    if (range.roster.exists() && !is_up(who)) range.roster.dropped.push_back(who);
+  }
   range.holders = std::move(up);
   end_fill(range);
   note_floor_is_met(range);
@@ -50,6 +54,7 @@ void View::apply_promotion(const Promotion& promotion) {
   RangeState& range = ranges_[id.value];
   if (range.generation != promotion.generation) return;
   range.generation = range.generation.next();
+  if (promotion.is_lineup) return relist_players(id, promotion.holders);
 
   std::vector<Filler> members;
   Members list;
@@ -81,6 +86,31 @@ void View::apply_promotion(const Promotion& promotion) {
   } else {
     extend_list(id, members, promotion.committed);
   }
+  renew_roster(id);
+}
+
+// The list becomes what it would be if the benched had been suspended instead.
+void View::relist_players(RangeId id, const Members& players) {
+  RangeState& range = ranges_[id.value];
+  Members holders = range.voters();
+  holders.erase(std::remove_if(holders.begin(), holders.end(),
+                               [&](Member who) { return !contains(players, who); }),
+                holders.end());
+  if (holders.empty()) return;
+  std::ranges::sort(holders, {}, [&](Member who) {
+    return distance(layout_->id_of(who.rank), layout_->id_of(id));
+  });
+  range.holders = std::move(holders);
+  range.roster = {};
+  drop_suspended(range);
+  renew_roster(id);
+}
+
+// Each member of the list must have every write.
+void View::renew_roster(RangeId id) {
+  RangeState& range = ranges_[id.value];
+  range.roster = {.since = range.generation, .notaries = notaries_for(*this, id)};
+  range.excuses_the_gone = false;
 }
 
 // No floor stands in the way of a list that drops nobody, and has more of the log.
@@ -184,6 +214,7 @@ void View::reset_lost() {
     range.reset_in = epoch_;
     range.emptied = range.generation;
     range.holders = std::move(holders);
+    renew_roster(id);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "kademlia/placement.h"
 #include "membership/view/release.h"
 #include "membership/view/restoring.h"
+#include "membership/view/rosters.h"
 #include "membership/view/view.h"
 #include "wire/codec.h"
 
@@ -110,7 +111,11 @@ void View::apply(const Change& change) {
   replan_fills(*this, ranges_, change, staying_ != stayed);
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  const bool accepts_old_values =
+      std::ranges::any_of(change.recoveries, &Recovery::accept_old_values);
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    if (accepts_old_values && is_undecidable(*this, id)) ranges_[id.value].excuses_the_gone = true;
+    if (!range(id).roster.dropped.empty() && is_lost(id)) renew_roster(id);
     if (range(id).fillers.empty()) continue;
     prune_reserves(id);
     reset_if_given_up(id);

@@ -1,0 +1,109 @@
+// The small calls that the origin sends again for being late, long before it takes them for lost.
+#include "membership/view/rosters.h"
+#include "peer/origin.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr uint8_t kMostHedges = 10;
+
+}  // namespace
+
+Rank Origin::leader_for(const Pending& pending) const {
+  const View& view = *context_.view;
+  const uint32_t ballot = std::max(ballot_in(pending.range), deputies_.ballot_in(pending.range));
+  const std::optional<Member> deputy =
+      ballot > 0 && pending.is_small_call() && pending.detours == 0
+          ? view.leader({pending.range, pending.generation, ballot})
+          : std::nullopt;
+  return (deputy ? deputy : view.primary(pending.range))->rank;
+}
+
+// The range's other calls need no hedges of their own, for which a batch would lack the budget.
+void Origin::note_leader(const Pending& pending, const Reply& reply) {
+  if (!pending.is_small_call() || pending.is_walking() ||
+      !deputies_.note(pending.range, reply.path.deputy)) {
+    return;
+  }
+  std::vector<uint64_t> stuck;
+  for (const auto& [number, other] : sent_) {
+    if (&other != &pending && other.range == pending.range && other.state == State::kOut &&
+        !other.is_cancelled && other.is_small_call() && other.target != leader_for(other)) {
+      stuck.push_back(number);
+    }
+  }
+  std::ranges::sort(stuck);
+  for (const uint64_t number : stuck) queue_again(number, sent_.at(number));
+}
+
+void Origin::watch_for_lateness(uint64_t number, Pending& pending) {
+  const bool is_watched = pending.is_small_call() && !pending.is_lasting_wait() &&
+                          pending.hedges < kMostHedges &&
+                          context_.view->range(pending.range).roster.exists();
+  pending.late_at = is_watched ? hedges_.watch(number, pending.hedges, pending.is_heavy()) : kNever;
+}
+
+Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
+  for (auto* calls : {&sent_, &unsent_}) {
+    const auto found = calls->find(number);
+    if (found != calls->end()) return found->second.late_at == late_at ? &found->second : nullptr;
+  }
+  return nullptr;
+}
+
+void Origin::on_late(uint64_t number, Pending& pending) {
+  if (!context_.view->has_ballots(pending.range) || context_.now >= give_up_at(pending)) return;
+  if (pending.state == State::kQueued) {
+    if (unsent_.size() > kMostPassingWindow || !hedges_.are_rare() || !hedges_.take(0)) return;
+    context_.count("call_passed_its_window");
+    gate_.withdraw(demand_of(number, pending));
+    return on_admitted(number, {});
+  }
+  if (pending.state != State::kOut || pending.is_cancelled) return;
+  if (!hedges_.take(pending.is_heavy()
+                        ? std::max<size_t>(pending.call.value.size(), pending.permit.credit)
+                        : 0)) {
+    context_.count("hedge_over_budget");
+    return watch_for_lateness(number, pending);
+  }
+  context_.count("call_hedged");
+  if (hedges_.are_rare()) gate_.abandon(pending.permit);
+  const Hedges::Way way =
+      hedges_.way_after({pending.hedge_target.value_or(pending.target), pending.first_hop},
+                        pending.range, ++pending.hedges == 1);
+  pending.hedge_target = way.target;
+  if (pending.is_walking()) retry_by(pending, pending.sent + backstop(pending));
+  pending.way = Way::kToPrimary;
+  Request request = request_for(number, pending);
+  request.target = way.target;
+  request.hedge = Hedge::kToFollower;
+  way.target == context_.self.rank ? own.push_back(std::move(request))
+                                   : context_.send(way.first_hop, std::move(request));
+  watch_for_lateness(number, pending);
+}
+
+Time Origin::hedge_late_calls() {
+  while (const auto first = hedges_.first()) {
+    const auto [late_at, number] = *first;
+    Pending* pending = find_watched(number, late_at);
+    if (pending != nullptr && context_.now < late_at) return late_at;
+    hedges_.forget_first();
+    if (pending != nullptr) on_late(number, *pending);
+  }
+  return kNever;
+}
+
+void Origin::on_hedge_taken(uint64_t number, Pending& pending) {
+  if (pending.late_at != kNever) pending.late_at = hedges_.watch_taken(number, pending.hedges);
+}
+
+// A call that was waiting at the last leader.
+void Origin::on_moved(uint64_t number, Pending& pending) {
+  if (pending.state == State::kStreaming && pending.is_transfer) {
+    uploads_.on_primary_changed(pending.upload);
+  } else if (pending.state == State::kOut && !pending.is_cancelled) {
+    queue_again(number, pending);
+  }
+}
+
+}  // namespace holdfast::core

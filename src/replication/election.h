@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/services.h"
+
+namespace holdfast::core {
+
+// A holder's search for the newest lineup, before it leads in a term. Each vote also ends the
+// voter's part in earlier terms, so that no earlier leader can go on afterwards.
+class Election {
+ public:
+  Election(const Services& services, Term term);
+
+  void on(Member from, const Vote& vote);
+  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] bool has_voted(Member who) const { return contains(voted_, who); }
+  [[nodiscard]] const Lineup& newest() const { return newest_; }
+  Time tick();
+
+ private:
+  void ask(const Members& members) const;
+  void plead_if_undecidable();
+
+  const Services& services_;
+  Term term_;
+  Lineup newest_;
+  Members voted_;
+  Time began_;
+  Time ask_at_;
+  uint32_t asks_ = 0;
+  bool has_pleaded_ = false;
+};
+
+}  // namespace holdfast::core
