@@ -52,7 +52,7 @@ TailEntries entries_in_tails(Cluster& cluster) {
     if (!process.live() || !cluster.view().is_up(process.member())) continue;
     for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
       const Replica* replica = process.peer().replica(id);
-      if (replica == nullptr) continue;
+      if (replica == nullptr || !cluster.view().range(id).lists(process.member())) continue;
       for (const Entry& entry : replica->tail()) entries.emplace(process.member(), id, entry.id);
     }
   }
@@ -287,9 +287,10 @@ void Durability::on_call(const Process& /*at*/, const Call& call, const Outcome*
   }
 }
 
-void Durability::on_send(const Process& /*from*/, Member /*to*/, const Envelope& envelope) {
+void Durability::on_send(const Process& from, Member /*to*/, const Envelope& envelope) {
   const auto* append = std::get_if<Append>(&envelope.message);
   if (append == nullptr) return;
+  if (append->lineup) check_lineup(cluster_, from, *append);
   Sequence place = append->first;
   for (const Entry& entry : append->entries) {
     for_each_key(entry, [&](const std::string& key) {
@@ -338,7 +339,7 @@ void Durability::check(const std::string& key, const Written& written) {
                                 describe(who), range.value, cluster_.view().epoch().value,
                                 describe(Outcome{.version = written.acknowledged}), key));
   };
-  if (is_in_doubt(cluster_, range)) return;
+  if (is_in_doubt(cluster_, range) || (state.excuses_the_gone && state.roster.exists())) return;
   for (const Member player : players_of(cluster_, range)) require(player, kWholeLog);
   for (const Member holder : state.holders) {
     if (!has_it(holder, kWholeLog)) check_bench(cluster_, range, holder);

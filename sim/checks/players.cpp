@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "membership/view/rosters.h"
+#include "replication/replica.h"
 #include "sim/describe.h"
 
 namespace holdfast::sim {
@@ -36,6 +37,23 @@ bool is_in_doubt(Cluster& cluster, RangeId range) {
   const auto runs = [&](Member who) { return cluster.find(who) != nullptr; };
   return !can_elect(cluster.view(), range, runs) &&
          std::ranges::any_of(cluster.view().range(range).holders, runs);
+}
+
+// A later term may have changed any copy.
+void check_lineup(Cluster& cluster, const Process& sender, const Append& round) {
+  const Term term = round.term;
+  if (!round.lineup || sender.peer().view().epoch() != cluster.view().epoch()) return;
+  for (const Member player : round.lineup->players) {
+    const Process* process = cluster.find(player);
+    const Replica* replica = process != nullptr ? process->peer().replica(term.range) : nullptr;
+    if (replica == nullptr || replica->last() >= round.committed ||
+        !cluster.view().range(term.range).lists(player) ||
+        cluster.view().range(term.range).excuses_the_gone) {
+      continue;
+    }
+    throw Violation("bench", fmt::format("{} is called a player of range {}, but lacks a write",
+                                         describe(player), term.range.value));
+  }
 }
 
 // Counted here, and not by the product's rules, so that a mistake there cannot hide itself.

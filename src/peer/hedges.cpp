@@ -6,7 +6,8 @@ namespace holdfast::core {
 
 // Where even the quickest of the last answers was slow, a slow call is no outlier.
 Duration Hedges::patience() const {
-  return std::max(patience_.limit(), 3 * std::ranges::min(last_answers_));
+  return std::max(patience_.limit(), 3 * std::ranges::min(last_answers_)) +
+         2 * context_.restraint();
 }
 
 Time Hedges::watch_for(uint64_t number, Duration span) {
@@ -26,8 +27,6 @@ Time Hedges::watch_taken(uint64_t number, uint32_t hedges) {
 
 // A hedged call shows only that it was late. Its time is that of the hedge's way.
 void Hedges::on_answer(Duration took, bool was_hedged) {
-  constexpr uint32_t kCreditPerAnswer = 3;
-  credit_ = std::min(credit_ + kCreditPerAnswer, kMostCredit);
   patience_.note(was_hedged ? std::min(took, patience_.limit()) : took);
   if (!was_hedged) last_answers_[answers_++ % last_answers_.size()] = took;
 }

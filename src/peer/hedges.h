@@ -25,27 +25,31 @@ class Hedges {
 
   // The call is late if it is still there at the time that this returns.
   Time watch(uint64_t number, uint32_t earlier_hedges, bool is_heavy);
+  Time watch_for(uint64_t number, Duration span);
   Time watch_taken(uint64_t number, uint32_t hedges);  // The same once a follower has its hedge.
   [[nodiscard]] std::optional<std::pair<Time, uint64_t>> first() const {
     return watched_.empty() ? std::nullopt : std::optional(watched_.top());
   }
   void forget_first() { watched_.pop(); }
 
-  void on_answer(Duration took, bool was_hedged);
+  void earn() { credit_ = std::min(credit_ + kCreditPerAnswer, kMostCredit); }  // By any answer.
+  void on_answer(Duration took, bool was_hedged);                               // Of a small call.
   // Where many calls are late, hedges would only add to the load that delays them.
   [[nodiscard]] bool take(size_t bytes);
   // Whether few have been, so that a late call says nothing of the others.
-  [[nodiscard]] bool are_rare() const { return credit_ >= kMostCredit / 4; }
+  [[nodiscard]] bool are_rare() const {
+    return credit_ >= kMostCredit / 2 && context_.slack() == Duration{};
+  }
 
   // To another holder than the `last` attempt, by a way that shares no node with that one's.
   [[nodiscard]] Way way_after(Way last, RangeId range, bool is_first) const;
 
  private:
+  static constexpr uint32_t kCreditPerAnswer = 3;
   static constexpr uint32_t kCreditPerHedge = 10;
   static constexpr uint32_t kMostCredit = 20 * kCreditPerHedge;
 
   [[nodiscard]] Duration patience() const;
-  Time watch_for(uint64_t number, Duration span);
 
   using Watch = std::pair<Time, uint64_t>;
 

@@ -37,10 +37,16 @@ void Origin::note_leader(const Pending& pending, const Reply& reply) {
 }
 
 void Origin::watch_for_lateness(uint64_t number, Pending& pending) {
-  const bool is_watched = pending.is_small_call() && !pending.is_lasting_wait() &&
-                          pending.hedges < kMostHedges &&
-                          context_.view->range(pending.range).roster.exists();
-  pending.late_at = is_watched ? hedges_.watch(number, pending.hedges, pending.is_heavy()) : kNever;
+  pending.late_at = kNever;
+  if (goes_to_rank(pending.call.op) || pending.is_lasting_wait() ||
+      !context_.view->range(pending.range).roster.exists()) {
+    return;
+  }
+  if (!pending.is_small_call()) {
+    pending.late_at = hedges_.watch_for(number, kSilenceOfStall + context_.slack());
+  } else if (pending.hedges < kMostHedges) {
+    pending.late_at = hedges_.watch(number, pending.hedges, pending.is_heavy());
+  }
 }
 
 Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
@@ -51,8 +57,37 @@ Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
   return nullptr;
 }
 
+// No deputy serves such a call, so the detector must not be patient with its primary.
+void Origin::report_silent_primary(uint64_t number, Pending& pending) {
+  if (pending.state != State::kOut) return;
+  const Member primary = context_.view->range(pending.range).holders.front();
+  if (primary == context_.self) return;
+  const bool is_silent = context_.last_heard(primary) < context_.now - kSilenceOfStall;
+  if (is_silent && hedges_.take(0)) {
+    const Hedges::Way way =
+        hedges_.way_after({pending.hedge_target.value_or(primary.rank), primary.rank},
+                          pending.range, ++pending.hedges == 1);
+    pending.hedge_target = way.target;
+    send_hedge({.path = {context_.self},
+                .range = pending.range,
+                .generation = pending.generation,
+                .hedge = Hedge::kForPrimary,
+                .began = context_.now},
+               way);
+  }
+  pending.late_at =
+      hedges_.watch_for(number, doubled(kSilenceOfStall, pending.hedges, kResendBackstop));
+}
+
+void Origin::send_hedge(Request&& request, Hedges::Way way) {
+  request.target = way.target;
+  way.target == context_.self.rank ? own.push_back(std::move(request))
+                                   : context_.send(way.first_hop, std::move(request));
+}
+
 void Origin::on_late(uint64_t number, Pending& pending) {
   if (!context_.view->has_ballots(pending.range) || context_.now >= give_up_at(pending)) return;
+  if (!pending.is_small_call()) return report_silent_primary(number, pending);
   if (pending.state == State::kQueued) {
     if (unsent_.size() > kMostPassingWindow || !hedges_.are_rare() || !hedges_.take(0)) return;
     context_.count("call_passed_its_window");
@@ -60,6 +95,8 @@ void Origin::on_late(uint64_t number, Pending& pending) {
     return on_admitted(number, {});
   }
   if (pending.state != State::kOut || pending.is_cancelled) return;
+  // A hop holds it back to protect a node, which a hedge must not undo where many calls wait.
+  if (pending.was_held && !hedges_.are_rare()) return;
   if (!hedges_.take(pending.is_heavy()
                         ? std::max<size_t>(pending.call.value.size(), pending.permit.credit)
                         : 0)) {
@@ -75,10 +112,8 @@ void Origin::on_late(uint64_t number, Pending& pending) {
   if (pending.is_walking()) retry_by(pending, pending.sent + backstop(pending));
   pending.way = Way::kToPrimary;
   Request request = request_for(number, pending);
-  request.target = way.target;
   request.hedge = Hedge::kToFollower;
-  way.target == context_.self.rank ? own.push_back(std::move(request))
-                                   : context_.send(way.first_hop, std::move(request));
+  send_hedge(std::move(request), way);
   watch_for_lateness(number, pending);
 }
 

@@ -145,7 +145,6 @@ void Bench::review_lineup() {
     if (owes(seat)) seat.probed_at = seat.benched_at;
     seat.probe_at = services_.context.now + (owes(seat) ? kProbeBackstop : kProbeGap);
     pipeline_.skip(seat.member);
-    newly_skipped_.push_back(seat.member);
   }
   is_calm_ = lineups_.is_whole() && std::ranges::none_of(seats_, &Seat::is_benched);
 }
@@ -219,7 +218,7 @@ Time Bench::review_benched(Seat& seat) {
 // Whatever keeps the leader from skipping a silent follower, only a view can then help.
 Time Bench::report_stall() {
   if (waiting_since_ == kNever) return kNever;
-  const Time earliest = waiting_since_ + kOverdue;
+  const Time earliest = waiting_since_ + kSilenceOfStall;
   if (services_.context.now < earliest) return earliest;
   Time due = kNever;
   for (const Seat& seat : seats_) {

@@ -28,8 +28,6 @@ class Bench {
   void on_answer(Member from, bool is_level);  // Of a follower that is being skipped.
   // Lets all play for a moment, as a promotion needs them.
   void recall_all();
-  // The followers that have been skipped since the last call.
-  std::vector<Member> take_newly_skipped() { return std::exchange(newly_skipped_, {}); }
   // Before a round is begun, and after.
   void review_lineup();
   Time tick();
@@ -62,8 +60,7 @@ class Bench {
   Term term_;
   Lineups lineups_;
   std::vector<Seat> seats_;  // One for each other holder. None if the generation has no ballots.
-  std::vector<Member> newly_skipped_;
-  bool is_calm_ = true;          // Nobody is benched, and the lineup in force says so.
+  bool is_calm_ = true;      // Nobody is benched, and the lineup in force says so.
   Time waiting_since_ = kNever;  // For a follower that plays.
   uint64_t waited_round_ = 0;
   Time quorum_at_ = kNever;  // When enough others had answered, in that wait.

@@ -6,24 +6,46 @@
 
 namespace holdfast::core {
 
-Election::Election(const Services& services, Term term)
+Election::Election(const Services& services, const Vote& own)
     : services_(services),
-      term_(term),
-      newest_{.players = services.context.view->range(term.range).voters()},
+      term_(own.term),
+      newest_{.players = services.context.view->range(own.term.range).voters()},
       began_(services.context.now),
       ask_at_(began_) {
-  on(services.context.self, {term, services.lineups.find(term.range)});
+  on(services.context.self, own);
 }
 
 void Election::on(Member from, const Vote& vote) {
   if (has_voted(from)) return;
   voted_.push_back(from);
+  committed_.push_back(vote.committed);
   if (vote.lineup && newest_.age() < vote.lineup->age()) newest_ = *vote.lineup;
 }
 
 bool Election::is_complete() const {
-  return can_elect(*services_.context.view, term_.range,
-                   [&](Member who) { return has_voted(who); });
+  const View& view = *services_.context.view;
+  const RangeState& range = view.range(term_.range);
+  const auto is_awaited = [&](Member who) { return view.is_up(who) && !has_voted(who); };
+  return can_elect(view, term_.range, [&](Member who) { return has_voted(who); }) &&
+         !(range.excuses_the_gone && std::ranges::any_of(range.voters(), is_awaited));
+}
+
+Members Election::players_by_users_word() const {
+  const View& view = *services_.context.view;
+  const RangeState& range = view.range(term_.range);
+  // A dropped member has missed what came after a lineup that had the whole list.
+  const Members candidates = newest_.has_all(range.holders) ? range.holders : newest_.players;
+  std::optional<size_t> best;
+  for (size_t index = 0; index < voted_.size(); ++index) {
+    if (contains(candidates, voted_[index]) && (!best || committed_[*best] < committed_[index])) {
+      best = index;
+    }
+  }
+  if (!best) return candidates;
+  Members players{voted_[*best]};
+  std::ranges::copy_if(range.voters(), std::back_inserter(players),
+                       [&](Member who) { return view.is_gone(who); });
+  return players;
 }
 
 void Election::ask(const Members& members) const {
@@ -51,9 +73,10 @@ Time Election::tick() {
   const View& view = *context.view;
   const RangeState& range = view.range(term_.range);
   const auto is_up = [&](Member who) { return view.is_up(who); };
-  const bool needs_all = asks_ > 0 || may_all_be_benched(view, term_.range, [&](Member who) {
-                           return is_up(who) && range.lists(who);
-                         });
+  const bool needs_all =
+      asks_ > 0 || range.excuses_the_gone || may_all_be_benched(view, term_.range, [&](Member who) {
+        return is_up(who) && range.lists(who);
+      });
   ask(needs_all ? range.voters() : range.holders);
   if (needs_all && term_.ballot == 0) ask(range.roster.notaries);
   for (const Member who : range.holders) {

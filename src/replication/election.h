@@ -10,12 +10,15 @@ namespace holdfast::core {
 // voter's part in earlier terms, so that no earlier leader can go on afterwards.
 class Election {
  public:
-  Election(const Services& services, Term term);
+  Election(const Services& services, const Vote& own);
 
   void on(Member from, const Vote& vote);
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] bool has_voted(Member who) const { return contains(voted_, who); }
   [[nodiscard]] const Lineup& newest() const { return newest_; }
+  // Where the user has accepted old values, any voter may be stale, each to another extent. So only
+  // the player with the most of the log stays listed, beside those that are gone.
+  [[nodiscard]] Members players_by_users_word() const;
   Time tick();
 
  private:
@@ -26,6 +29,7 @@ class Election {
   Term term_;
   Lineup newest_;
   Members voted_;
+  std::vector<Sequence> committed_;  // One for each of those.
   Time began_;
   Time ask_at_;
   uint32_t asks_ = 0;

@@ -175,7 +175,9 @@ void Pipeline::on(Member from, const Appended& appended) {
   if (appended.ends_chain) {
     // An earlier chain may have passed other followers.
     if (appended.round != chained_round_) return;
-    time_chain();
+    // A chain that has waited for a benched follower says nothing of the others.
+    const auto is_benched = [](const Link& each) { return each.is_chained && each.is_skipped; };
+    if (std::ranges::none_of(links_, is_benched)) time_chain();
     if (appended.round == round_) awaits_chain_ = false;
     // A learner that was added since has not seen it, and a direct answer has newer figures.
     for (Link& each : links_) {

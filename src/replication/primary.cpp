@@ -326,9 +326,6 @@ Time Primary::flush() {
   // Followers count as full until they have answered a round.
   if (pipeline_.round() == 0 && !block_room_.is_idle()) pipeline_.want_round();
   pipeline_.bench().review_lineup();
-  // Blocks that were on their way through such a follower take another.
-  for (const Member skipped : pipeline_.bench().take_newly_skipped())
-    staging_.on_link_lost(skipped);
   const bool is_deputy = pipeline_.is_deputy();
   Time repair_at = is_deputy ? kNever : std::min({repair_.tick(), rewrites_.tick()});
   take_coded_writes();

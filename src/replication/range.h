@@ -39,6 +39,9 @@ class Range {
   [[nodiscard]] bool is_too_early(const Request& request) const;
   // Passes a small call on if another holder leads. Returns whether it has.
   bool passes_on(Request& request);
+  [[nodiscard]] Vote vote_in(Term term) const {
+    return {term, services_.lineups.find(id_), replica_.committed()};
+  }
   [[nodiscard]] Term term() const { return {id_, state_.generation, ballot_}; }
   [[nodiscard]] std::optional<Member> leader() const {
     return services_.context.view->leader(term());

@@ -77,16 +77,24 @@ void Range::on_leader_heard() {
 }
 
 bool Range::is_too_early(const Request& request) const {
-  if (primary_ || !state_.roster.exists()) return false;
+  if (primary_ || !state_.roster.exists() || request.hedge == Hedge::kForPrimary) return false;
   return leader() == services_.context.self || (is_primary() && !request.is_small_call());
 }
 
 bool Range::passes_on(Request& request) {
   const Context& context = services_.context;
+  if (request.hedge == Hedge::kForPrimary) {
+    if (context.view->has_ballots(id_) && !is_primary()) {
+      services_.membership.on_stalled_by(state_.holders.front(), Time::min());
+    }
+    return true;
+  }
   if (request.hedge == Hedge::kToLeader && !request.path.hops.empty()) {
     context.send(request.path.hops.back(), SignOfLife{term()});
     request.hedge = Hedge::kNone;
   }
+  // A refusal brings an origin the view that it lacks.
+  if (request.generation != state_.generation && request.op != Op::kGet) return false;
   if (!follower_ || !state_.lists(context.self) || !request.is_small_call() ||
       !context.view->has_ballots(id_) || request.path.hops.size() >= kMostPasses) {
     return false;
@@ -136,7 +144,7 @@ void Range::stand(std::optional<Member> late) {
 
 void Range::on(Member from, AskVote&& ask) {
   if (!hears(from, ask.term)) return;
-  services_.context.send(from, Vote{ask.term, services_.lineups.find(id_)});
+  services_.context.send(from, vote_in(ask.term));
 }
 
 void Range::on(Member from, Vote&& vote) {
@@ -175,7 +183,9 @@ void Range::on_elected() {
     return enter_ballot(lineup.ballot);
   }
   services_.lineups.note(id_, lineup);
-  if (has_ballots ? contains(lineup.players, context.self) : lineup.has_all(state_.holders)) {
+  const bool is_excused = context.view->range(id_).excuses_the_gone;
+  if (has_ballots ? contains(lineup.players, context.self)
+                  : lineup.has_all(state_.holders) && !is_excused) {
     if (late_leader_ && election.has_voted(*late_leader_)) late_leader_.reset();
     fruitless_ballots_ = 0;
     services_.has_new_leader = true;
@@ -183,10 +193,11 @@ void Range::on_elected() {
   }
   if (!has_ballots) {
     context.count("lineup_listed");
-    return services_.membership.promote({.range = id_,
-                                         .generation = state_.generation,
-                                         .holders = lineup.players,
-                                         .is_lineup = true});
+    return services_.membership.promote(
+        {.range = id_,
+         .generation = state_.generation,
+         .holders = is_excused ? election.players_by_users_word() : lineup.players,
+         .is_lineup = true});
   }
   context.count("candidate_was_benched");
   Members players;

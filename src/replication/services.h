@@ -97,10 +97,10 @@ struct Services {
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 
-  // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven,
-  // and benches would only add to the load.
+  // For a fellow holder. Where this rank's timers are late as a rule, or it has had to wait for
+  // slow answers, all are uneven. Benches and takeovers would then only add to the load.
   [[nodiscard]] Duration patience() const {
-    return round_patience.limit() + 4 * context.lateness.usual();
+    return round_patience.limit() + 4 * context.lateness.usual() + context.restraint();
   }
 
   // Shows walks which holders they need not visit. On a follower's board that is only a hint.

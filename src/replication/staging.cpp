@@ -102,7 +102,7 @@ std::vector<Request> Staging::take_ready() {
     }
     const bool is_everywhere =
         pending.is_whole && std::ranges::all_of(pipeline_.links(), [&](const Pipeline::Link& link) {
-          return link.is_skipped || contains(pending.kept_by, link.member);
+          return contains(pending.kept_by, link.member);
         });
     const bool is_late =
         (!is_everywhere || pending.has_failed) &&
@@ -128,9 +128,8 @@ void Staging::send(WriteId id, Pending& pending) {
   const Request& request = pending.request;
   Stage stage{term_, id};
   for (const Pipeline::Link& link : pipeline_.links()) {
-    const bool needs_it = pending.ordered == 0
-                              ? !link.is_skipped && (link.copy == 0 || link.round > 0)
-                              : link.lacks_value && link.matched < pending.ordered;
+    const bool needs_it = pending.ordered == 0 ? link.copy == 0 || link.round > 0
+                                               : link.lacks_value && link.matched < pending.ordered;
     if (needs_it && !contains(pending.sent_to, link.member)) {
       stage.onward.push_back(link.member);
       pending.sent_to.push_back(link.member);
@@ -171,9 +170,20 @@ void Staging::doubt_followers(Pending& pending) {
   pending.doubt_at = kNever;
   pipeline_.want_direct_round();
   for (const Pipeline::Link& link : pipeline_.links()) {
-    if (!link.is_skipped && !contains(pending.kept_by, link.member))
+    if (!contains(pending.kept_by, link.member))
       services_.membership.doubt_path(link.member, /*is_block=*/true);
   }
+}
+
+// A block waits even for a benched follower.
+Time Staging::report_stall(const Pending& pending) const {
+  if (pending.ordered != 0 || !services_.context.view->has_ballots(term_.range)) return kNever;
+  Time due = kNever;
+  for (const Pipeline::Link& link : pipeline_.links()) {
+    if (link.copy != 0 || contains(pending.kept_by, link.member)) continue;
+    due = std::min(due, services_.membership.on_stalled_by(link.member, pending.moved_at));
+  }
+  return due;
 }
 
 // Sending again only repeats the offer, which costs nothing where the value is arriving already.
@@ -193,7 +203,8 @@ Time Staging::tick() {
     }
     if (services_.context.now >= pending.doubt_at) doubt_followers(pending);
     send(id, pending);
-    next = std::min({next, pending.doubt_at, pending.send_again_at, pending.request.expires});
+    next = std::min({next, report_stall(pending), pending.doubt_at, pending.send_again_at,
+                     pending.request.expires});
   }
   return next;
 }

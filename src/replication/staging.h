@@ -56,6 +56,7 @@ class Staging {
   };
 
   void send(WriteId id, Pending& pending);
+  Time report_stall(const Pending& pending) const;
   void turn_chain(const Pending& pending);
   void doubt_followers(Pending& pending);
 

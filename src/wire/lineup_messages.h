@@ -18,7 +18,8 @@ struct AskVote {
 struct Vote {
   Term term;
   std::optional<Lineup> lineup;  // The newest that it has seen.
-  HOLDFAST_FIELDS(term, lineup)
+  Sequence committed = 0;        // In its copy, if it has one.
+  HOLDFAST_FIELDS(term, lineup, committed)
 };
 
 // Leader to notary.

@@ -185,7 +185,8 @@ struct RangeState {
   // It has not served at some time since the seal; see membership/view/view_last_save.cpp.
   bool answers_only_saves = false;
   RangeRoster roster;
-  // The user has accepted old values, so an election does without the members that are gone.
+  // The user has accepted old values, so an election does without the members that are gone. That
+  // lasts while the one survivor that it has chosen is the only holder.
   bool excuses_the_gone = false;
 
   // The members that every round goes to: the holders, and then the fillers.

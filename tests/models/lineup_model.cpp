@@ -58,7 +58,7 @@ struct Leader {
   Set whole = 0;  // They have all of the log.
   Set learners = 0;
   Set pledged = 0;
-  uint8_t has_asked = 0;
+  Set asked_for = 0;
 };
 
 struct World {
@@ -144,6 +144,7 @@ class LineupModel final : public Model<World> {
   }
 
   void note(Voter& voter, const Lineup& lineup) const {
+    if (lineup.term == 0) return;
     if (voter.lineup.age() < lineup.age() || !keeps(Rule::kAnOlderLineupReplacesNoNewerOne)) {
       voter.lineup = lineup;
     }
@@ -165,8 +166,12 @@ class LineupModel final : public Model<World> {
     enter(world.members[self], term);
     consider(leader, world.members[self].lineup);
     if (term != first_term_of(world.view.since)) return;
-    leader.lineup = {.players = world.view.list};
+    const Lineup known = world.members[self].lineup;
+    leader.lineup.players = world.view.list;
     lead(world, leader);
+    // It issues no lineup, as the roster says as much.
+    world.members[self].lineup = known;
+    leader.lineup.term = 0;
     leader.is_in_force = leader.has_any_in_force = 1;
   }
 
@@ -312,7 +317,7 @@ class LineupModel final : public Model<World> {
         self.needed = self.lineup.players;
       });
     }
-    if (world.lineups == bounds_.lineups || leader.has_asked != 0) return;
+    if (world.lineups == bounds_.lineups || leader.asked_for != 0) return;
     const Set fit =
         keeps(Rule::kOnlyALevelFollowerBecomesAPlayer) ? players | leader.level : everyone();
     for_each_subset(fit & leader.view.list, [&](Set chosen) {
@@ -349,7 +354,7 @@ class LineupModel final : public Model<World> {
 
   // A copy leaves its learner with no rows that can be trusted, until it is done.
   void expand_repair(const World& world, const Leader& leader, auto step) const {
-    if (leader.self != primary_of(leader.view) || leader.has_asked != 0) return;
+    if (leader.self != primary_of(leader.view) || leader.asked_for != 0) return;
     const bool may_copy =
         leader.has_any_in_force != 0 || !keeps(Rule::kADroppedMemberKeepsItsRowsUntilThen);
     for_each_member(except(everyone(), leader.view.list | leader.learners), [&](int who) {
@@ -366,17 +371,20 @@ class LineupModel final : public Model<World> {
     const bool is_final =
         except(leader.view.list, leader.pledged) == 0 || !keeps(Rule::kAPromotionNeedsPledges);
     if (has_ballots(leader.view) && !(is_calm && is_final)) return;
-    step("a promotion is asked for by", only(leader.self),
-         [](World&, Leader& self) { self.has_asked = 1; });
+    for_each_subset(leader.view.list | leader.learners, [&](Set list) {
+      const bool keeps_all = except(leader.view.list, list) == 0;
+      if (!(keeps_all || (serves(leader.view) && count_of(list) >= bounds_.quorum))) return;
+      step("a primary asks for", list, [&](World&, Leader& self) { self.asked_for = list; });
+    });
   }
 
   void expand_council(const World& world, const Leader& leader, auto step) const {
     const bool is_relisting = leader.stage == Leader::kRelisting;
-    if ((leader.has_asked == 0 && !is_relisting) ||
+    if ((leader.asked_for == 0 && !is_relisting) ||
         leader.view.generation != world.view.generation || world.view.generation > bounds_.views) {
       return;
     }
-    const Set list = is_relisting ? leader.lineup.players : leader.view.list | leader.learners;
+    const Set list = is_relisting ? leader.lineup.players : leader.asked_for;
     step("a view lists", list, [&](World& next, Leader&) {
       View& view = next.view;
       view.since = ++view.generation;

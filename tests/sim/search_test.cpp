@@ -56,6 +56,17 @@ TEST(Search, ALeaverAndTheFloorDoNotWaitForEachOther) {
                << !violation.empty();
 }
 
+TEST(Search, BenchSeedsLoseNothingThoughMostHoldersDieDuringABench) {
+  const SearchResult result =
+      search({.first = kFirstBenchSeed, .last = kFirstBenchSeed + 99, .jobs = 2});
+  EXPECT_EQ(result.failures, decltype(result.failures){});
+  for (const char* path :
+       {"(holders struck during a bench)", "(stopped clock)", "takeover_begun", "lead_taken_back",
+        "candidate_was_benched", "lineup_listed", "bench_out_of_room", "roster_renewed"}) {
+    EXPECT_TRUE(result.seeds_reaching.contains(path)) << "no seed reaches " << path;
+  }
+}
+
 TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   const SearchResult result =
       search({.first = kFirstScarceSeed, .last = kFirstScarceSeed + 299, .jobs = 2});

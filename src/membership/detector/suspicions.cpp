@@ -60,7 +60,7 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   const bool is_silent = doubt == Doubt::kOverdue || doubt == Doubt::kStalls;
   suspicion->stalls = suspicion->stalls || doubt == Doubt::kStalls;
   suspicion->needs_answer = suspicion->needs_answer || !is_silent;
-  if (is_silent && !suspicion->node) suspicion->ask_at = context_.now;
+  if (doubt == Doubt::kOverdue && !suspicion->node) suspicion->ask_at = context_.now;
 }
 
 void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {

@@ -265,7 +265,7 @@ std::optional<Member> View::leader(Term term) const {
 bool View::has_ballots(RangeId id) const {
   const RangeState& state = range(id);
   return state.roster.exists() && state.holders.size() > kMostBenched &&
-         state.roster.dropped.size() <= kMostBenched && serves(id);
+         state.roster.dropped.size() <= kMostBenched && !state.excuses_the_gone && serves(id);
 }
 
 bool View::serves(RangeId id) const {

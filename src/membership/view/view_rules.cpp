@@ -114,7 +114,10 @@ void View::apply(const Change& change) {
   const bool accepts_old_values =
       std::ranges::any_of(change.recoveries, &Recovery::accept_old_values);
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-    if (accepts_old_values && is_undecidable(*this, id)) ranges_[id.value].excuses_the_gone = true;
+    if (accepts_old_values && is_undecidable(*this, id)) {
+      ranges_[id.value].excuses_the_gone = true;
+      ranges_[id.value].generation = range(id).generation.next();
+    }
     if (!range(id).roster.dropped.empty() && is_lost(id)) renew_roster(id);
     if (range(id).fillers.empty()) continue;
     prune_reserves(id);

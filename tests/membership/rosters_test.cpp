@@ -1,0 +1,145 @@
+// What views and their judges make of ranges whose holders may have been benched.
+#include "membership/view/rosters.h"
+
+#include <gtest/gtest.h>
+
+#include "membership/view/release.h"
+#include "membership/view/safety.h"
+
+namespace holdfast::core {
+namespace {
+
+constexpr RangeId kRange{0};
+
+ViewPtr launch(uint32_t nodes, uint32_t nodes_per_domain = 1, uint32_t copies = 5) {
+  return View::launch(std::make_shared<Layout>(uniform_sites(nodes, 1, nodes_per_domain), copies),
+                      std::vector<Address>(nodes));
+}
+
+class Rosters : public testing::Test {
+ protected:
+  [[nodiscard]] const RangeState& range() const { return view->range(kRange); }
+  void apply(const Change& change) { view = View::advance(view, change); }
+  [[nodiscard]] std::vector<Member> holders(size_t from, size_t to) const {
+    return {launched.begin() + from, launched.begin() + to};
+  }
+  void renew() { apply({.promotions = {{kRange, range().generation, range().holders}}}); }
+  [[nodiscard]] Admission admission_of(Member old) const {
+    return view->admission_of({.replaces = old, .incarnation = view->next_incarnation(old.rank)});
+  }
+
+  ViewPtr view = launch(30);
+  Members launched = range().holders;
+  Members notaries = range().roster.notaries;
+};
+
+TEST(Notaries, NeedFiveMoreNodesAndAHolderToSpare) {
+  EXPECT_TRUE(launch(10)->range(kRange).roster.exists());
+  EXPECT_TRUE(launch(9, 1, 4)->range(kRange).roster.exists());
+  EXPECT_FALSE(launch(9)->range(kRange).roster.exists());
+  EXPECT_FALSE(launch(30, 1, 3)->range(kRange).roster.exists());
+}
+
+TEST(Notaries, AnElectionOutlastsAnyDomainBesideADroppedHolder) {
+  for (const uint32_t nodes_per_domain : {2, 5, 10}) {
+    const ViewPtr first = launch(20, nodes_per_domain);
+    for (RangeId id; id.value < 20; id = id.next()) {
+      const ViewPtr view = View::advance(first, {.silent = {first->range(id).holders.front()}});
+      ASSERT_TRUE(view->range(id).roster.exists());
+      for (DomainId lost; lost.value < view->layout().domain_count(); lost = lost.next()) {
+        EXPECT_TRUE(can_elect(*view, id, [&](Member who) {
+          return view->is_up(who) && view->layout().domain_of(who.rank) != lost;
+        }));
+      }
+    }
+  }
+}
+
+TEST(Quorums, SpanTwoDomains) {
+  const ViewPtr view = launch(20, 10);
+  Members by_domain = view->range(kRange).holders;
+  const auto domain_of = [&](Member who) { return view->layout().domain_of(who.rank); };
+  std::ranges::sort(by_domain, {}, [&](Member who) {
+    return -std::ranges::count(view->range(kRange).holders, domain_of(who), domain_of);
+  });
+  EXPECT_FALSE(is_quorum(*view, kRange, {by_domain[0], by_domain[1], by_domain[2]}));
+  EXPECT_TRUE(is_quorum(*view, kRange, {by_domain[0], by_domain[1], by_domain[4]}));
+}
+
+TEST_F(Rosters, KeepTheDroppedUntilAPromotion) {
+  apply({.silent = holders(0, 2)});
+  EXPECT_TRUE(std::ranges::is_permutation(range().voters(), launched));
+  renew();
+  EXPECT_TRUE(range().roster.dropped.empty());
+  EXPECT_FALSE(range().roster.exists());
+}
+
+TEST_F(Rosters, ADroppedMemberHasNotHandedOver) {
+  const auto unseated =
+      std::ranges::find_if(launched, [&](Member who) { return !view->is_seated(who); });
+  ASSERT_NE(unseated, launched.end());
+  apply({.silent = {*unseated}});
+  apply({.resumed = {*unseated}, .leaves = {{*unseated, Departure::kConfirmed}}});
+  EXPECT_FALSE(view->has_handed_over(*unseated));
+  EXPECT_EQ(wait_for_new_roster(*view, kRange), Duration{});
+}
+
+TEST_F(Rosters, ALineupListsItsPlayersWhetherOrNotTheyAreUp) {
+  apply({.silent = holders(0, 2)});
+  apply({.silent = holders(2, 3)});
+  const Members players(launched.begin(), launched.begin() + 3);
+  apply({.promotions = {{.range = kRange,
+                         .generation = range().generation,
+                         .holders = players,
+                         .is_lineup = true}}});
+  EXPECT_EQ(range().holders, players);
+  EXPECT_FALSE(range().roster.exists());
+  EXPECT_EQ(admission_of(launched[0]), Admission::kLastCopy);
+}
+
+TEST_F(Rosters, NoRestartReplacesAMemberWhileThoseThatAreUpMayAllBeBenched) {
+  apply({.silent = holders(0, 2)});
+  EXPECT_EQ(admission_of(launched[0]), Admission::kAllowed);
+  apply({.silent = holders(2, 3)});
+  for (const Member old : holders(0, 3)) EXPECT_EQ(admission_of(old), Admission::kSpareCopy);
+}
+
+TEST_F(Rosters, FailedRanksAreReleasedOnlyWhileAPlayerStays) {
+  std::vector<Leave> leaves;
+  for (const Member who : launched) leaves.push_back({who, Departure::kConfirmed});
+  apply({.council = {notaries.begin(), notaries.end()}, .leaves = leaves});
+  for (Leave& leave : leaves) leave.step = Departure::kReleased;
+  EXPECT_EQ(releasable(*view, leaves).size(), kMostBenched);
+}
+
+TEST_F(Rosters, AJobCanLoseTwoHoldersForCertainButNotThree) {
+  EXPECT_TRUE(Safety(*view).can_lose(holders(0, 2)));
+  EXPECT_FALSE(Safety(*view).can_lose(holders(0, 3)));
+}
+
+TEST_F(Rosters, WithoutAQuorumOrTwoNotariesOnlyTheUsersWordDecides) {
+  std::vector<Member> dead = holders(0, 3);
+  dead.insert(dead.end(), notaries.begin(), notaries.begin() + 3);
+  apply({.exited = dead});
+  EXPECT_FALSE(is_undecidable(*view, kRange));
+  apply({.exited = {notaries[3]}});
+  EXPECT_TRUE(is_undecidable(*view, kRange));
+  EXPECT_TRUE(Safety(*view).is_any_lost());
+  apply({.recoveries = {{}}});
+  EXPECT_TRUE(is_undecidable(*view, kRange));
+  apply({.recoveries = {{.accept_old_values = true}}});
+  EXPECT_FALSE(is_undecidable(*view, kRange));
+}
+
+TEST_F(Rosters, NotariesThatAreDownAreReplaced) {
+  EXPECT_EQ(wait_for_new_roster(*view, kRange), std::nullopt);
+  apply({.dead = {notaries[0], notaries[1]}});
+  EXPECT_FALSE(can_bench(*view, kRange));
+  EXPECT_NE(wait_for_new_roster(*view, kRange), std::nullopt);
+  renew();
+  EXPECT_TRUE(can_bench(*view, kRange));
+  EXPECT_EQ(wait_for_new_roster(*view, kRange), std::nullopt);
+}
+
+}  // namespace
+}  // namespace holdfast::core
