@@ -69,6 +69,7 @@ class Scatter {
   void note_word(Row& row);
   void on_full(uint32_t row);
   Time send(uint32_t number);
+  Time report_stall() const;
   Time judge();
   void end(ScatterResult result);
 

@@ -18,9 +18,6 @@ inline constexpr Duration kHeartbeatPeriod = milliseconds(100);
 inline constexpr Duration kOverdue = milliseconds(70);
 inline constexpr Duration kWitnessWait = milliseconds(140);
 
-// A holder that is silent for so long, while a range cannot do without it, is probed.
-inline constexpr Duration kSilenceOfStall = milliseconds(40);
-
 // A follower that keeps a write waiting for this long is looked into.
 inline constexpr Duration kHoldUp = milliseconds(400);
 

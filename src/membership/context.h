@@ -53,6 +53,9 @@ struct Context {
   std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };
   std::function<bool(NodeId)> is_vital = [](NodeId) { return false; };  // As NeedPolls::is_vital.
 
+  // As Membership::on_stalled_by.
+  std::function<Time(Member, Time)> on_stalled_by = [](Member, Time) { return kNever; };
+
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {
     return stranded || !view->is_current(self) || view->state(self.rank).is_drained_out();

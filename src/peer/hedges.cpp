@@ -28,6 +28,10 @@ Time Hedges::watch_taken(uint64_t number, uint32_t hedges) {
 // A hedged call shows only that it was late. Its time is that of the hedge's way.
 void Hedges::on_answer(Duration took, bool was_hedged) {
   patience_.note(was_hedged ? std::min(took, patience_.limit()) : took);
+  // A hedge that did not help has only added to a queue.
+  if (was_hedged && took > kPatiencesOfHelp * patience()) {
+    credit_ -= std::min(credit_, 4 * kCreditPerHedge);
+  }
   if (!was_hedged) last_answers_[answers_++ % last_answers_.size()] = took;
 }
 

@@ -45,6 +45,7 @@ class Hedges {
   [[nodiscard]] Way way_after(Way last, RangeId range, bool is_first) const;
 
  private:
+  static constexpr int kPatiencesOfHelp = 5;
   static constexpr uint32_t kCreditPerAnswer = 3;
   static constexpr uint32_t kCreditPerHedge = 10;
   static constexpr uint32_t kMostCredit = 20 * kCreditPerHedge;

@@ -43,7 +43,7 @@ void Origin::watch_for_lateness(uint64_t number, Pending& pending) {
     return;
   }
   if (!pending.is_small_call()) {
-    pending.late_at = hedges_.watch_for(number, kSilenceOfStall + context_.slack());
+    pending.late_at = hedges_.watch_for(number, kHeartbeatPeriod);
   } else if (pending.hedges < kMostHedges) {
     pending.late_at = hedges_.watch(number, pending.hedges, pending.is_heavy());
   }
@@ -59,30 +59,10 @@ Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
 
 // No deputy serves such a call, so the detector must not be patient with its primary.
 void Origin::report_silent_primary(uint64_t number, Pending& pending) {
-  if (pending.state != State::kOut) return;
   const Member primary = context_.view->range(pending.range).holders.front();
-  if (primary == context_.self) return;
-  const bool is_silent = context_.last_heard(primary) < context_.now - kSilenceOfStall;
-  if (is_silent && hedges_.take(0)) {
-    const Hedges::Way way =
-        hedges_.way_after({pending.hedge_target.value_or(primary.rank), primary.rank},
-                          pending.range, ++pending.hedges == 1);
-    pending.hedge_target = way.target;
-    send_hedge({.path = {context_.self},
-                .range = pending.range,
-                .generation = pending.generation,
-                .hedge = Hedge::kForPrimary,
-                .began = context_.now},
-               way);
-  }
-  pending.late_at =
-      hedges_.watch_for(number, doubled(kSilenceOfStall, pending.hedges, kResendBackstop));
-}
-
-void Origin::send_hedge(Request&& request, Hedges::Way way) {
-  request.target = way.target;
-  way.target == context_.self.rank ? own.push_back(std::move(request))
-                                   : context_.send(way.first_hop, std::move(request));
+  if (pending.state != State::kOut || primary == context_.self) return;
+  const Duration wait = context_.on_stalled_by(primary, pending.sent) - context_.now;
+  pending.late_at = hedges_.watch_for(number, std::max(wait, (context_.now - pending.sent) / 4));
 }
 
 void Origin::on_late(uint64_t number, Pending& pending) {
@@ -109,11 +89,17 @@ void Origin::on_late(uint64_t number, Pending& pending) {
       hedges_.way_after({pending.hedge_target.value_or(pending.target), pending.first_hop},
                         pending.range, ++pending.hedges == 1);
   pending.hedge_target = way.target;
-  if (pending.is_walking()) retry_by(pending, pending.sent + backstop(pending));
+  if (pending.is_walking()) {
+    context_.count("walk_given_up");
+    if (hedges_.are_rare()) walk_policy_.on_walk_failed(pending.range);
+    retry_by(pending, pending.sent + backstop(pending));
+  }
   pending.way = Way::kToPrimary;
   Request request = request_for(number, pending);
   request.hedge = Hedge::kToFollower;
-  send_hedge(std::move(request), way);
+  request.target = way.target;
+  way.target == context_.self.rank ? own.push_back(std::move(request))
+                                   : context_.send(way.first_hop, std::move(request));
   watch_for_lateness(number, pending);
 }
 

@@ -112,7 +112,10 @@ void Bench::on_answer(Member from, bool is_level) {
   const Duration took = context.now - std::exchange(seat.probed_at, kNever);
   const bool is_prompt = took < services_.patience() / 2;
   if (!is_prompt) services_.membership.on_held_up(from, took);
-  seat.probe_at = context.now + (is_level ? kProbeGap : Duration{});
+  seat.probe_at =
+      context.now +
+      (is_level ? (is_prompt || !std::exchange(seat.was_slow, true) ? kProbeGap : kProbeBackstop)
+                : Duration{});
   if (!is_level) return;
   seat.prompt_answers = is_prompt ? seat.prompt_answers + 1 : 0;
   if (seat.prompt_answers >= kPromptAnswersToPlay << seat.relapses ||
@@ -153,14 +156,18 @@ Time Bench::review_round() {
   const Time now = services_.context.now;
   const auto is_late = [&](const Seat& seat) { return !seat.is_benched() && owes(seat); };
   const bool waits = std::ranges::any_of(seats_, is_late);
-  if (!waits || pipeline_.confirmed() >= waited_round_) {
+  uint64_t confirmed = pipeline_.round();
+  for (const Seat& seat : seats_) {
+    if (!seat.is_benched()) confirmed = std::min(confirmed, pipeline_.find(seat.member)->round);
+  }
+  if (!waits || confirmed >= waited_round_) {
     if (waiting_since_ != kNever) services_.round_patience.note(now - waiting_since_);
     waiting_since_ = kNever;
   }
   if (!waits) return kNever;
   if (waiting_since_ == kNever) {
     waiting_since_ = now;
-    waited_round_ = pipeline_.confirmed() + 1;
+    waited_round_ = confirmed + 1;
     quorum_at_ = kNever;
   }
   const Duration patience = services_.patience();
@@ -188,6 +195,7 @@ Time Bench::review_round() {
   for (Seat& seat : seats_) {
     if (is_late(seat)) bench(seat);
   }
+  waiting_since_ = kNever;
   return now;
 }
 
@@ -217,13 +225,13 @@ Time Bench::review_benched(Seat& seat) {
 
 // Whatever keeps the leader from skipping a silent follower, only a view can then help.
 Time Bench::report_stall() {
-  if (waiting_since_ == kNever) return kNever;
-  const Time earliest = waiting_since_ + kSilenceOfStall;
-  if (services_.context.now < earliest) return earliest;
   Time due = kNever;
   for (const Seat& seat : seats_) {
-    if (owes(seat))
-      due = std::min(due, services_.membership.on_stalled_by(seat.member, waiting_since_));
+    if (!owes(seat)) continue;
+    const Time since = pipeline_.find(seat.member)->awaited_since;
+    due = std::min(due, services_.context.now < since + kHeartbeatPeriod
+                            ? since + kHeartbeatPeriod
+                            : services_.membership.on_stalled_by(seat.member, since));
   }
   return due;
 }

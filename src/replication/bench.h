@@ -41,6 +41,7 @@ class Bench {
     Time probe_at = kNever;
     uint32_t prompt_answers = 0;
     uint32_t relapses = 0;
+    bool was_slow = false;  // A second slow answer shows a queue, which probes must not lengthen.
 
     [[nodiscard]] bool is_benched() const { return benched_at != kNever; }
   };

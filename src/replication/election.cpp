@@ -57,11 +57,16 @@ void Election::ask(const Members& members) const {
 
 void Election::plead_if_undecidable() {
   const Context& context = services_.context;
-  if (!is_undecidable(*context.view, term_.range) || std::exchange(has_pleaded_, true)) return;
+  const View& view = *context.view;
+  if (can_elect(view, term_.range, [&](Member who) { return !view.is_dead(who); }) ||
+      std::exchange(has_pleaded_, true)) {
+    return;
+  }
   context.count("range_undecidable");
   context.host.log(fmt::format(
-      "range {} is unavailable: so many ranks are gone that nobody knows whether its remaining "
-      "copies have the latest writes; run `holdfast recover --accept-old-values` to use them",
+      "range {} is unavailable: so many ranks are dead that nobody knows whether its remaining "
+      "copies have the latest writes; if those ranks cannot come back, run `holdfast recover "
+      "--dead NODE... --accept-old-values`",
       term_.range.value));
 }
 
@@ -69,6 +74,7 @@ void Election::plead_if_undecidable() {
 // only in a generation's first.
 Time Election::tick() {
   const Context& context = services_.context;
+  plead_if_undecidable();
   if (context.now < ask_at_) return ask_at_;
   const View& view = *context.view;
   const RangeState& range = view.range(term_.range);
@@ -86,7 +92,6 @@ Time Election::tick() {
     services_.membership.complain(who);
     services_.membership.doubt_path(who, /*is_block=*/false);
   }
-  plead_if_undecidable();
   return ask_at_ = context.now + doubled(kSetbackPause, asks_++, kHoldUp) + context.slack();
 }
 

@@ -72,6 +72,8 @@ class Range {
   struct Outlook {
     uint64_t round = 0;  // The newest of this ballot.
     bool is_pledged = false;
+    uint32_t hedges_out = 0;
+    Time hedge_passed_at = Time::min();
     Time stand_at = kNever;  // Only at the view's primary.
   };
 

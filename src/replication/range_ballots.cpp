@@ -11,6 +11,7 @@
 namespace holdfast::core {
 namespace {
 
+constexpr uint32_t kMostHedgesOut = 2;  // For which the leader has yet to give a sign.
 // Holders that disagree on the leader pass a call round for a moment.
 constexpr size_t kMostPasses = 12;
 // A deputy probes the benched far more often.
@@ -77,23 +78,17 @@ void Range::on_leader_heard() {
 }
 
 bool Range::is_too_early(const Request& request) const {
-  if (primary_ || !state_.roster.exists() || request.hedge == Hedge::kForPrimary) return false;
+  if (primary_ || !state_.roster.exists()) return false;
   return leader() == services_.context.self || (is_primary() && !request.is_small_call());
 }
 
 bool Range::passes_on(Request& request) {
   const Context& context = services_.context;
-  if (request.hedge == Hedge::kForPrimary) {
-    if (context.view->has_ballots(id_) && !is_primary()) {
-      services_.membership.on_stalled_by(state_.holders.front(), Time::min());
-    }
-    return true;
-  }
   if (request.hedge == Hedge::kToLeader && !request.path.hops.empty()) {
     context.send(request.path.hops.back(), SignOfLife{term()});
     request.hedge = Hedge::kNone;
   }
-  // A refusal brings an origin the view that it lacks.
+  // A deputy passes its gets on to the next generation. All else is refused, as by any follower.
   if (request.generation != state_.generation && request.op != Op::kGet) return false;
   if (!follower_ || !state_.lists(context.self) || !request.is_small_call() ||
       !context.view->has_ballots(id_) || request.path.hops.size() >= kMostPasses) {
@@ -101,6 +96,11 @@ bool Range::passes_on(Request& request) {
   }
   if (request.hedge == Hedge::kToFollower) {
     doubt_leader(request);
+    // The leader is silent, or has more calls than it can serve.
+    if (context.now >= outlook_.hedge_passed_at + kHoldUp) outlook_.hedges_out = 0;
+    if (outlook_.hedges_out >= kMostHedgesOut) return true;
+    ++outlook_.hedges_out;
+    outlook_.hedge_passed_at = context.now;
     request.hedge = Hedge::kToLeader;
   }
   context.count("call_passed_to_leader");
@@ -164,7 +164,9 @@ void Range::on(Member from, Doubting&& doubting) {
 
 void Range::on(Member from, SignOfLife&& sign) {
   if (sign.term.ballot > ballot_) enter_ballot(sign.term.ballot);
-  if (sign.term.ballot != ballot_ || !doubt_) return;
+  if (sign.term.ballot != ballot_) return;
+  if (leader() == from && outlook_.hedges_out > 0) --outlook_.hedges_out;
+  if (!doubt_) return;
   leader() == from || sign.has_heard_leader ? doubt_.reset() : doubt_->on(from, sign);
 }
 

@@ -73,6 +73,14 @@ struct NodeHeard {
   HOLDFAST_FIELDS(suspect, stamp)
 };
 
+// Tells a watcher that a range cannot go on without the suspect. It follows the routes.
+struct Stalled {
+  Member suspect;
+  Rank watcher;
+  uint8_t hops_left = 8;
+  HOLDFAST_FIELDS(suspect, watcher, hops_left)
+};
+
 // A probe that fills whole packets, and travels with large values. Its answer is as large.
 struct FullProbe {
   uint64_t stamp = 0;
@@ -356,6 +364,6 @@ using MembershipMessage =
                  FullProbe, AskPathTest, PathReport, Petition, Referral, Receipt, Prepare, Promise,
                  Accept, Accepted, Outbid, Canvass, Tally, Decided, Nudge, FetchView, FetchPage,
                  ViewUpdate, Farewell, Roll, Congested, SpeedProbe, HoldUps, AskSpeedTest,
-                 SpeedReport>;
+                 SpeedReport, Stalled>;
 
 }  // namespace holdfast::core

@@ -84,9 +84,7 @@ enum class Hedge : uint8_t {
   kNone,
   kToFollower,  // An earlier attempt is late, so this one goes by another way to another holder.
   kToLeader,    // That holder has passed it on, and takes over unless it gets a SignOfLife.
-  // It is no call, but says that a block or a snapshot waits for the primary, which is silent.
-  kForPrimary,
-  kLast = kForPrimary,
+  kLast = kToLeader,
 };
 
 // One attempt at a call, on its way through the buckets to `target`.

@@ -34,8 +34,8 @@ constexpr WayRound way_round(const T& /*message*/) {
     return WayRound::kComplaint;
   } else if constexpr (OneOf<T, Walk, FindNode, FoundNodes, Petition, Referral, Receipt,
                              Farewell> ||
-                       OneOf<T, AskWitness, Testimony, AskCoWatcher, NodeHeard, AskPathTest,
-                             PathReport, HoldUps, AskSpeedTest, SpeedReport>) {
+                       OneOf<T, AskWitness, Testimony, AskCoWatcher, NodeHeard, Stalled,
+                             AskPathTest, PathReport, HoldUps, AskSpeedTest, SpeedReport>) {
     return WayRound::kOtherRank;
   } else {
     static_assert(OneOf<T, Heartbeat, Probe, ProbeAnswer, FullProbe, SpeedProbe, Congested,

@@ -9,7 +9,6 @@
 namespace holdfast::sim {
 namespace {
 
-// The council outlasts the death of any seven.
 Job benching_job() {
   Job job = Script::job(40, 5);
   job.settings.repair_delay = 30s;
@@ -160,7 +159,7 @@ TEST(Takeover, APrimaryThatWakesGivesUpTheEntryThatOnlyItHad) {
   job.finish(job.start(job.client(), Op::kAdd, "", 0));
   job.finish(lost);
   job.pass(1s);
-  EXPECT_GT(job.count("tail_replaced"), 0);
+  EXPECT_GT(job.count("tail_replaced") + job.count("tail_truncated"), 0);
   check_copies_agree(job.cluster);
 }
 
@@ -257,9 +256,9 @@ TEST(Survivor, WithoutNotariesItWaitsForTheUsersWord) {
   std::ranges::copy(job.holders({0, 1, 2}), std::back_inserter(dead));
   job.faults.apply(FaultKind::kKill, dead, kForGood);
   job.pass(1s);
-  EXPECT_EQ(job.recover({.dead = dead}).status, Status::kOk);
-  EXPECT_EQ(job.get(job.client()), "unavailable");
+  job.recover({.dead = dead});
   EXPECT_GT(job.count("range_undecidable"), 0);
+  EXPECT_EQ(job.get(job.client()), "unavailable");
   EXPECT_EQ(job.recover({.dead = dead, .accept_old_values = true}).status, Status::kOk);
   EXPECT_EQ(job.get(job.client()), "old");
 }

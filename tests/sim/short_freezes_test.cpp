@@ -58,7 +58,8 @@ TEST_F(ShortFreezes, ANodeThatFlapsIsSoonOutMostOfTheTimeAndMovesNothing) {
 
 TEST_F(ShortFreezes, ABlockThatIsWrittenDuringOneStaysAsItIs) {
   job.faults.apply(FaultKind::kPause, job.plain_keepers(1), 1s);
-  job.pass(600ms);
+  job.until([&] { return !job.view().suspended().empty(); });
+  job.pass(10ms);
   ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
   ASSERT_EQ(job.head().rows.size(), 15);
   job.pass(90s);
@@ -72,7 +73,8 @@ TEST(ABlockOnFewerKeepers, IsWidenedOnlyOnceHalfOfTheRoomIsUsed) {
     CodedScript job(small);
     ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
     job.faults.apply(FaultKind::kPause, job.plain_keepers(frozen), 2s);
-    job.pass(600ms);
+    job.until([&] { return job.view().suspended().size() == frozen; });
+    job.pass(10ms);
     ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
     job.pass(60s);
     ASSERT_EQ(job.head().rows.size(), 16 - frozen);

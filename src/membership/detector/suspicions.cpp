@@ -57,9 +57,7 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   suspicion->watcher.reset();
   suspicion->is_deaf = suspicion->is_deaf || doubt == Doubt::kDeaf;
   suspicion->missed = suspicion->missed || doubt != Doubt::kBlocks;
-  const bool is_silent = doubt == Doubt::kOverdue || doubt == Doubt::kStalls;
-  suspicion->stalls = suspicion->stalls || doubt == Doubt::kStalls;
-  suspicion->needs_answer = suspicion->needs_answer || !is_silent;
+  suspicion->needs_answer = suspicion->needs_answer || doubt != Doubt::kOverdue;
   if (doubt == Doubt::kOverdue && !suspicion->node) suspicion->ask_at = context_.now;
 }
 
@@ -308,7 +306,7 @@ Duration Suspicions::slack_for_answer(Member suspect) const {
 
 bool Suspicions::is_spare(Suspicion& suspicion) const {
   const View& view = *context_.view;
-  if (suspicion.stalls) return false;
+  if (stalls_.has(suspicion.suspect)) return false;
   if (suspicion.spare_in != view.epoch() && can_go_round(view, suspicion.suspect)) {
     suspicion.spare_in = view.epoch();
   }

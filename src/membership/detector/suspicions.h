@@ -7,6 +7,7 @@
 #include "membership/detector/detector_timeouts.h"
 #include "membership/detector/isolation.h"
 #include "membership/detector/node_check.h"
+#include "membership/detector/stall_reports.h"
 
 namespace holdfast::core {
 
@@ -17,7 +18,6 @@ class CouncilClient;
 enum class Doubt : uint8_t {
   kOverdue,  // Its heartbeat is late.
   kDeaf,     // It says that it hears nobody. Only an answer to a probe clears it.
-  kStalls,   // It is silent, and one of this rank's ranges cannot go on without it.
   kBlocks,   // It holds up one of this rank's ranges. Only an answer to a probe clears it.
 };
 
@@ -45,6 +45,7 @@ class Suspicions {
   void on_own_pause();
   Time tick();
 
+  [[nodiscard]] StallReports& stalls() { return stalls_; }
   [[nodiscard]] bool has_doubts() const { return !suspicions_.empty(); }
   // Whether a suspicion has gone through many rounds with no result, as all do once a restart has
   // replaced this process.
@@ -73,8 +74,7 @@ class Suspicions {
     bool witness_answered = false;  // Since they were last asked.
     std::optional<NodeCheck> node;
     Time witness_heard_node = Time::min();
-    bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
-    bool stalls = false;
+    bool may_run = false;           // Its node answers, and no sibling has yet found it silent.
     std::optional<Epoch> spare_in;  // The view in which its ranges could all go on without it.
     bool accused = false;
     bool accused_dead = false;
@@ -109,6 +109,7 @@ class Suspicions {
   const Router& router_;
   const Isolation& isolation_;
   CouncilClient& council_client_;
+  StallReports stalls_{context_, router_};
   std::vector<Suspicion> suspicions_;
 };
 

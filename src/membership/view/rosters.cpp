@@ -125,11 +125,13 @@ std::optional<Duration> wait_for_new_roster(const View& view, RangeId id) {
   const auto is_up = [&](Member who) { return view.is_up(who); };
   const size_t staying = count_notaries(
       view, id, [&](Member who) { return view.is_up(who) && !view.is_leaving(who.rank); });
-  if (!view.has_ballots(id) || staying < kNotariesToWrite ||
+  const size_t living = count_notaries(view, id, [&](Member who) { return !view.is_dead(who); });
+  if (!view.has_ballots(id) || living < kNotariesToWrite ||
       std::ranges::any_of(roster.dropped, is_up)) {
     return kShortWaitForRoster;
   }
-  return staying < kNotaries && has_successor() ? std::optional(kExpectedBack) : std::nullopt;
+  const bool can_improve = staying < kNotariesToWrite || (staying < kNotaries && has_successor());
+  return can_improve ? std::optional(kExpectedBack) : std::nullopt;
 }
 
 }  // namespace holdfast::core
