@@ -6,6 +6,7 @@
 
 #include "replication/replica.h"
 #include "sim/checks/invariants.h"
+#include "sim/checks/players.h"
 #include "sim/faults/injector.h"
 
 namespace holdfast::sim {
@@ -32,6 +33,7 @@ void SecondLives::on_old_values(RangeId range) {
       if (stores(entry.effect) && answered > cluster_.view().epoch()) {
         uncommitted_.emplace(entry.key, entry.result.version, value);
       }
+      if (stores(entry.effect) && is_in_doubt(cluster_, range)) reissued_.emplace(entry.key, value);
     }
   }
 }
@@ -59,7 +61,8 @@ std::optional<Record> SecondLives::origin_of(size_t read) const {
            (response.status == Status::kUnknown ||
             (response.status == Status::kOk && response.version == found.response.version));
   };
-  if (!uncommitted_.contains(
+  if (!reissued_.contains({history_.key(found.key), found.response.value}) &&
+      !uncommitted_.contains(
           {history_.key(found.key), found.response.version, found.response.value}) &&
       std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {
     throw Violation("old values", fmt::format("\"{}\": nobody wrote what this found: {}",

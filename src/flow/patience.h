@@ -15,6 +15,10 @@ class Patience {
     median_ += took > limit() ? 3 * step : took > median_ ? step : -step;
   }
   [[nodiscard]] Duration limit() const { return std::max(least_, kMedians * median_); }
+  // Whether even the usual answer meets long queues, so that more messages would only do harm.
+  [[nodiscard]] bool shows_overload(Duration least_round_trip) const {
+    return median_ > least_ + 4 * least_round_trip;
+  }
 
  private:
   static constexpr int kMedians = 3;

@@ -6,8 +6,7 @@ namespace holdfast::core {
 
 // Where even the quickest of the last answers was slow, a slow call is no outlier.
 Duration Hedges::patience() const {
-  return std::max(patience_.limit(), 3 * std::ranges::min(last_answers_)) +
-         2 * context_.restraint();
+  return std::max(patience_.limit(), 3 * std::ranges::min(last_answers_));
 }
 
 Time Hedges::watch_for(uint64_t number, Duration span) {
@@ -35,10 +34,19 @@ void Hedges::on_answer(Duration took, bool was_hedged) {
   if (!was_hedged) last_answers_[answers_++ % last_answers_.size()] = took;
 }
 
+void Hedges::earn() {
+  credit_ = std::min(credit_ + kCreditPerAnswer, kMostCredit);
+  since_answer_ = 0;
+}
+
 bool Hedges::take(size_t bytes) {
   const size_t cost =
       std::min<size_t>(kCreditPerHedge * (1 + bytes / kPacketBytes), kMostCredit / 2);
-  if (credit_ < cost) return false;
+  if (credit_ < cost || since_answer_ == kMostWithoutAnswer ||
+      patience_.shows_overload(context_.least_round_trip)) {
+    return false;
+  }
+  ++since_answer_;
   credit_ -= cost;
   return true;
 }

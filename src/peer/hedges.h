@@ -32,19 +32,22 @@ class Hedges {
   }
   void forget_first() { watched_.pop(); }
 
-  void earn() { credit_ = std::min(credit_ + kCreditPerAnswer, kMostCredit); }  // By any answer.
-  void on_answer(Duration took, bool was_hedged);                               // Of a small call.
+  void earn();                                     // By any answer.
+  void on_answer(Duration took, bool was_hedged);  // Of a small call.
   // Where many calls are late, hedges would only add to the load that delays them.
   [[nodiscard]] bool take(size_t bytes);
   // Whether few have been, so that a late call says nothing of the others.
   [[nodiscard]] bool are_rare() const {
-    return credit_ >= kMostCredit / 2 && context_.slack() == Duration{};
+    return credit_ >= kMostCredit / 2 &&
+           context_.congestion.standing_queue(context_.now) == Duration{};
   }
 
   // To another holder than the `last` attempt, by a way that shares no node with that one's.
   [[nodiscard]] Way way_after(Way last, RangeId range, bool is_first) const;
 
  private:
+  // Where nothing is answered, the fault is likely this rank's own.
+  static constexpr uint32_t kMostWithoutAnswer = 8;
   static constexpr int kPatiencesOfHelp = 5;
   static constexpr uint32_t kCreditPerAnswer = 3;
   static constexpr uint32_t kCreditPerHedge = 10;
@@ -60,6 +63,7 @@ class Hedges {
   std::array<Duration, 5> last_answers_{};
   size_t answers_ = 0;
   uint32_t credit_ = kMostCredit;
+  uint32_t since_answer_ = 0;
   std::priority_queue<Watch, std::vector<Watch>, std::greater<>> watched_;  // Some have ended.
 };
 

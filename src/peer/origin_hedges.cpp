@@ -44,7 +44,7 @@ void Origin::watch_for_lateness(uint64_t number, Pending& pending) {
   }
   if (!pending.is_small_call()) {
     pending.late_at = hedges_.watch_for(number, kHeartbeatPeriod);
-  } else if (pending.hedges < kMostHedges) {
+  } else {
     pending.late_at = hedges_.watch(number, pending.hedges, pending.is_heavy());
   }
 }
@@ -57,12 +57,15 @@ Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
   return nullptr;
 }
 
-// No deputy serves such a call, so the detector must not be patient with its primary.
+// No deputy will serve the call, so the detector must not be patient with its primary.
 void Origin::report_silent_primary(uint64_t number, Pending& pending) {
   const Member primary = context_.view->range(pending.range).holders.front();
   if (pending.state != State::kOut || primary == context_.self) return;
   const Duration wait = context_.on_stalled_by(primary, pending.sent) - context_.now;
-  pending.late_at = hedges_.watch_for(number, std::max(wait, (context_.now - pending.sent) / 4));
+  const Duration waited = context_.now - pending.sent;
+  // A small call may get its hedge from the next answers' credit.
+  pending.late_at = hedges_.watch_for(
+      number, pending.is_small_call() ? waited / 2 + milliseconds(1) : std::max(wait, waited / 4));
 }
 
 void Origin::on_late(uint64_t number, Pending& pending) {
@@ -75,13 +78,15 @@ void Origin::on_late(uint64_t number, Pending& pending) {
     return on_admitted(number, {});
   }
   if (pending.state != State::kOut || pending.is_cancelled) return;
-  // A hop holds it back to protect a node, which a hedge must not undo where many calls wait.
-  if (pending.was_held && !hedges_.are_rare()) return;
-  if (!hedges_.take(pending.is_heavy()
-                        ? std::max<size_t>(pending.call.value.size(), pending.permit.credit)
-                        : 0)) {
+  // A hop may hold it back to protect a node, and a heavy call's hedge costs many packets. So where
+  // many calls wait, these are left to the detector.
+  const bool is_costly = pending.was_held || pending.is_heavy();
+  const size_t bytes =
+      pending.is_heavy() ? std::max<size_t>(pending.call.value.size(), pending.permit.credit) : 0;
+  if (pending.hedges == kMostHedges || (is_costly && !(hedges_.are_rare() && unsent_.empty())) ||
+      !hedges_.take(bytes)) {
     context_.count("hedge_over_budget");
-    return watch_for_lateness(number, pending);
+    return report_silent_primary(number, pending);
   }
   context_.count("call_hedged");
   if (hedges_.are_rare()) gate_.abandon(pending.permit);

@@ -112,11 +112,11 @@ void Bench::on_answer(Member from, bool is_level) {
   const Duration took = context.now - std::exchange(seat.probed_at, kNever);
   const bool is_prompt = took < services_.patience() / 2;
   if (!is_prompt) services_.membership.on_held_up(from, took);
-  seat.probe_at =
-      context.now +
-      (is_level ? (is_prompt || !std::exchange(seat.was_slow, true) ? kProbeGap : kProbeBackstop)
-                : Duration{});
+  const bool shows_queue = !is_prompt && seat.was_slow;
+  seat.was_slow = !is_prompt;
+  seat.probe_at = context.now;
   if (!is_level) return;
+  seat.probe_at += shows_queue ? kProbeBackstop : kProbeGap;
   seat.prompt_answers = is_prompt ? seat.prompt_answers + 1 : 0;
   if (seat.prompt_answers >= kPromptAnswersToPlay << seat.relapses ||
       context.now >= seat.benched_at + kLongestBench) {
@@ -175,7 +175,7 @@ Time Bench::review_round() {
   if (pipeline_.awaits_chain()) {
     const Time due = std::max(late_at, waiting_since_ + 2 * pipeline_.chain_patience());
     if (now < due) return due;
-    if (may_bench()) pipeline_.ask_each();
+    if (may_bench() && services_.may_go_round()) pipeline_.ask_each();
     return kNever;
   }
   if (!lineups_.allows(playing_with([&](const Seat& seat) { return !owes(seat); }))) {
@@ -191,10 +191,12 @@ Time Bench::review_round() {
   const Duration took = quorum_at_ - std::max(waiting_since_, pipeline_.round_began());
   const Time due = std::max(late_at, quorum_at_ + std::clamp(3 * took, kLeastGrace, 2 * patience));
   if (now < due) return due;
-  if (!may_bench()) return now < all_play_until_ ? all_play_until_ : kNever;
+  if (!may_bench() || !services_.may_go_round())
+    return now < all_play_until_ ? all_play_until_ : kNever;
   for (Seat& seat : seats_) {
     if (is_late(seat)) bench(seat);
   }
+  services_.bench_budget.spend(now);
   waiting_since_ = kNever;
   return now;
 }

@@ -8,7 +8,9 @@ constexpr Duration kStagedLife = std::chrono::seconds(10);
 // The time that the write has left is added, up to this, as a slower follower may need all of it.
 constexpr Duration kLongestStaging = std::chrono::minutes(10);
 
-auto term_of(const Entry& entry) { return std::pair(entry.generation, entry.ballot); }
+bool are_of_one_term(const Entry& one, const Entry& other) {
+  return one.generation == other.generation && one.ballot == other.ballot;
+}
 
 // Keeps the lesser of two reports of room, both now and once the tails have committed.
 void lower_room(auto& report, const auto& other) {
@@ -139,7 +141,7 @@ Lack Follower::take(Append& append) {
   for (size_t index = matched_ + 1 - append.first; index < append.entries.size(); ++index) {
     Entry& entry = append.entries[index];
     const bool occupied = replica_.last() > matched_;
-    if (!occupied || term_of(replica_.at(matched_ + 1)) != term_of(entry)) {
+    if (!occupied || !are_of_one_term(replica_.at(matched_ + 1), entry)) {
       // A write that was refused leaves its staged value here too.
       auto staged = staged_.extract(entry.id);
       if (auto uploaded = entry.upload ? staged_.extract(*entry.upload) : decltype(staged){}) {

@@ -217,8 +217,10 @@ void Range::on_elected() {
 Time Range::review_ballot() {
   const Time now = services_.context.now;
   if (doubt_ && doubt_->is_over()) doubt_.reset();
-  const Time late_at = doubt_ && !outlook_.is_pledged ? doubt_->tick() : kNever;
+  const bool may_stand = !outlook_.is_pledged && services_.may_go_round();
+  const Time late_at = doubt_ && may_stand ? doubt_->tick() : kNever;
   if (now >= late_at) {
+    services_.bench_budget.spend(now);
     stand(leader());
     doubt_.reset();
   } else if (now >= outlook_.stand_at) {

@@ -46,6 +46,19 @@ constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
   return is_urgent ? kUrgent : kShare;
 }
 
+// Lets a rank bench or replace a few holders at once, and then one a second. Lateness that is more
+// frequent comes from full links, to which each lineup would add.
+class BenchBudget {
+ public:
+  [[nodiscard]] bool allows(Time now) const { return spent_until_ < now + 4 * kCost; }
+  void spend(Time now) { spent_until_ = std::max(spent_until_, now) + kCost; }
+
+ private:
+  static constexpr Duration kCost = seconds(1);
+
+  Time spent_until_ = Time::min();
+};
+
 // How many more bytes of user data a copy may take.
 struct Room {
   uint64_t now = 0;
@@ -87,6 +100,7 @@ struct Services {
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
   mutable KnownLineups lineups;
+  mutable BenchBudget bench_budget;
   mutable Patience round_patience{milliseconds(8)};
   mutable std::vector<Request> requeued;  // A role has ended, and left them to be served anew.
   mutable bool has_new_leader = false;    // In some range, for which requests may be waiting.
@@ -97,10 +111,14 @@ struct Services {
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
 
-  // For a fellow holder. Where this rank's timers are late as a rule, or it has had to wait for
-  // slow answers, all are uneven. Benches and takeovers would then only add to the load.
+  // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven.
   [[nodiscard]] Duration patience() const {
-    return round_patience.limit() + 4 * context.lateness.usual() + context.restraint();
+    return round_patience.limit() + 4 * context.lateness.usual();
+  }
+
+  [[nodiscard]] bool may_go_round() const {
+    return bench_budget.allows(context.now) &&
+           !round_patience.shows_overload(context.least_round_trip);
   }
 
   // Shows walks which holders they need not visit. On a follower's board that is only a hint.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr RangeId kRange{0};
 
-ViewPtr launch(uint32_t nodes, uint32_t nodes_per_domain = 1, uint32_t copies = 5) {
+ViewPtr launch_on(uint32_t nodes, uint32_t nodes_per_domain = 1, uint32_t copies = 5) {
   return View::launch(std::make_shared<Layout>(uniform_sites(nodes, 1, nodes_per_domain), copies),
                       std::vector<Address>(nodes));
 }
@@ -28,21 +28,21 @@ class Rosters : public testing::Test {
     return view->admission_of({.replaces = old, .incarnation = view->next_incarnation(old.rank)});
   }
 
-  ViewPtr view = launch(30);
+  ViewPtr view = launch_on(30);
   Members launched = range().holders;
   Members notaries = range().roster.notaries;
 };
 
 TEST(Notaries, NeedFiveMoreNodesAndAHolderToSpare) {
-  EXPECT_TRUE(launch(10)->range(kRange).roster.exists());
-  EXPECT_TRUE(launch(9, 1, 4)->range(kRange).roster.exists());
-  EXPECT_FALSE(launch(9)->range(kRange).roster.exists());
-  EXPECT_FALSE(launch(30, 1, 3)->range(kRange).roster.exists());
+  EXPECT_TRUE(launch_on(10)->range(kRange).roster.exists());
+  EXPECT_TRUE(launch_on(9, 1, 4)->range(kRange).roster.exists());
+  EXPECT_FALSE(launch_on(9)->range(kRange).roster.exists());
+  EXPECT_FALSE(launch_on(30, 1, 3)->range(kRange).roster.exists());
 }
 
 TEST(Notaries, AnElectionOutlastsAnyDomainBesideADroppedHolder) {
   for (const uint32_t nodes_per_domain : {2, 5, 10}) {
-    const ViewPtr first = launch(20, nodes_per_domain);
+    const ViewPtr first = launch_on(20, nodes_per_domain);
     for (RangeId id; id.value < 20; id = id.next()) {
       const ViewPtr view = View::advance(first, {.silent = {first->range(id).holders.front()}});
       ASSERT_TRUE(view->range(id).roster.exists());
@@ -56,7 +56,7 @@ TEST(Notaries, AnElectionOutlastsAnyDomainBesideADroppedHolder) {
 }
 
 TEST(Quorums, SpanTwoDomains) {
-  const ViewPtr view = launch(20, 10);
+  const ViewPtr view = launch_on(20, 10);
   Members by_domain = view->range(kRange).holders;
   const auto domain_of = [&](Member who) { return view->layout().domain_of(who.rank); };
   std::ranges::sort(by_domain, {}, [&](Member who) {

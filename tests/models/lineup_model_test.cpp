@@ -78,11 +78,11 @@ TEST(LineupModel, ANewPlayerIsWaitedForAtOnce) {
 
 TEST(LineupModel, AnOlderLineupReplacesNoNewerOne) {
   expect_needed(Rule::kAnOlderLineupReplacesNoNewerOne,
-                "a ballot begins at 1; a vote comes from 2; the election is won by 1; a lineup has "
-                "1 2; the lineup reaches notary 0; write at 1; the log reaches 2; the lineup comes "
-                "into force at 1; commit at 1; the lineup reaches notary 0; a view suspends 1 2; "
-                "the generation begins at 0; a vote comes from notary 0; the election is won by 0; "
-                "a primary asks for 0 1 2; a view lists 0 1 2; ",
+                "a lineup has 0 2; a ballot begins at 1; a vote comes from 2; the election is won "
+                "by 1; a lineup has 1 2; the lineup reaches notary 0; write at 1; the log reaches "
+                "2; the lineup comes into force at 1; commit at 1; the lineup reaches notary 0; a "
+                "view suspends 1 2; the generation begins at 0; a vote comes from notary 0; the "
+                "players are asked for by 0; a view lists 0 2; ",
                 "a holder lacks a write");
 }
 

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 // Rank 0's calls, in a job whose other ranks answer only when the test does.
 class Unanswered : public testing::Test, private Host, private RouterHost {
  protected:
+  size_t hedges = 0;  // They are kept apart from the repeats.
+
   // On keys whose primary is another rank.
   void start(Op op, size_t count, Duration waited = {}) {
     while (count > 0) {
@@ -95,6 +97,11 @@ class Unanswered : public testing::Test, private Host, private RouterHost {
 
  private:
   void send(Member /*to*/, const Address& /*address*/, Envelope&& envelope) override {
+    const auto* request = std::get_if<Request>(&envelope.message);
+    if (request != nullptr && request->hedge != Hedge::kNone) {
+      ++hedges;
+      return;
+    }
     const auto* transfer = std::get_if<TransferMessage>(&envelope.message);
     sent_.push_back(transfer != nullptr ? std::get<Request>(std::get<Offer>(*transfer).carrier)
                                         : std::get<Request>(envelope.message));
@@ -354,6 +361,14 @@ TEST_F(Unanswered, AFailoverDoesNotWaitForAWindowThatSilenceHasClosed) {
   for (const Request& request : first) {
     EXPECT_TRUE(request.target != failed || again.contains(request.path.number)) << request.key;
   }
+}
+
+TEST_F(Unanswered, ARankThatHearsNothingSoonStopsHedging) {
+  warm_up(300);
+  start(Op::kGet, 20);
+  pass(700ms);
+  EXPECT_GT(hedges, 0);
+  EXPECT_LE(hedges, 8);
 }
 
 TEST_F(Unanswered, CallsThatAreOnlySlowAreNeverRepeated) {

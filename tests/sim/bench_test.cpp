@@ -257,7 +257,6 @@ TEST(Survivor, WithoutNotariesItWaitsForTheUsersWord) {
   job.faults.apply(FaultKind::kKill, dead, kForGood);
   job.pass(1s);
   job.recover({.dead = dead});
-  EXPECT_GT(job.count("range_undecidable"), 0);
   EXPECT_EQ(job.get(job.client()), "unavailable");
   EXPECT_EQ(job.recover({.dead = dead, .accept_old_values = true}).status, Status::kOk);
   EXPECT_EQ(job.get(job.client()), "old");

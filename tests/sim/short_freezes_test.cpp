@@ -37,7 +37,7 @@ class ShortFreezes : public testing::Test {
 TEST_F(ShortFreezes, ANodeThatFreezesNowAndThenIsBackAtOnceAndUntried) {
   const Ranks node = job.plain_keepers(1);
   for (const Span gap : {11s, 7s, 15s, 9s, 12s, 19s}) {
-    EXPECT_LT(freeze(node, 500ms), 1s);
+    EXPECT_LT(freeze(node, 700ms), 1s);
     job.pass(gap);
   }
   EXPECT_EQ(job.count("rate_tried"), 0);

@@ -120,6 +120,37 @@ TEST(Walks, InAJobWithoutHopsSingleGetsWalkFromAHundredASecond) {
   }
 }
 
+TEST(Walks, ABenchedNodeIsSkipped) {
+  WalkScript job(walking_job(20, 5));
+  const Layout& layout = job.cluster.layout();
+  const uint32_t entry = layout.node_groups().position_of(job.reader()).seat;
+  const Ranks holders = job.holders();
+  const Rank late = *std::ranges::find_if(holders.begin() + 1, holders.end(), [&](Rank rank) {
+    return layout.node_groups().position_of(rank).seat != entry;
+  });
+  job.warm_up();
+  job.faults.apply(FaultKind::kPause, layout.ranks_of(layout.node_of(late)), 400ms);
+  job.finish(job.start(job.primary(), Op::kPut, "old"));
+  EXPECT_LT(job.time_of_get(), 2ms);
+  EXPECT_EQ(job.count("walk_skipped_the_benched"), 1);
+}
+
+// The primary sleeps through the deputy's term, and its board still has the old value.
+TEST(StaleWalk, NeedsTheSameBallotOnEveryBoard) {
+  for (uint32_t seat = 0; seat < 5; ++seat) {
+    WalkScript job(walking_job(20, 5));
+    const NodeGroups& groups = job.cluster.layout().node_groups();
+    const NodeGroups::Position own = groups.position_of(job.reader());
+    const Rank reader = groups.rank_at({own.group, seat, own.plane});
+    for (int gets = 0; gets < 4; ++gets) job.get(reader);
+    job.faults.pause_with_clock_stopped({job.primary()}, 200ms);
+    job.overwrite();
+    const size_t walks = job.sent.walks;
+    EXPECT_EQ(job.get(reader), "new");
+    EXPECT_GT(job.sent.walks, walks);
+  }
+}
+
 TEST(Walks, PausedHoldersHoldUpNoWalk) {
   WalkScript job(walking_job(20, 5));
   job.warm_up();
