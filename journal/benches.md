@@ -1,6 +1,6 @@
 # Benches: a range goes on without a late holder
 
-**State: built, and not yet fit to land.** No seed has given a wrong answer or lost a write, and freezes cost no view. But some tests of overloaded links fail. [What is left](#what-is-left) is in order.
+**State: built, and not yet fit to land.** No seed has given a wrong answer or lost a write, and freezes cost no view. But 31 tests fail, of overload and of the detector's times. [What is left](#what-is-left) is in order.
 
 ## The problem
 
@@ -29,7 +29,40 @@ The [architecture](../docs/contributing/architecture.md#a-late-holder) says wher
 
 ## Figures
 
-@@FIGURES@@
+Times are in ms. A stall is the longest small call of a scene.
+
+**Real processes**, by the scoreboard. Each is one run on a busy machine, and a second figure is from an earlier build.
+
+| Scene | Before | After |
+|---|---|---|
+| A silent node: stall | 265, 231 | 39, 97 |
+| Freezes: stall | 588, 344 | 70, 47 |
+| Freezes: p99; views | 177; 25, 32 | 13; 0, 0 |
+| A silent node, with blocks: small calls' stall; blocks' | 222; 225 | 37; 54 |
+| Freezes, with blocks: small calls' stall; blocks'; views | 293; 281; 22 | 64; **394**; 0 |
+| Processor time a call, µs, in two scenes | 728, 641 | 732, 694 |
+
+**Simulated**, by `holdfast sim noise` with 50 nodes of 8 ranks: the median of three seeds, and the worst.
+
+| Scene | Before | After |
+|---|---|---|
+| A silent node | 245 | 57 (66) |
+| A silent chassis | 261 | 97 (109) |
+| A silent chassis, among 4,000 ranks, one seed | Not run | 147, and 4 calls over 100 |
+| Two silent holders of a range | 249 | 84 (92) |
+| A killed node | 30 | **40** (46) |
+| Freezes: stall; p99; views | 396; 132; 30 | 178 (241); 25; 0 |
+| A node at a sixth of the speed: stall; p99; its own calls that fail | 1,378; 424; 189 | 216 (259); 31; **274** |
+| A node at a third of the speed: stall; p99 | 121 to 135; 47 | **293** (304); 41 |
+| Overloaded processors: stall; p99 | 75; 51 | **208** (243); 51 |
+| The storm, on one seed and an earlier build: stall; p99; views | 971; 310; 102 | **1,803**; 214; 42 |
+
+Bold figures are worse than before. So the target of tens of milliseconds is met for one silent node, and for freezes on real processes. It is missed for a chassis, for simulated freezes and for slow nodes.
+Simulated freezes had 108 to 122 before the budgets of benches and hedges came in. Which of those limits costs the rest has not been measured.
+
+**Seeds.** About 10,000 bench seeds ran, over several builds. They found two faults, both mended: an election among six copies that never ended, and the one of `--accept-old-values` below.
+A late build passed 2,000 bench seeds, 1,000 ordinary ones and 300 coded ones. Of 1,000 scarce ones it failed one, which also failed without benches and has since been mended.
+The last build passed 600 more bench seeds, and 250 of each of the five other kinds.
 
 ## What each rule gains
 
@@ -50,7 +83,7 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
 
 ## Wrong guesses
 
-- **`Congestion::restraint` as the sign of a full link.** It made five tests of overload pass. But a probe of a frozen node raises the same peak, so the next freeze got no bench: 500 calls took over 100 ms instead of 10. A budget of benches and a high median took its place.
+- **`Congestion::restraint` as the sign of a full link.** It made several tests of overload pass. But a probe of a frozen node raises the same peak, so the next freeze got no bench: 500 calls took over 100 ms instead of 10. A budget of benches and a high median took its place.
 - **A stalled leader opens its own inquiry.** That made four more accusers for each rank. Now it only tells the watcher to be quick.
 - **Whole blocks skip a benched follower.** It worked, but one block fills the kept log, and tests of slow followers lost their meaning. Blocks wait, and get the quick verdict.
 - **More hedges, sooner.** Up to seven for each call reached one busy leader, and made a slow node's neighbours slow too.
@@ -59,4 +92,49 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
 
 ## What is left
 
-@@LEFT@@
+1. **Mend what overload makes worse.** In `sim_test`, 770 tests pass and the 17 below fail. Many put a full link or a busy node under load, where lateness is a queue and going round it adds traffic.
+   Each of the first 13 was also run with one part turned off: hedges (`Origin::on_late`, and so takeovers), benches (`Bench::may_bench`) or patience (`Suspicions::is_spare`).
+   That is one run each, so take it as a hint. Small changes move the failures of `BadLinks`, `StarvedMachine` and `SlowGets` from one seed or twin to another, so judge a fix by the whole suite.
+
+   | Test | Fault | Passes without |
+   |---|---|---|
+   | `BadLinks.AMachineThatCannotCarry…` 0 and 2 | Views go on changing | Hedges, or benches |
+   | `StarvedMachine.IsOutWithin…` 2 | Ranks are suspended that should not be | Hedges, or benches |
+   | `Admission.AHotRange…` | 1.2% of writes end unknown, against a limit of 1% | Hedges, or benches |
+   | `Admission.ASlowNode…` | Not all calls are done | None of the three |
+   | `ManyRanks.AColdStart…` | A stall of over 500 ms | Hedges |
+   | `LastingCutAfterLosses.TheEnd…` | The end that blocks need is not up | Hedges |
+   | `Scale.ASilentChassis…` | A stall of 544 ms, against 430 | Patience, or benches |
+   | `NodeLine.ABurst…` | 8.24 s, against 8.23 | Benches |
+   | `NoRoom.SilentHolders…` | Some puts fail | Patience |
+   | `Transfer.ReadersOutlive…` | No block is resumed | Patience |
+   | `Rebuilding.AnInheritedHead…` | No answer is held for a rewrite. **It guards a promise: see below** | Patience, or hedges |
+   | `Transfer.APutDoesNotFail…` | Three values are staged again | None of the three |
+   | `BadLinks.AMachineThatCannotCarry…` 1 | Not read | Not tried |
+   | `BadLinks.NodesThatLoseAThird…` 0 | Two ranks are still suspended | Not tried |
+   | `StarvedMachine.StaysIf…` 1 | A view where there should be none | Not tried |
+   | `SlowGets.ALargeGetWorksTwo…` | The get fails | Not tried |
+
+   Begin with `Rebuilding`. Its put succeeds, and its head is safe in the view at that moment. Probably a deputy answers the `kSettle` before any view shows the lost domain, so the test no longer reaches its case.
+   That has not been traced. A deputy runs no rewrites, so the simple cure is to leave the settling of a block's write to the view's primary (`is_small_call`, in both `Request` and `Origin::Pending`).
+
+2. **Replace the detector's tests of time.** Thirteen in `membership_test` fail. Twelve want a verdict on silence within 285 to 600 ms and get it in 550 to 870, and `…ANodeThatKeepsPausing…` probably has the same cause. That is by design: their job has no replication, so nobody reports a stall.
+   Each needs a twin that is as strict, in which a `Stalled` report comes, and a second reader.
+   `Close.ALeaverThatIsTakenForDead…` never ends its leave. By reading, a leaver waits until no roster has dropped it, and nothing in that job renews a roster.
+3. **Give five rules a test that fails without them:** 8, 11, 12, 15 and the stable point. [bench-model.md](bench-model.md) says what catches each today.
+4. **Run what has not been run:** the cases, the users' programs, the promises, the recipes, the lint and the sanitizers. Of the tests on real processes, only the guests', the demo and about ten others have run. They pass. Fortran builds, and has not been run. See how soon a guest leaves a silent host, now that the detector is patient.
+5. **Win back the bold figures**, and the simulated freezes.
+6. **Measure:** 100,000 seeds of each kind, the calm scene on real processes, 512 real ranks, 16,000 simulated ones, and three runs of each scene.
+7. **Have the promises checked** on real processes, by someone who did not write this.
+8. **Let a deputy serve blocks, scans and cuts.** They wait for the view's primary, with the quick verdict. A deputy must judge orphans only after a confirmed round. The detector's patience can then grow from 470 ms to a second.
+9. **Try one rule in place of the speed tests:** suspend a node that is benched for most of a period. It has not been tried, and the speed tests are all still there.
+
+A second reader should begin with these:
+
+| Where | Why |
+|---|---|
+| `relist_players`, with `recover` and `--accept-old-values` | A seed found a fault there, and the model has no recoveries |
+| Which ranks may be released or replaced, in `membership/view/rosters` | Each must allow for a bench that no view shows |
+| The followers that a walk skips | A mistake is a stale get |
+| The pledge before a promotion | No scripted test guards it |
+| A block's head that a deputy inherits | Fragments are outside the model |

@@ -82,6 +82,9 @@ class CallGate {
   }
   void start_afresh() { window_.start_afresh(); }
 
+  bool is_asked_to_rest(const Demand& demand) {
+    return context_.precedence.ready_at(traffic_of(demand), context_.now) > context_.now;
+  }
   [[nodiscard]] bool is_overloaded() const { return triage_.is_overloaded(context_.now); }
   [[nodiscard]] Intake intake() const;
 

@@ -72,9 +72,12 @@ void Origin::on_late(uint64_t number, Pending& pending) {
   if (!context_.view->has_ballots(pending.range) || context_.now >= give_up_at(pending)) return;
   if (!pending.is_small_call()) return report_silent_primary(number, pending);
   if (pending.state == State::kQueued) {
-    if (unsent_.size() > kMostPassingWindow || !hedges_.are_rare() || !hedges_.take(0)) return;
+    const CallGate::Demand demand = demand_of(number, pending);
+    if (unsent_.size() > kMostPassingWindow || gate_.is_asked_to_rest(demand) ||
+        !hedges_.are_rare() || !hedges_.take(0))
+      return;
     context_.count("call_passed_its_window");
-    gate_.withdraw(demand_of(number, pending));
+    gate_.withdraw(demand);
     return on_admitted(number, {});
   }
   if (pending.state != State::kOut || pending.is_cancelled) return;

@@ -27,9 +27,7 @@ int main(int count, char** words) {
   if (store != NULL) holdfast_close(store, 5);
   return MPI_Finalize();
 }
-""" % (
-    'setenv("HOLDFAST_LOG", "of", 1)' if CONTROL else 'chdir("scratch"), rmdir("../scratch")'
-)
+""" % ('setenv("HOLDFAST_LOG", "of", 1)' if CONTROL else 'chdir("scratch"), rmdir("../scratch")')
 
 with tempfile.TemporaryDirectory() as folder:
     program = compiled.build(folder, "model.c", PROGRAM, compiler="mpicc.mpich")
