@@ -123,7 +123,10 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
    `Close.ALeaverThatIsTakenForDead…` never ends its leave. By reading, a leaver waits until no roster has dropped it, and nothing in that job renews a roster.
 3. **Give five rules a test that fails without them:** 8, 11, 12, 15 and the stable point. [bench-model.md](bench-model.md) says what catches each today.
 4. **Run what has not been run:** the cases, the users' programs, the promises, the recipes, the lint and the sanitizers. Of the tests on real processes, only the guests', the demo and about ten others have run. They pass. Fortran builds, and has not been run. See how soon a guest leaves a silent host, now that the detector is patient.
-5. **Win back the bold figures**, and the simulated freezes.
+5. **Win back the bold figures**, and the simulated freezes. Three leads come from reading the code, and none has been measured:
+   - `notaries_for` allows three of the five in one domain, and a bench needs four. So a silent chassis with a holder and two notaries stalls that range until a view. One to a domain, where there are five domains, would end that.
+   - `kLongestBench` ends a bench only for a follower that is level. One that never catches up stays benched until the kept log is full, and then stalls its range with all of that to read.
+   - A hedge that comes while two are on their way to the leader is kept only for a takeover. If the first attempt was lost at a hop, the call waits for its next hedge.
 6. **Measure:** 100,000 seeds of each kind, the calm scene on real processes, 512 real ranks, 16,000 simulated ones, and three runs of each scene.
 7. **Have the promises checked** on real processes, by someone who did not write this.
 8. **Let a deputy serve blocks, scans and cuts.** They wait for the view's primary, with the quick verdict. A deputy must judge orphans only after a confirmed round. The detector's patience can then grow from 470 ms to a second.

@@ -1,5 +1,7 @@
 # Reads: confirmed, leased, or confirmed by a quorum
 
+**Leased reads have since been removed,** as a lease keeps a range from [going on without a late holder](benches.md). The rest is the record of the first decision.
+
 ## The problem
 
 A primary that was paused must not answer from old state. Asking every holder on each read prevents
