@@ -122,6 +122,7 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
    Each needs a twin that is as strict, in which a `Stalled` report comes, and a second reader.
    `Close.ALeaverThatIsTakenForDead…` never ends its leave. By reading, a leaver waits until no roster has dropped it, and nothing in that job renews a roster.
 3. **Give five rules a test that fails without them:** 8, 11, 12, 15 and the stable point. [bench-model.md](bench-model.md) says what catches each today.
+   `lineup_model_test.cpp` has a history for each of the four, step by step, to script in `bench_test.cpp` with held messages. Take the rule out, and see the test fail: three that were written without that check passed either way.
 4. **Run what has not been run:** the cases, the users' programs, the promises, the recipes, the lint and the sanitizers. Of the tests on real processes, only the guests', the demo and about ten others have run. They pass. Fortran builds, and has not been run. See how soon a guest leaves a silent host, now that the detector is patient.
 5. **Win back the bold figures**, and the simulated freezes. Three leads come from reading the code, and none has been measured:
    - `notaries_for` allows three of the five in one domain, and a bench needs four. So a silent chassis with a holder and two notaries stalls that range until a view. One to a domain, where there are five domains, would end that.
