@@ -43,6 +43,8 @@ void Range::enter_ballot(uint32_t ballot) {
     std::ranges::move(primary_->take_gets(), std::back_inserter(calls));
     primary_->send_back();
     primary_.reset();
+    // It forgets which cuts are away.
+    must_step_up_ = must_step_up_ || !replica_.cuts.is_idle();
   }
   std::ranges::move(calls, std::back_inserter(services_.requeued));
   const bool was_primary_leading = leader() == context.view->primary(id_);

@@ -135,11 +135,12 @@ void Stripes::on_commit(const Entry& entry) {
   });
 }
 
-// Whether no follower can have an entry that this primary has neither committed nor made itself.
+// Whether no player can have an entry that this primary has neither committed nor made itself. Until
+// a lineup is in force, one that the view has dropped may yet be listed again, with its tail.
 bool Stripes::has_only_tail() {
   if (pipeline_.round() == 0) pipeline_.want_round();
   return services_.context.view->serves(term_.range) && pipeline_.confirmed() > 0 &&
-         replica_.committed() >= pipeline_.inherited();
+         replica_.committed() >= pipeline_.inherited() && pipeline_.lineups().has_any_in_force();
 }
 
 void Stripes::note_listed(Member from, FragmentName name) {

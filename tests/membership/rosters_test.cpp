@@ -104,6 +104,45 @@ TEST_F(Rosters, NoRestartReplacesAMemberWhileThoseThatAreUpMayAllBeBenched) {
   for (const Member old : holders(0, 3)) EXPECT_EQ(admission_of(old), Admission::kSpareCopy);
 }
 
+// The two that are dead and the one that is evicted may have been the players.
+TEST_F(Rosters, NoEvictionReplacesWhatMayBeTheLastPlayer) {
+  const Member old = launched[2];
+  const Join join{.replaces = old, .incarnation = view->next_incarnation(old.rank), .evicts = true};
+  apply({.exited = holders(0, 1)});
+  EXPECT_EQ(view->admission_of(join), Admission::kAllowed);
+  apply({.exited = holders(1, 2)});
+  EXPECT_EQ(view->admission_of(join), Admission::kSpareCopy);
+  EXPECT_NE(wait_for_new_roster(*view, kRange), std::nullopt);
+  renew();
+  EXPECT_EQ(view->admission_of(join), Admission::kAllowed);
+}
+
+TEST_F(Rosters, NotariesAreNotReleasedWhileAnElectionNeedsThem) {
+  std::vector<Leave> leaves;
+  for (const Member who : notaries) leaves.push_back({who, Departure::kConfirmed});
+  apply({.council = holders(3, 5), .leaves = leaves});
+  for (Leave& leave : leaves) leave.step = Departure::kReleased;
+  apply({.exited = holders(0, 3)});
+  const std::vector<Member> going = releasable(*view, leaves);
+  EXPECT_TRUE(can_elect(*view, kRange, [&](Member who) {
+    return view->is_up(who) && std::ranges::count(going, who) == 0;
+  }));
+  EXPECT_FALSE(going.empty());
+}
+
+TEST(LostRange, StandsInTheWayOfNoEviction) {
+  const ViewPtr first = launch_on(30);
+  const Members dead = first->range(kRange).holders;
+  ViewPtr view = View::advance(first, {.exited = {dead.begin(), dead.end()}});
+  Change renewal;
+  for (RangeId id; id.value < 30; id = id.next()) {
+    if (view->is_lost(id)) continue;
+    renewal.promotions.push_back({id, view->range(id).generation, view->range(id).holders});
+  }
+  view = View::advance(view, renewal);
+  EXPECT_TRUE(Safety(*view).can_lose({}));
+}
+
 TEST_F(Rosters, FailedRanksAreReleasedOnlyWhileAPlayerStays) {
   std::vector<Leave> leaves;
   for (const Member who : launched) leaves.push_back({who, Departure::kConfirmed});

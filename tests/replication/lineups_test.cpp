@@ -4,6 +4,7 @@
 
 #include "membership/view/rosters.h"
 #include "replication/election.h"
+#include "replication/range.h"
 #include "tests/replication/one_rank.h"
 
 namespace holdfast::core {
@@ -127,6 +128,101 @@ TEST_F(WithRoster, NotariesHaveNoVoteInALaterBallot) {
   Election election(services, {{kTerm.range, range().generation, 5}});
   for (int asks = 0; asks < 2; ++asks) context.now = election.tick();
   EXPECT_EQ(sent.size(), 2 * (holders.size() - 1));
+}
+
+TEST_F(WithRoster, AVoteEndsTheVotersPartInEarlierTerms) {
+  context.self = holders[1];
+  Range voter(services, kTerm.range);
+  voter.on(holders[2], AskVote{{kTerm.range, range().generation, 2}});
+  voter.on(holders[0], Append{.term = term(), .round = 1, .first = 1, .entries = {Entry{}}});
+  EXPECT_EQ(voter.replica().last(), 0);
+}
+
+// The deputy has committed another write in that place.
+TEST_F(WithRoster, ABenchedFollowerCommitsNoEntryThatItHasNotCompared) {
+  replica.append({.generation = range().generation});
+  const Term deputys{kTerm.range, range().generation, 2};
+  Follower follower(services, replica, deputys, holders[2]);
+  follower.on(Append{.term = deputys, .round = 3, .committed = 1, .first = 2, .kept = 1});
+  EXPECT_EQ(replica.committed(), 0);
+}
+
+TEST_F(WithRoster, APromotionAwaitsEveryHoldersPledge) {
+  Pipeline pipeline(services, replica, term());
+  EXPECT_FALSE(pipeline.prepare_promotion());
+  pipeline.flush();
+  EXPECT_TRUE(std::get<Append>(sent.back()).is_final);
+  for (size_t place = 1; place < holders.size(); ++place) {
+    EXPECT_FALSE(pipeline.prepare_promotion());
+    pipeline.on(holders[place], {.term = term(), .round = pipeline.round()});
+  }
+  EXPECT_TRUE(pipeline.prepare_promotion());
+}
+
+TEST_F(WithRoster, AHolderBeginsNoBallotWhileItsPledgeLasts) {
+  context.self = holders[1];
+  Range holder(services, kTerm.range);
+  holder.on(holders[0], Append{.term = term(), .round = 2, .first = 1, .is_final = true});
+  holder.on(holders[0], Append{.term = term(), .round = 1, .first = 1});
+  holder.on(holders[0], Summons{term()});
+  EXPECT_EQ(holder.term().ballot, 0);
+  holder.on(holders[0], Append{.term = term(), .round = 3, .first = 1});
+  holder.on(holders[0], Summons{term()});
+  EXPECT_EQ(holder.term().ballot, 1);
+}
+
+// The last lineup had three players, and a view has dropped one. Until the next is in force, the
+// loss of the other two would have that one listed again, with its rows and its tail.
+class DroppedPlayer : public WithRoster {
+ protected:
+  DroppedPlayer() {
+    suspend({holders[2]});
+    context.view = View::advance(context.view, {.resumed = {holders[2]}});
+  }
+  Pipeline& lead() {
+    return pipeline_.emplace(services, replica, term(), Mandate{Lineup{.players = first(3)}});
+  }
+  void confirm_round() {
+    pipeline_->flush();
+    for (const Member who : range().holders) {
+      pipeline_->on(who, {.term = term(), .round = pipeline_->round(), .matched = replica.last()});
+    }
+    pipeline_->bench().review_lineup();
+  }
+
+ private:
+  std::optional<Pipeline> pipeline_;
+};
+
+TEST_F(DroppedPlayer, NothingCommitsUntilALineupIsInForce) {
+  replica.append({});
+  const Pipeline& pipeline = lead();
+  confirm_round();
+  EXPECT_EQ(pipeline.matched(), 0);
+  confirm_round();
+  EXPECT_EQ(pipeline.matched(), 1);
+}
+
+TEST_F(DroppedPlayer, NoCopyChangesItsRowsUntilThen) {
+  const RanksUntil awaited;
+  Repair repairs(services, replica, lead(), term(), awaited);
+  confirm_round();
+  repairs.tick();
+  EXPECT_EQ(repairs.learners(), 0);
+  confirm_round();
+  repairs.tick();
+  EXPECT_EQ(repairs.learners(), 1);
+}
+
+TEST_F(DroppedPlayer, NoFragmentOfAHeadInItsTailIsFreedUntilThen) {
+  Stripes stripes(services, replica, lead(), term());
+  const Inventory inventory{term(), 1, {FragmentName{{holders[2], 1}, 0}}};
+  confirm_round();
+  stripes.on(holders[1], inventory);
+  EXPECT_EQ(context.events["orphan_fragment_dropped"], 0);
+  confirm_round();
+  stripes.on(holders[1], inventory);
+  EXPECT_EQ(context.events["orphan_fragment_dropped"], 1);
 }
 
 TEST(KeptLog, HoldsCommittedEntriesUntilEveryHolderHasThem) {

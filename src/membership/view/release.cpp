@@ -33,6 +33,11 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
     for (const Member voter : range.voters()) {
       if (may_all_be_benched(view, id, stays)) going.erase(voter);
     }
+    const auto is_up = [&](Member who) { return view.is_up(who); };
+    if (!view.primary(id) || !can_elect(view, id, is_up)) continue;
+    for (const Member notary : range.roster.notaries) {
+      if (!can_elect(view, id, stays)) going.erase(notary);
+    }
   }
   return {going.begin(), going.end()};
 }

@@ -130,7 +130,8 @@ std::optional<Duration> wait_for_new_roster(const View& view, RangeId id) {
       std::ranges::any_of(roster.dropped, is_up)) {
     return kShortWaitForRoster;
   }
-  const bool can_improve = staying < kNotariesToWrite || (staying < kNotaries && has_successor());
+  const bool can_improve = range.holders.size() <= kHoldersToServe || staying < kNotariesToWrite ||
+                           (staying < kNotaries && has_successor());
   return can_improve ? std::optional(kExpectedBack) : std::nullopt;
 }
 

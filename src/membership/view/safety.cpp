@@ -141,7 +141,7 @@ bool Safety::can_lose(std::span<const Member> going) const {
   };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     if (view_.range(range).first_among(stays) > view_.lost_before(range) ||
-        may_all_be_benched(view_, range, stays)) {
+        (!view_.is_lost(range) && may_all_be_benched(view_, range, stays))) {
       return false;
     }
   }

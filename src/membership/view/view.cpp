@@ -167,10 +167,17 @@ bool View::is_seated(Member who) const { return std::ranges::count(council_, who
 
 bool View::has_handed_over(Member who) const {
   if (state(who.rank).departure == Departure::kReleased) return true;
-  const auto needs_it = [&](const RangeState& each) {
-    return each.counts_on(who) || each.roster.has_dropped(who);
-  };
-  return is_leaving(who.rank) && !is_seated(who) && std::ranges::none_of(ranges_, needs_it);
+  if (!is_leaving(who.rank) || is_seated(who)) return false;
+  const auto stays = [&](Member each) { return is_up(each); };
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    if (range(id).counts_on(who)) return false;
+    // No roster is renewed for the sake of one that is taken for dead.
+    if (range(id).roster.has_dropped(who) &&
+        (!is_dead(who) || may_all_be_benched(*this, id, stays))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Incarnation View::next_incarnation(Rank rank) const {
@@ -228,10 +235,11 @@ const View::LastHolders& View::last_holders() const {
     if (has_one_copy_up && !suspended.empty() && is_being_copied(id)) {
       spare.insert(spare.end(), suspended.begin(), suspended.end());
     }
-    // Those that are up may all have been benched. The primary finds out, and ends the roster.
-    if (may_all_be_benched(*this, id, [&](Member who) { return is_up(who); })) {
-      std::ranges::copy_if(state.voters(), std::back_inserter(spare),
-                           [&](Member who) { return !is_up(who); });
+    if (state.roster.dropped.empty() && serves(id)) continue;
+    // The others that are up may all have been benched. The primary finds out, and ends the roster.
+    for (const Member voter : state.voters()) {
+      const auto stays = [&](Member who) { return who != voter && is_up(who); };
+      if (may_all_be_benched(*this, id, stays)) spare.push_back(voter);
     }
   }
   std::ranges::sort(last);
