@@ -52,7 +52,9 @@ TailEntries entries_in_tails(Cluster& cluster) {
     if (!process.live() || !cluster.view().is_up(process.member())) continue;
     for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
       const Replica* replica = process.peer().replica(id);
-      if (replica == nullptr || !cluster.view().range(id).lists(process.member())) continue;
+      // A dropped voter hears of no commit, and keeps its tail for as long as the roster lasts.
+      if (replica == nullptr || cluster.view().range(id).roster.has_dropped(process.member()))
+        continue;
       for (const Entry& entry : replica->tail()) entries.emplace(process.member(), id, entry.id);
     }
   }
@@ -425,11 +427,7 @@ void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
         throw Violation("bounded memory", fmt::format("{} keeps {} of range {}",
                                                       describe(process.member()), what, id.value));
       };
-      // A former primary keeps its cut, in case the asker is still there.
-      if (!contains(view.range(id).holders, process.member())) {
-        if (replica->cuts.is_idle()) fail("a spare copy");
-        continue;
-      }
+      if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
       if (!std::ranges::all_of(replica->tail(), is_rewrite, &Entry::id))
         fail("an uncommitted tail");
       if (id == just_written && replica->records.size() > cluster.layout().size()) {

@@ -27,11 +27,11 @@ void KeptCopies::on_view(const Process& process) {
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
     const RangeState& was = before->range(id);
     const RangeState& now = view.range(id);
-    // The benched are left off, as they lack writes. Durability checks that the others do not.
     const auto lists_players = [&](const Promotion& each) {
-      return each.range == id && each.is_lineup;
+      return each.range == id && each.is_lineup && each.generation == was.generation;
     };
-    if (now == was || now.waived || std::ranges::any_of(promotions, lists_players)) continue;
+    if (now == was || now.waived) continue;
+    const auto lineup = std::ranges::find_if(promotions, lists_players);
     const Members keepers = listed_with_oldest_rows(view, id);
     if (view.meets_floor(keepers) || before->meets_floor(keepers) ||
         (now.thin && keepers.size() >= view.floor().nodes)) {
@@ -42,6 +42,8 @@ void KeptCopies::on_view(const Process& process) {
     const auto require = [&](Member who, Sequence first) {
       if (first != oldest || now.counts_on(who) || view.is_gone(who)) return;
       if (cluster_.find(who) == nullptr) return;
+      // Only the benched may be left off, as they lack writes.
+      if (lineup != promotions.end() && !contains(lineup->holders, who)) return;
       throw Violation(
           "kept copies",
           fmt::format("view {} takes range {} from {} to {}, though {} runs", view.epoch().value,
