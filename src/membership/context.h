@@ -11,6 +11,7 @@
 #include "flow/detours.h"
 #include "flow/host.h"
 #include "flow/lateness.h"
+#include "flow/queues.h"
 #include "flow/memory_account.h"
 #include "flow/precedence.h"
 #include "flow/settings.h"
@@ -35,6 +36,7 @@ struct Context {
   mutable Stats stats;
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
+  mutable Queues queues;
   Lateness lateness;
   mutable BackgroundBudget background;
   Duration least_round_trip{};  // As the host last gave it.
@@ -53,6 +55,8 @@ struct Context {
   std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };
   std::function<bool(NodeId)> is_vital = [](NodeId) { return false; };  // As NeedPolls::is_vital.
 
+  // Whether each range that lists the member could go on without it.
+  std::function<bool(Member)> can_go_round = [](Member) { return false; };
   // As Membership::on_stalled_by.
   std::function<Time(Member, Time)> on_stalled_by = [](Member, Time) { return kNever; };
 

@@ -27,6 +27,7 @@ Time Hedges::watch_taken(uint64_t number, uint32_t hedges) {
 // A hedged call shows only that it was late. Its time is that of the hedge's way.
 void Hedges::on_answer(Duration took, bool was_hedged) {
   patience_.note(was_hedged ? std::min(took, patience_.limit()) : took);
+  context_.queues.note(took, context_.now);
   // A hedge that did not help has only added to a queue.
   if (was_hedged && took > kPatiencesOfHelp * patience()) {
     credit_ -= std::min(credit_, 4 * kCreditPerHedge);
@@ -42,7 +43,7 @@ void Hedges::earn() {
 bool Hedges::take(size_t bytes) {
   const size_t cost =
       std::min<size_t>(kCreditPerHedge * (1 + bytes / kPacketBytes), kMostCredit / 2);
-  if (credit_ < cost || since_answer_ == kMostWithoutAnswer ||
+  if (credit_ < cost || since_answer_ == kMostWithoutAnswer || context_.queues.stand(context_.now) ||
       patience_.shows_overload(context_.least_round_trip)) {
     return false;
   }

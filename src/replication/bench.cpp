@@ -115,13 +115,11 @@ void Bench::on_answer(Member from, bool is_level) {
   const bool shows_queue = !is_prompt && seat.was_slow;
   seat.was_slow = !is_prompt;
   seat.probe_at = context.now;
+  if (context.now >= seat.benched_at + kLongestBench) return let_play(seat);
   if (!is_level) return;
   seat.probe_at += shows_queue ? kProbeBackstop : kProbeGap;
   seat.prompt_answers = is_prompt ? seat.prompt_answers + 1 : 0;
-  if (seat.prompt_answers >= kPromptAnswersToPlay << seat.relapses ||
-      context.now >= seat.benched_at + kLongestBench) {
-    let_play(seat);
-  }
+  if (seat.prompt_answers >= kPromptAnswersToPlay << seat.relapses) let_play(seat);
 }
 
 void Bench::review_lineup() {

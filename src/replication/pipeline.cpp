@@ -221,6 +221,7 @@ void Pipeline::time_direct_answer(Member from) {
   const Context& context = services_.context;
   const Duration took = context.now - round_began_;
   services_.congestion.note(took, context.now);
+  context.queues.note(took, context.now);
   chain_policy_.on_direct_answer(took, /*is_first=*/!round_answered_, context.now);
   if (!std::exchange(round_answered_, true)) {
     services_.congestion.note_quickest(took, context.now);
@@ -238,6 +239,7 @@ void Pipeline::time_chain() {
   const Duration took = context.now - chain_began_;
   const Duration round_trip = chain_policy_.on_chain_returned(took);
   services_.congestion.note(round_trip, context.now);
+  context.queues.note(round_trip, context.now);
   if (is_far_later(took, context.least_round_trip)) {
     for (const Link& link : playing()) {
       services_.membership.on_held_up(link.member, took / std::ssize(links_));

@@ -117,7 +117,7 @@ struct Services {
   }
 
   [[nodiscard]] bool may_go_round() const {
-    return bench_budget.allows(context.now) &&
+    return !context.queues.stand(context.now) && bench_budget.allows(context.now) &&
            !round_patience.shows_overload(context.least_round_trip);
   }
 

@@ -60,6 +60,41 @@ TEST_F(Detector, NamesALostDomainInTheLog) {
   EXPECT_THAT(job.log, testing::Contains(HasSubstr("silence: domain chassis0 (4 nodes)")).Times(1));
 }
 
+class PatientDetector : public Detector {
+ protected:
+  PatientDetector() {
+    for (Rank rank; rank.value < job.layout().size(); rank = rank.next()) {
+      job.actor(rank).context.can_go_round = [](Member) { return true; };
+    }
+  }
+};
+
+TEST_F(PatientDetector, OutwaitsAFreezeOfHalfASecondButNoLongerOne) {
+  const std::vector<Rank> node = job.node_of({10});
+  job.set(node, State::kPaused);
+  job.run(500ms);
+  job.set(node, State::kRunning);
+  job.run(30s);
+  EXPECT_THAT(job.ever_suspended, IsEmpty());
+  job.set(node, State::kSilent);
+  EXPECT_LT(settle(node), 680ms);
+}
+
+TEST_F(PatientDetector, IsAsQuickAsEverIfARangeWaits) {
+  const std::vector<Rank> node = job.node_of({10});
+  const Troupe::Actor& leader = job.actor({20});
+  const Time since = leader.context.now;
+  job.set(node, State::kSilent);
+  job.run(110ms);
+  job.actor({20}).membership.on_stalled_by(job.view().member({10}), since);
+  EXPECT_LT(110ms + settle(node), 350ms);
+}
+
+TEST_F(PatientDetector, IsAsQuickAsEverWithAWholeDomain) {
+  job.set(job.domain_of({10}), State::kSilent);
+  EXPECT_LT(settle(job.domain_of({10})), 350ms);
+}
+
 TEST_F(Detector, FindsRanksWhoseWatchersDiedWithThem) {
   const Ring& ring = job.view().ring();
   const std::vector victims{ring.after({9}, 0), ring.after({9}, 1), ring.after({9}, 2)};

@@ -288,8 +288,7 @@ TEST_P(BadLinks, AMachineThatQueuesStaysAndASilentChassisIsStillFoundSoon) {
   BusyJob job(kMachines, GetParam());
   EXPECT_EQ(views_with_half_speed_machine(job), 0U);
   job.faults.apply(FaultKind::kPartition, job.domain(0), 2s);
-  // Watchers that have lately waited for the weak machine allow for that. Calls need not wait.
-  job.pass(500ms + 330ms);
+  job.pass(500ms);  // Watchers that have lately waited for the weak machine allow for that.
   EXPECT_EQ(job.cluster.view().suspended(), job.domain(0));
 }
 

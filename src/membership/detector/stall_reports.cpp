@@ -17,6 +17,7 @@ Time StallReports::report(Member holder, Time since) {
                              sent != sent_at_.end() ? sent->second : Time::min()}) +
                    silence;
   if (now < due) return due;
+  if (context_.queues.stand(now)) return now + silence;
   sent_at_[holder] = now;
   context_.count("stall_reported");
   for (const Member watcher : watchers_of(*context_.view, holder.rank)) {

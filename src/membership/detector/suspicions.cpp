@@ -5,7 +5,6 @@
 #include "membership/detector/co_watcher.h"
 #include "membership/detector/heartbeats.h"
 #include "membership/detector/witness.h"
-#include "membership/view/rosters.h"
 
 namespace holdfast::core {
 namespace {
@@ -73,6 +72,7 @@ void Suspicions::on_heard(Member from) {
   if (suspicions_.empty()) return;
   // What a dead process sent can still arrive after its port has refused a connection.
   for (Suspicion& suspicion : suspicions_) {
+    if (is_domain_mate(from.rank, suspicion.suspect.rank)) suspicion.domain_runs = true;
     if (suspicion.refused || !suspicion.node || !suspicion.node->on_heard(from)) continue;
     // Where the job has no third node, its siblings are the witnesses already.
     const Members witnesses =
@@ -244,6 +244,7 @@ void Suspicions::ask_witnesses(Suspicion& suspicion) {
   suspicion.first_asked = std::min(suspicion.first_asked, now);
   if (suspicion.rounds++ > 0) return;
   context_.count("witnesses_asked");
+  if (suspicion.node) probe_domain(suspicion);
   if (suspicion.depth < kMaxSuspicionDepth && !suspicion.needs_answer) {
     doubt_orphans(suspect, suspicion.depth + 1);
   }
@@ -304,10 +305,40 @@ Duration Suspicions::slack_for_answer(Member suspect) const {
   return timeouts_.slack_for_answer(heartbeats_.slack_asked_by(suspect));
 }
 
+bool Suspicions::is_domain_mate(Rank rank, Rank suspect) const {
+  const Layout& layout = context_.layout();
+  return layout.domain_of(rank) == layout.domain_of(suspect) &&
+         layout.node_of(rank) != layout.node_of(suspect);
+}
+
+// A domain that falls silent gets no patience. Its nodes would go in different views, each of which
+// would take the rest for sound copies and keepers.
+void Suspicions::probe_domain(Suspicion& suspicion) {
+  const Layout& layout = context_.layout();
+  const Rank suspect = suspicion.suspect.rank;
+  suspicion.domain_runs = suspicion.domain_runs || is_domain_mate(context_.self.rank, suspect) ||
+                          layout.nodes_in(layout.domain_of(suspect)) == 1;
+  if (suspicion.domain_runs || suspicion.refused || context_.queues.stand(context_.now) ||
+      !context_.can_go_round(suspicion.suspect)) {
+    return;
+  }
+  std::optional<Rank> mate;
+  for (uint32_t steps = 1; steps < layout.size(); ++steps) {
+    const Rank rank{(suspect.value + steps) % layout.size()};
+    if (!is_domain_mate(rank, suspect) || !context_.view->is_up(rank)) continue;
+    if (!mate || context_.is_linked(rank)) mate = rank;
+    if (context_.is_linked(rank)) break;
+  }
+  if (mate) context_.send(*mate, Probe{stamp_of(context_.now)});
+}
+
 bool Suspicions::is_spare(Suspicion& suspicion) const {
   const View& view = *context_.view;
-  if (stalls_.has(suspicion.suspect)) return false;
-  if (suspicion.spare_in != view.epoch() && can_go_round(view, suspicion.suspect)) {
+  if (!suspicion.domain_runs || stalls_.has(suspicion.suspect) ||
+      context_.queues.stand(context_.now)) {
+    return false;
+  }
+  if (suspicion.spare_in != view.epoch() && context_.can_go_round(suspicion.suspect)) {
     suspicion.spare_in = view.epoch();
   }
   return suspicion.spare_in == view.epoch();

@@ -76,6 +76,7 @@ class Suspicions {
     Time witness_heard_node = Time::min();
     bool may_run = false;           // Its node answers, and no sibling has yet found it silent.
     std::optional<Epoch> spare_in;  // The view in which its ranges could all go on without it.
+    bool domain_runs = false;       // Another of its domain's nodes does, if there is one.
     bool accused = false;
     bool accused_dead = false;
 
@@ -98,6 +99,8 @@ class Suspicions {
   void forget_orphans_with_watchers();
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
   [[nodiscard]] Duration slack_for_answer(Member suspect) const;
+  [[nodiscard]] bool is_domain_mate(Rank rank, Rank suspect) const;
+  void probe_domain(Suspicion& suspicion);
   [[nodiscard]] bool is_spare(Suspicion& suspicion) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);

@@ -33,21 +33,12 @@ size_t count_notaries(const View& view, RangeId id, MemberTest counts) {
   return static_cast<size_t>(std::ranges::count_if(view.range(id).roster.notaries, counts));
 }
 
-}  // namespace
-
-// The ranges of a group have the same notaries, so a rank needs links to only five. No domain has
-// so many that its loss leaves too few to read.
-Members notaries_for(const View& view, RangeId id) {
+// The ranges of a group have the same notaries, so a rank needs links to only five.
+Members find_notaries(const View& view, RangeId id, size_t most_in_domain) {
   const RangeState& range = view.range(id);
-  if (range.holders.size() <= kHoldersToServe || !range.fillers.empty() || range.thin ||
-      !view.serves(id) || !is_quorum(view, id, range.holders)) {
-    return {};
-  }
   const Layout& layout = view.layout();
   const NodeGroups& groups = layout.node_groups();
   const NodeGroups::Position own = groups.position_of(Rank{id.value});
-  const size_t most_in_domain =
-      floor_of_quorum(view).domains > 1 ? kNotaries - kNotariesToRead : kNotaries;
   Members chosen;
   const auto suits = [&](Rank rank) {
     const auto is_mate = [&](Member who) {
@@ -67,6 +58,23 @@ Members notaries_for(const View& view, RangeId id) {
     }
   }
   return {};
+}
+
+}  // namespace
+
+// No domain has so many that its loss leaves too few to read, nor if possible too few to write.
+Members notaries_for(const View& view, RangeId id) {
+  const RangeState& range = view.range(id);
+  if (range.holders.size() <= kHoldersToServe || !range.fillers.empty() || range.thin ||
+      !view.serves(id) || !is_quorum(view, id, range.holders)) {
+    return {};
+  }
+  if (floor_of_quorum(view).domains == 1) return find_notaries(view, id, kNotaries);
+  if (view.layout().domain_count() >= kNotaries) {
+    Members apart = find_notaries(view, id, kNotaries - kNotariesToWrite);
+    if (!apart.empty()) return apart;
+  }
+  return find_notaries(view, id, kNotaries - kNotariesToRead);
 }
 
 bool is_quorum(const View& view, RangeId id, const Members& members) {
