@@ -29,6 +29,12 @@ class RankTransferHost final : public TransferHost {
   [[nodiscard]] bool has_urgent_copies() const override {
     return context_.view->has_urgent_copies();
   }
+  void on_stalled_by(Member sender, Time since) override {
+    if (sender.rank.value < context_.layout().size() && context_.view->is_up(sender) &&
+        context_.can_go_round(sender)) {
+      context_.on_stalled_by(sender, since);
+    }
+  }
   void send(Member to, Message&& message) override {
     // The source of a fragment keeps nothing for those who pull it.
     const auto* release = std::get_if<Release>(std::get_if<TransferMessage>(&message));

@@ -333,6 +333,9 @@ void BlockReceiver::sweep() {
       if (claim.on_slow && now >= block.offered + kHeadStart) std::exchange(claim.on_slow, {})();
     }
     judge_referral(block);
+    if (block.has_begun && now >= block.heard + kHeartbeatPeriod) {
+      host_.on_stalled_by(block.handle.source, block.heard);
+    }
     const Duration silence = block.handle.is_referral() ? kReferralSilence : kResendBackstop;
     if (!is_any_wanted(block.claims)) {
       ended.emplace_back(id, Arrival::kTooLate);

@@ -26,6 +26,8 @@ class TransferHost {
   [[nodiscard]] virtual Time last_heard(Member /*sender*/) const { return kNever; }
   // Whether urgent copies are under way anywhere in the job.
   [[nodiscard]] virtual bool has_urgent_copies() const { return false; }
+  // A block has waited for the sender since then, and no other rank will bring it meanwhile.
+  virtual void on_stalled_by(Member /*sender*/, Time /*since*/) {}
   virtual void send(Member to, Message&& message) = 0;
   // Counts a rare path. `name` is a literal.
   virtual void count(std::string_view /*name*/) {}

@@ -171,6 +171,21 @@ TEST_F(WithRoster, AHolderBeginsNoBallotWhileItsPledgeLasts) {
   EXPECT_EQ(holder.term().ballot, 1);
 }
 
+TEST_F(WithRoster, APrimaryThatTakesTheLeadBackStillKeepsTheFragmentsOfACutThatIsAway) {
+  context.view = View::launch(std::make_shared<Layout>(uniform_sites(15, 1, 1), 5),
+                              std::vector<Address>(15), {1}, false, {}, {}, {},
+                              /*codes_blocks=*/true);
+  Range primary(services, kTerm.range);
+  ASSERT_TRUE(primary.cuts().await("/cut", 7, context.now));
+  const Term deputys{kTerm.range, range().generation, 1};
+  primary.on(holders[1], Append{.term = deputys, .round = 1, .first = 1});
+  primary.flush();
+  for (const Member voter : holders) primary.on(voter, Vote{primary.term()});
+  primary.flush();
+  ASSERT_NE(primary.primary(), nullptr);
+  EXPECT_TRUE(primary.cuts().needs({kOther, 1}, 7));
+}
+
 // The last lineup had three players, and a view has dropped one. Until the next is in force, the
 // loss of the other two would have that one listed again, with its rows and its tail.
 class DroppedPlayer : public WithRoster {
@@ -206,12 +221,17 @@ TEST_F(DroppedPlayer, NothingCommitsUntilALineupIsInForce) {
 TEST_F(DroppedPlayer, NoCopyChangesItsRowsUntilThen) {
   const RanksUntil awaited;
   Repair repairs(services, replica, lead(), term(), awaited);
+  const auto begins_copy = [&] {
+    for (int ticks = 0; ticks < 500 && repairs.learners() == 0; ++ticks) {
+      context.now += milliseconds(10);
+      repairs.tick();
+    }
+    return repairs.learners() > 0;
+  };
   confirm_round();
-  repairs.tick();
-  EXPECT_EQ(repairs.learners(), 0);
+  EXPECT_FALSE(begins_copy());
   confirm_round();
-  repairs.tick();
-  EXPECT_EQ(repairs.learners(), 1);
+  EXPECT_TRUE(begins_copy());
 }
 
 TEST_F(DroppedPlayer, NoFragmentOfAHeadInItsTailIsFreedUntilThen) {

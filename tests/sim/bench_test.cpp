@@ -174,6 +174,23 @@ TEST(Takeover, ThePrimaryLeadsAgainAndItsSnapshotHasTheDeputysWrite) {
   EXPECT_EQ(job.count("lead_taken_back"), 1);
 }
 
+TEST(Takeover, TheSaveOfASealedJobHasAWriteThatThePrimaryNeverGot) {
+  for (const bool loses_players : {false, true}) {
+    BenchScript job;
+    job.faults.obstruct(job.holders({1, 2, 3, 4}), job.holders({0}), {}, 150ms);
+    job.faults.apply(FaultKind::kPause, {job.primary()}, 50ms);
+    job.put("new");
+    if (loses_players) job.faults.apply(FaultKind::kKill, job.holders({1, 2, 3}), kForGood);
+    job.finish(job.start(job.client(), {.op = Op::kSeal}));
+    job.until([&] { return job.view().is_sealed(); });
+    const Outcome read =
+        job.finish(job.start(job.client(), {.op = Op::kExport, .target = job.id().value}));
+    const Page page = decode_value<Page>(read.value).value_or(Page{});
+    ASSERT_EQ(page.items.size(), 1) << loses_players;
+    EXPECT_EQ(page.items.front().value.bytes(), "new") << loses_players;
+  }
+}
+
 TEST(Takeover, AWaitThatThePrimaryHeldHearsOfTheDeputysWrite) {
   BenchScript job;
   const Version old = job.finish(job.start(job.client(), Op::kGet)).version;
