@@ -1,6 +1,6 @@
 # Benches: a range goes on without a late holder
 
-**State: built, and not yet fit to land.** No seed has given a wrong answer or lost a write, and freezes cost no view. But 31 tests fail, of overload and of the detector's times. [What is left](#what-is-left) is in order.
+**State: not yet fit to land. The changes of [the second reading](#the-second-reading) have not been compiled.** No seed has given a wrong answer or lost a write, and freezes cost no view. But 31 tests fail, of overload and of the detector's times. [What is left](#what-is-left) is in order.
 
 ## The problem
 
@@ -90,6 +90,39 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
 - **With `--accept-old-values`, elect among the survivors as usual.** Two stale ones may differ, and a stale tail may have a version that a deputy gave to another write.
 - **The wait for a round goes on across a bench.** The next answer to be read then made the second follower late by the first one's time, and it was benched too.
 
+## The second reading
+
+Someone who did not write the benches read all of them for safety. These histories went wrong, and are mended.
+
+| History | Cure | Test |
+|---|---|---|
+| **A lost block.** A primary orders a head that nobody else gets, and is dropped. Its successor has one round confirmed, and frees that head's fragments as orphans. The other players fail before a new lineup is in force, so the first is listed again, and commits the head over the key's old value | No orphan is freed until a lineup of the term is in force | `DroppedPlayer.NoFragment…` |
+| **A lost write.** Two of three players die, and a launcher's eviction replaces the third. The view protected only voters that were not up | A voter that is up is protected too. A roster that can bench nobody ends after 30 s, so that the eviction gets its turn | `Rosters.NoEviction…` |
+| Three holders die, and four notaries that have failed are released before the election. Only `--accept-old-values` then helps | Notaries are kept back while an election needs them | `Rosters.NotariesAreNotReleased…` |
+| One range is lost. All its voters "may be benched", so `launch` never evicts again | A lost range is passed over, as it was before | `LostRange.…` |
+| A primary awaits a former primary's cut, is outbid, and leads again. It has forgotten the cut, frees its fragments, and the snapshot must begin again | It steps up as a new primary does | `WithRoster.APrimaryThatTakesTheLeadBack…` |
+| A leaver is taken for dead and dropped. It waits for the roster's end, but no roster is renewed for the dead | It waits only if all that are up may be benched | `Close.ALeaverThatIsTakenForDead…` |
+| A domain loses power. Its nodes get quick or patient verdicts, as ranges happen to wait for them. The first view takes the rest for sound keepers, and a write is acknowledged on a head that is unsafe | No patience unless another node of the domain answers | `Rebuilding.AnInheritedHead…`, `PatientDetector.…AWholeDomain` |
+
+No fault was found in these. Each has its argument, for the next reader to attack.
+
+| Where | Why it holds |
+|---|---|
+| `relist_players` | It runs only in a generation without ballots, after an election that has ended the earlier ones. A dropped player has all that is committed, as nothing commits until a lineup without it is in force |
+| The followers that a walk skips | The set that counts is read on the leader's board, after the get began, and the leader shows a follower as playing before any lineup has it. The rest are a quorum, and none had voted. A follower's hint only changes the order of visits |
+| The pledge | Only a later round lifts it, and `Repair::plan` sends none once the council is asked. A holder that had begun a ballot does not answer the final round |
+| Cuts | An outbid primary's cut passes its check only if the committed log still ends there, and only a player checks |
+| The sealed save | The seal begins a generation, so an election precedes the cut, and a list that does not serve is relisted first. `Takeover.TheSaveOfASealedJob…` scripts both |
+| Waits and guests | A deputy answers waits after a round, as a primary does. A hedge has its write's ID, so it takes effect once |
+| A notary that restarts | Its successor is another member, whose vote no roster counts |
+
+Weak, and not mended:
+
+- `recover` succeeds without its flag while a range is undecidable. Only the log asks for the flag, and the simulator's `Aftermath` adds it by itself.
+- `status` and `has_copy_to_spare_without` count a benched holder that answers as a copy. So an eviction leaves one copy for certain, and not two.
+- A restart may replace a suspended notary that an election is waiting for.
+- `launch` takes an undecidable range for lost.
+
 ## What is left
 
 1. **Mend what overload makes worse.** In `sim_test`, 770 tests pass and the 17 below fail. Many put a full link or a busy node under load, where lateness is a queue and going round it adds traffic.
@@ -133,12 +166,38 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
 8. **Let a deputy serve blocks, scans and cuts.** They wait for the view's primary, with the quick verdict. A deputy must judge orphans only after a confirmed round. The detector's patience can then grow from 470 ms to a second.
 9. **Try one rule in place of the speed tests:** suspend a node that is benched for most of a period. It has not been tried, and the speed tests are all still there.
 
-A second reader should begin with these:
+## When it lands
 
-| Where | Why |
+**Changelog**
+
+- Small calls go on without a late holder. A range benches a late follower, and a follower takes over from a late primary, with no view and no copy. Blocks, scans and snapshots still wait for the detector.
+- A silent node that its ranges can go round is suspended after about 0.6 s instead of 0.3 s, so short freezes cost no view. A silent domain is suspended as soon as before.
+- `holdfast status` has a `benched` line, and the metric `repair_copies_benched`.
+- **Removed: leased reads.** Upgrade: delete `reads=` from Python, C++ and Fortran options, and unset `HOLDFAST_READS`, which is now ignored. In C the field is called `unused` and keeps its place, so built programs run. Gets are as consistent as before, and cost what the default cost.
+
+**Elsewhere**
+
+| File | Change |
 |---|---|
-| `relist_players`, with `recover` and `--accept-old-values` | A seed found a fault there, and the model has no recoveries |
-| Which ranks may be released or replaced, in `membership/view/rosters` | Each must allow for a bench that no view shows |
-| The followers that a walk skips | A mistake is a stale get |
-| The pledge before a promotion | No scripted test guards it |
-| A block's head that a deputy inherits | Fragments are outside the model |
+| The journal's index | Add this entry. `bench-model.md` is rewritten: lineups, their 16 rules and their model. The part of `reads.md` on leases is history |
+| README | Measure the stalls anew, and drop the leased row. `bench/results.py` keeps that label for the old results |
+| `tests/schedule` | Measure `bench_test`, `Search.BenchSeeds…`, `lineups_test`, `rosters_test`, `queues_test` and `lineup_model_test`, and drop the removed tests |
+| CI's seed search | Add the bench seeds, which begin at 5000000000000000 |
+
+**Tests that were removed or changed**
+
+| Test | Change | Second reader's verdict |
+|---|---|---|
+| `lease_test`, `Race.NoRankIsPromotedWhileADeposedPrimarysLeaseLasts`, the case `paused_follower_cuts_lease_short`, the scenario `short_pauses_leased` | Removed with leases. `rounds.py` and `fills.py` drop the setting, and one case's control uses a bad `HOLDFAST_LOG` instead | Right: the mechanism is gone |
+| `ballot_model`, `roster_model` | Replaced by `lineup_model` | They modelled another design. They had exhaustive searches, and this has only random ones |
+| `ShortFreezes.ANodeThatFreezesNowAndThen…` | Freezes of 700 ms, not 500 | Kept. It needs a suspension, 500 ms must now cause none, and its limits are the same |
+| `ShortFreezes.ABlockThatIsWritten…`, `ABlockOnFewerKeepers…` | They wait for the suspension, not for 600 ms | Kept. That only sets the scene, and the put still falls within the freeze |
+| `BadLinks.AMachineThatQueuesStays…` | It allowed 330 ms more for a silent chassis | **Put back.** That was the outcome under test |
+| `origin_test` | Its fixture counts hedges apart from repeats, and a new test bounds them | Kept |
+| The simulator's `KeptCopies` | It exempted every listing of a lineup | **Tightened:** only members that the lineup leaves out |
+| Its check of tails | It looked only at listed members | **Tightened:** all but dropped voters |
+| Its check of spare copies | It allowed one with a live cut | **Put back.** No bench needs that |
+| Its `Aftermath` | It accepts old values for ranges in doubt | Kept, as the manual now says so. It hides the first weakness above |
+
+`Durability` counts players, and has `check_bench` and `check_lineup`. `SecondLives` knows the versions that `--accept-old-values` gives anew, and the nemesis knows of benches.
+The detector's older tests are unchanged. Their job has no replication, so nothing can go round a rank, and they get the quick verdict. `PatientDetector` tests the other.
