@@ -43,8 +43,8 @@ void Hedges::earn() {
 bool Hedges::take(size_t bytes) {
   const size_t cost =
       std::min<size_t>(kCreditPerHedge * (1 + bytes / kPacketBytes), kMostCredit / 2);
-  if (credit_ < cost || since_answer_ == kMostWithoutAnswer || context_.queues.stand(context_.now) ||
-      patience_.shows_overload(context_.least_round_trip)) {
+  if (credit_ < cost || since_answer_ == kMostWithoutAnswer ||
+      context_.queues.stand(context_.now) || patience_.shows_overload(context_.least_round_trip)) {
     return false;
   }
   ++since_answer_;

@@ -31,7 +31,7 @@ class RankTransferHost final : public TransferHost {
   }
   void on_stalled_by(Member sender, Time since) override {
     if (sender.rank.value < context_.layout().size() && context_.view->is_up(sender) &&
-        context_.can_go_round(sender)) {
+        context_.view->range({sender.rank.value}).roster.exists()) {
       context_.on_stalled_by(sender, since);
     }
   }

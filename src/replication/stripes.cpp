@@ -135,8 +135,8 @@ void Stripes::on_commit(const Entry& entry) {
   });
 }
 
-// Whether no player can have an entry that this primary has neither committed nor made itself. Until
-// a lineup is in force, one that the view has dropped may yet be listed again, with its tail.
+// Whether no player can have an entry that this primary has neither committed nor made itself.
+// Until a lineup is in force, one that the view has dropped may yet be listed again, with its tail.
 bool Stripes::has_only_tail() {
   if (pipeline_.round() == 0) pipeline_.want_round();
   return services_.context.view->serves(term_.range) && pipeline_.confirmed() > 0 &&

@@ -82,8 +82,7 @@ TEST_F(PatientDetector, OutwaitsAFreezeOfHalfASecondButNoLongerOne) {
 
 TEST_F(PatientDetector, IsAsQuickAsEverIfARangeWaits) {
   const std::vector<Rank> node = job.node_of({10});
-  const Troupe::Actor& leader = job.actor({20});
-  const Time since = leader.context.now;
+  const Time since = job.actor({20}).context.now;
   job.set(node, State::kSilent);
   job.run(110ms);
   job.actor({20}).membership.on_stalled_by(job.view().member({10}), since);
