@@ -36,24 +36,25 @@ The view is then what it would be if the benched had been suspended.
 | 5 | A new player is waited for from the moment that its lineup is issued | `Lineups::issue` | `WithRoster.APlayerOfALineupThatNever…` |
 | 6 | An older lineup replaces no newer one | `KnownLineups::note` | `WithRoster.AnOlderLineup…` |
 | 7 | An election hears every quorum of the roster, or two notaries | `can_elect` | `WithRoster.AnElectionHears…`, `…ALoneSurvivorNeeds…` |
-| 8 | A vote ends the voter's part in earlier terms | `Range::hears` | **None** |
+| 8 | A vote ends the voter's part in earlier terms | `Range::hears` | `WithRoster.AVoteEnds…` |
 | 9 | So does a notary's, which it gives only in a generation's first ballot | Its view; `Election::tick` | `WithRoster.NotariesHaveNoVote…` |
 | 10 | Only a player leads | `Range::on_elected` | `Takeover.ABenchedPrimaryDoesNotLead…` |
-| 11 | Nothing commits until a lineup of the leader's own term is in force | `Pipeline::matched` | **None** |
-| 12 | Until then, no copy changes a dropped member's rows | `Repair::tick`, `plan_new_roster` | `Takeover.ABenchedPrimary…`, by chance |
+| 11 | Nothing commits until a lineup of the leader's own term is in force | `Pipeline::matched` | `DroppedPlayer.NothingCommits…` |
+| 12 | Until then, no copy changes a dropped member's rows | `Repair::tick`, `plan_new_roster` | `DroppedPlayer.NoCopyChanges…` |
 | 13 | A list without ballots is whole, or is relisted | `Range::on_elected` | `Survivor.TheBenchedGiveNoOldValue…` |
 | 14 | A promotion needs a whole lineup in force | `Pipeline::prepare_promotion` | Only the seeds |
-| 15 | And every holder's pledge to begin no ballot | The same | Only the seeds |
+| 15 | And every holder's pledge to begin no ballot | The same | `WithRoster.APromotionAwaits…`, `…AHolderBeginsNoBallot…` |
 | 16 | Lineups end with their roster | `KnownLineups::on_view` | `WithRoster.LineupsEndWithTheirRoster` |
 
-Rules 1 to 4, 8 and 10 to 15 were each taken out of the product in turn, and the last column says what then failed. So were the first two below, the second in its part on ballots.
+Rules 1 to 4, 8 and 10 to 15 were each taken out of the product in turn, and the last column says what then failed. So were the first four below, the walk's in its part on ballots, and the fourth in its parts on evictions and notaries.
 The other tests have not been seen to fail.
 
 These are in the product, and not in the model:
 
 | Rule | Without it | Test |
 |---|---|---|
-| A follower takes only the *stable* point as proof that its log matches, not the commit point | A benched one commits an entry that a deputy has replaced | **None** |
+| A follower takes only the *stable* point as proof that its log matches, not the commit point | A benched one commits an entry that a deputy has replaced | `WithRoster.ABenchedFollowerCommits…` |
+| No orphan is freed until a lineup of the term is in force | A dropped player commits a head that has no fragments | `DroppedPlayer.NoFragment…` |
 | A walk needs one ballot on every board, and skips only whom the leader skips | A stale get | `StaleWalk` |
 | No restart replaces a voter, and none is released, while those that are up may all be benched | The last copy of a write goes, though a holder is up | `Rosters.NoRestart…`, `…FailedRanks…` |
 | With `--accept-old-values`, one survivor stays listed, and its tail gets new versions | Copies differ, and a version is given twice | Seed 5000000000001021 found it |

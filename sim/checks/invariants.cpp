@@ -427,7 +427,11 @@ void check_nothing_lingers(Cluster& cluster, RangeId just_written) {
         throw Violation("bounded memory", fmt::format("{} keeps {} of range {}",
                                                       describe(process.member()), what, id.value));
       };
-      if (std::ranges::count(view.range(id).holders, process.member()) == 0) fail("a spare copy");
+      // A former primary keeps its cut, in case the asker is still there.
+      if (!contains(view.range(id).holders, process.member())) {
+        if (replica->cuts.is_idle()) fail("a spare copy");
+        continue;
+      }
       if (!std::ranges::all_of(replica->tail(), is_rewrite, &Entry::id))
         fail("an uncommitted tail");
       if (id == just_written && replica->records.size() > cluster.layout().size()) {

@@ -24,6 +24,19 @@ class Rosters : public testing::Test {
     return {launched.begin() + from, launched.begin() + to};
   }
   void renew() { apply({.promotions = {{kRange, range().generation, range().holders}}}); }
+  // So that no other range has a say on this one's holders and notaries.
+  void move_other_ranges_away() {
+    Members others;
+    for (Rank rank; others.size() < launched.size(); rank = rank.next()) {
+      const Member who = view->member(rank);
+      if (!contains(launched, who) && !contains(notaries, who)) others.push_back(who);
+    }
+    Change change;
+    for (RangeId id = kRange.next(); id.value < view->layout().size(); id = id.next()) {
+      change.promotions.push_back({id, view->range(id).generation, others});
+    }
+    apply(change);
+  }
   [[nodiscard]] Admission admission_of(Member old) const {
     return view->admission_of({.replaces = old, .incarnation = view->next_incarnation(old.rank)});
   }
@@ -106,6 +119,7 @@ TEST_F(Rosters, NoRestartReplacesAMemberWhileThoseThatAreUpMayAllBeBenched) {
 
 // The two that are dead and the one that is evicted may have been the players.
 TEST_F(Rosters, NoEvictionReplacesWhatMayBeTheLastPlayer) {
+  move_other_ranges_away();
   const Member old = launched[2];
   const Join join{.replaces = old, .incarnation = view->next_incarnation(old.rank), .evicts = true};
   apply({.exited = holders(0, 1)});
@@ -118,6 +132,7 @@ TEST_F(Rosters, NoEvictionReplacesWhatMayBeTheLastPlayer) {
 }
 
 TEST_F(Rosters, NotariesAreNotReleasedWhileAnElectionNeedsThem) {
+  move_other_ranges_away();
   std::vector<Leave> leaves;
   for (const Member who : notaries) leaves.push_back({who, Departure::kConfirmed});
   apply({.council = holders(3, 5), .leaves = leaves});
