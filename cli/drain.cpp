@@ -11,6 +11,7 @@
 #include "directory/answering_ranks.h"
 #include "guest/attach.h"
 #include "membership/council/requests.h"
+#include "membership/view/rosters.h"
 #include "policy/reading.h"
 #include "tools/launcher/job_notes.h"
 #include "tools/system/shown.h"
@@ -92,9 +93,9 @@ size_t ranges_left(const core::Drain& drain, const core::View& view) {
     const core::RangeState& state = view.range(range);
     const auto is_needed = [&](core::Member who) { return state.counts_on(who); };
     // Neither a suspended member nor one that is being filled is a copy. But no wait brings back a
-    // range whose holders are all dead.
+    // range that needs the dead.
     const bool is_short = state.list().size() < copies || view.is_filling(range) ||
-                          (!view.serves_all(range) && !view.has_only_dead_holders(range));
+                          (!view.serves_all(range) && !core::needs_the_dead(view, range));
     count += is_short || std::ranges::any_of(drain.members, is_needed) ? 1 : 0;
   }
   return count;

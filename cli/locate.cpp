@@ -75,11 +75,14 @@ Json describe(core::Endpoint& job, const std::string& key) {
   }
   const auto found =
       core::decode_value<core::Location>(outcomes[0].value).value_or(core::Location{});
+  std::vector<uint32_t> notaries;
+  for (const core::Member notary : state.roster.notaries) notaries.push_back(notary.rank.value);
   Json place{{"range", range.value},
              {"id", id_of(range)},
              {"generation", state.generation.value},
              {"available", available},
              {"holders", holders},
+             {"notaries", notaries},
              {"route", numbers_of(found.route)},
              {"closest", numbers_of(found.closest)}};
   if (found.head) place["fragments"] = describe_fragments(*view, *found.head);
@@ -95,6 +98,10 @@ void print_text(std::string_view key, const Json& place) {
   for (const Json& holder : place["holders"]) {
     fmt::print(kRow, holder["rank"].dump(), text(holder["id"]), text(holder["node"]),
                text(holder["domain"]), text(holder["state"]));
+  }
+  if (!place["notaries"].empty()) {
+    fmt::print("\nRanks {} record which holders are benched.\n",
+               fmt::join(place["notaries"].get<std::vector<uint32_t>>(), ", "));
   }
   if (place["available"] == false) {
     fmt::print("\nThe key is unavailable until these holders return or are replaced.\n");

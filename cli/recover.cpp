@@ -194,13 +194,17 @@ BlockReport settle_blocks(core::Endpoint& job, core::ViewPtr view, const Argumen
   return report;
 }
 
-// Checkpoints and ledgers look for missing values after each reset that a view shows. Blocks that
-// were lost after they had looked may have been erased since, so they must look again.
-void announce_erasures(core::Endpoint& job, core::Recovery recovery) {
+bool reset_again(core::Endpoint& job, core::Recovery recovery) {
   recovery.dead.clear();
   const core::Status status =
       job.run({.op = core::Op::kRecover, .value = core::encode_value(recovery)}).status;
-  if (status == core::Status::kOk || status == core::Status::kClosed) return;
+  return status == core::Status::kOk || status == core::Status::kClosed;
+}
+
+// Checkpoints and ledgers look for missing values after each reset that a view shows. Blocks that
+// were lost after they had looked may have been erased since, so they must look again.
+void announce_erasures(core::Endpoint& job, const core::Recovery& recovery) {
+  if (reset_again(job, recovery)) return;
   throw std::runtime_error(
       "lost blocks were erased, but the job did not confirm the end of the reset; run this again");
 }
@@ -256,7 +260,8 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
          {"lost_ranges", outage.lost},
          {"erased_blocks", blocks.erased},
          {"lost_blocks", blocks.left.lost},
-         {"ranges_in_doubt", outage.in_doubt}});
+         {"ranges_in_doubt", outage.in_doubt},
+         {"undecidable_ranges", outage.undecidable}});
   }
   if (!dead.empty()) fmt::print("declared dead  {}\n", core::describe_ranks(after.layout(), dead));
   if (!unseen.empty()) fmt::print("not heard from the restart of {}\n", describe_restarts(unseen));
@@ -276,7 +281,7 @@ void report(const Arguments& arguments, const core::Recovery& recovery, const co
 // Ranges that do not serve, though they have a holder that may be alive.
 size_t ranges_awaited(const core::View& view) {
   const core::Outage outage = core::outage_of(view);
-  return outage.unavailable - outage.lost - outage.in_doubt;
+  return outage.unavailable - outage.lost - outage.in_doubt - outage.undecidable;
 }
 
 core::ViewPtr await_ranges(core::Endpoint& job, core::ViewPtr view, double timeout) {
@@ -298,6 +303,20 @@ void check_all_serve(const Arguments& arguments, const core::View& view) {
         "if they are gone for good, add them to --dead, and run this again",
         outage.in_doubt, arguments.reset_lost ? "were not reset" : "do not serve",
         core::describe_ranks(view.layout(), doubtful)));
+  }
+  if (const auto doubtful = core::doubtful_voters(view); !doubtful.empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} ranges do not serve, as only these ranks know which copies have the latest writes, and "
+        "they refuse connections but may only be behind a firewall: {}; if they are gone for good, "
+        "add them to --dead, and run this again",
+        outage.undecidable, core::describe_ranks(view.layout(), doubtful)));
+  }
+  if (outage.undecidable > 0) {
+    throw std::runtime_error(fmt::format(
+        "the recovery took effect, but so many ranks are gone that nobody knows whether the "
+        "remaining copies of {} ranges have the latest writes; restart from a snapshot, or add "
+        "--accept-old-values to carry on with these copies",
+        outage.undecidable));
   }
   if (outage.lost > 0) {
     throw std::runtime_error(fmt::format(
@@ -342,7 +361,11 @@ int recover(const Arguments& arguments) {
     }
     throw std::runtime_error(text);
   }
-  const core::ViewPtr after = await_ranges(*job, before, arguments.timeout);
+  core::ViewPtr after = await_ranges(*job, before, arguments.timeout);
+  // An election has only now found that the survivors of a range were benched.
+  if (arguments.reset_lost && core::outage_of(*after).lost > 0 && reset_again(*job, recovery)) {
+    after = await_ranges(*job, after, arguments.timeout);
+  }
   const BlockReport blocks = settle_blocks(*job, after, arguments);
   report(arguments, recovery, *before, *after, blocks);
   if (blocks.erased > 0) announce_erasures(*job, recovery);

@@ -139,12 +139,7 @@ No fault was found in these. Each has its argument, for the next reader to attac
 | Waits and guests | A deputy answers waits after a round, as a primary does. A hedge has its write's ID, so it takes effect once |
 | A notary that restarts | Its successor is another member, whose vote no roster counts |
 
-Weak, and not mended:
-
-- `recover` succeeds without its flag while a range is undecidable. Only the log asks for the flag, and the simulator's `Aftermath` adds it by itself.
-- `status` and `has_copy_to_spare_without` count a benched holder that answers as a copy. So an eviction leaves one copy for certain, and not two.
-- A restart may replace a suspended notary that an election is waiting for.
-- `launch` takes an undecidable range for lost.
+[bench-safety.md](bench-safety.md) has the third reading, which mended what this one left, and the checks on real processes.
 
 ## What is left
 

@@ -234,13 +234,14 @@ HOLDFAST_API const char* holdfast_member_state_name(holdfast_member_state state)
  * - council: seats, and how many are up. A failover needs a majority. short_of_seats: it has yet
  *   to take in ranks with which it would outlast more crashes, so the job is not safe.
  * - ranges: short_of_copies, filling (serving while older keys are copied), in_one_domain,
- *   unavailable, lost, in_doubt (perhaps lost), refusing_values (for lack of room),
- *   refusing_writes (as too many ranks have gone), fewest_copies, missing_copies. A copy counts
- *   only if its rank has just answered.
+ *   unavailable, lost, in_doubt (perhaps lost), undecidable (perhaps out of date), refusing_values
+ *   (for lack of room), refusing_writes (as too many ranks have gone), fewest_copies,
+ *   missing_copies. A copy counts only if its rank has just answered, and for fewest_copies and
+ *   survives only if it is not benched.
  * - survives: how many more nodes may die with no loss, and whether any_domain may.
  *   five_percent_loss_chance is an upper bound for five_percent_nodes dying at once.
  * - ensemble: only under `holdfast launch --members`, as its members.json.
- * - repair: copies_under_way, bytes_per_second.
+ * - repair: copies_under_way, copies_benched, bytes_per_second.
  * - data: keys and bytes, counting one copy.
  * - memory: used_bytes, budget_bytes, fullest_rank_ratio, full_ranks (within 1% of what writes may
  *   fill), full_writes_per_second.

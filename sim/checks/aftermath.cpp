@@ -8,6 +8,7 @@
 
 #include "kademlia/capacity.h"
 #include "kademlia/placement.h"
+#include "membership/view/announcements.h"
 #include "replication/replica.h"
 #include "sim/checks/fragments.h"
 #include "sim/checks/players.h"
@@ -217,9 +218,7 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool accept_old_values = false;
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
-    // The log asks for the flag for these.
-    for (const RangeId range : ranges_in_doubt()) {
-      accept_old_values = was_told_of_others = true;
+    for (const RangeId range : accept_old_values ? ranges_in_doubt() : std::set<RangeId>{}) {
       for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
     }
     for (const RangeId range : accept_old_values ? at_risk : std::set<RangeId>{}) {
@@ -248,7 +247,15 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
       if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
       accept_old_values = true;
     }
-    return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
+    if (outcome.status != Status::kOk) return "it still returns " + describe(outcome);
+    // As the command does, this asks first for the names and then for the flag.
+    if (outage_of(cluster_.view()).undecidable == 0) return "";
+    was_told_of_others = true;
+    if (doubtful_voters(cluster_.view()).empty()) {
+      if (ranges_in_doubt().empty()) throw Violation("recover", "it needlessly wants its flag");
+      accept_old_values = true;
+    }
+    return "some range is undecidable";
   });
 }
 

@@ -252,11 +252,14 @@ void FragmentRules::check_range(RangeId range) {
   // A stripe that was dropped too early excuses nothing.
   if (has_lost_committed_block(cluster_, range, dropped_)) cluster_.note_lost(range);
   for (const auto& [key, head] : latest_heads(cluster_, range)) {
-    if (dropped_.contains(head.name)) {
-      throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");
-    }
     const RowSet kept = rows_kept(cluster_, head);
     if (kept.size() < head.data_rows) cluster_.note_lost(range);
+    if (dropped_.contains(head.name)) {
+      // All that knew of a bench are dead, so this may be an old head of the benched.
+      if (is_in_doubt(cluster_, range)) in_doubt_.insert(head.name);
+      if (in_doubt_.contains(head.name)) continue;
+      throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");
+    }
     for (uint32_t row = 0; row < head.rows.size(); ++row) {
       if (kept.has(row) || !head.sure.has(row)) continue;
       const Process* keeper = cluster_.find(head.rows[row].keeper);

@@ -52,9 +52,11 @@ TailEntries entries_in_tails(Cluster& cluster) {
     if (!process.live() || !cluster.view().is_up(process.member())) continue;
     for (RangeId id; id.value < cluster.layout().size(); id = id.next()) {
       const Replica* replica = process.peer().replica(id);
-      // A dropped voter hears of no commit, and keeps its tail for as long as the roster lasts.
-      if (replica == nullptr || cluster.view().range(id).roster.has_dropped(process.member()))
+      // A former primary that only keeps its cut hears of no commit.
+      if (replica == nullptr ||
+          (!cluster.view().range(id).lists(process.member()) && !replica->cuts.is_idle())) {
         continue;
+      }
       for (const Entry& entry : replica->tail()) entries.emplace(process.member(), id, entry.id);
     }
   }

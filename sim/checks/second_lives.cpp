@@ -61,6 +61,12 @@ std::optional<Record> SecondLives::origin_of(size_t read) const {
            (response.status == Status::kUnknown ||
             (response.status == Status::kOk && response.version == found.response.version));
   };
+  // A put that began beside it is recorded later.
+  if (std::ranges::any_of(std::span(history_.records).subspan(read), [&](const Record& call) {
+        return call.request.op != Op::kAdd && wrote_it(call);
+      })) {
+    return found;
+  }
   if (!reissued_.contains({history_.key(found.key), found.response.value}) &&
       !uncommitted_.contains(
           {history_.key(found.key), found.response.version, found.response.value}) &&

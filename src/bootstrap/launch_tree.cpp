@@ -42,7 +42,7 @@ std::string LaunchTree::build_view() {
     view_ = View::launch(layout, roster->addresses, outset.first_generation,
                          /*restoring=*/outset.first_generation > Generation{1}, roster->budgets,
                          roster->kernels, outset.plan, codes_blocks(*layout, config.copies),
-                         roster->listeners);
+                         roster->listeners, /*lacks_ranks=*/!absent_.empty());
   } catch (const std::invalid_argument& error) {
     return error.what();
   }

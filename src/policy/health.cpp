@@ -105,6 +105,12 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
   for (Rank rank; rank.value < layout.size(); rank = rank.next()) {
     if (now.answered[rank.value]) nodes_up.insert(layout.node_of(rank));
   }
+  size_t benched = 0;
+  size_t most_benched = 0;
+  for (const NodeFigures& node : now.nodes) {
+    benched += node.sum.benched_copies;
+    most_benched = std::max<size_t>(most_benched, node.sum.most_benched);
+  }
   uint32_t short_of_copies = 0;
   uint32_t in_one_domain = 0;
   uint32_t unavailable = 0;
@@ -126,13 +132,17 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
     short_of_copies += copies.is_short ? 1 : 0;
     in_one_domain += copies.is_in_one_domain ? 1 : 0;
     missing += layout.copies() - std::min<size_t>(copies.nodes.size(), layout.copies());
-    fewest_copies = std::min(fewest_copies, copies.nodes.size());
+    // A survey does not say which ranges have benched a holder, so any may have that can.
+    const size_t holders = std::max<size_t>(view.range(range).holders.size(), kHoldersToServe);
+    const size_t lagging = std::min({most_benched, holders - kHoldersToServe, copies.nodes.size()});
+    fewest_copies = std::min(fewest_copies, copies.nodes.size() - lagging);
     fewest_domains = std::min(fewest_domains, copies.domains);
     replica_sets.insert(std::move(copies.nodes));
   }
   const auto node_count = static_cast<uint32_t>(nodes_up.size());
   const uint32_t five_percent = five_percent_of(node_count);
-  double chance = 0;
+  double chance =
+      static_cast<double>(benched) * chance_of_hits(node_count, fewest_copies, fewest_copies);
   for (const auto& set : replica_sets) chance += chance_of_hits(node_count, set.size(), set.size());
 
   health["ranges"] = {{"short_of_copies", short_of_copies}, {"in_one_domain", in_one_domain},
@@ -141,7 +151,9 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
                       {"missing_copies", missing}};
   health["ranges"]["filling"] = filling;
   health["ranges"]["refusing_writes"] = below_floor;
-  health["ranges"]["in_doubt"] = outage_of(view).in_doubt;
+  const Outage outage = outage_of(view);
+  health["ranges"]["in_doubt"] = outage.in_doubt;
+  health["ranges"]["undecidable"] = outage.undecidable;
   health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
                         {"any_domain", domains_known(layout) && fewest_domains >= 2},
                         {"five_percent_nodes", five_percent},

@@ -1,7 +1,5 @@
 #include "replication/election.h"
 
-#include <fmt/format.h>
-
 #include "membership/view/rosters.h"
 
 namespace holdfast::core {
@@ -55,26 +53,10 @@ void Election::ask(const Members& members) const {
   }
 }
 
-void Election::plead_if_undecidable() {
-  const Context& context = services_.context;
-  const View& view = *context.view;
-  if (can_elect(view, term_.range, [&](Member who) { return !view.is_dead(who); }) ||
-      std::exchange(has_pleaded_, true)) {
-    return;
-  }
-  context.count("range_undecidable");
-  context.host.log(fmt::format(
-      "range {} is unavailable: so many ranks are dead that nobody knows whether its remaining "
-      "copies have the latest writes; if those ranks cannot come back, run `holdfast recover "
-      "--dead NODE... --accept-old-values`",
-      term_.range.value));
-}
-
 // A notary knows nothing of ballots. Its view ends the earlier generations for it, so it has a vote
 // only in a generation's first.
 Time Election::tick() {
   const Context& context = services_.context;
-  plead_if_undecidable();
   if (context.now < ask_at_) return ask_at_;
   const View& view = *context.view;
   const RangeState& range = view.range(term_.range);

@@ -23,7 +23,6 @@ class Election {
 
  private:
   void ask(const Members& members) const;
-  void plead_if_undecidable();
 
   const Services& services_;
   Term term_;
@@ -33,7 +32,6 @@ class Election {
   Time began_;
   Time ask_at_;
   uint32_t asks_ = 0;
-  bool has_pleaded_ = false;
 };
 
 }  // namespace holdfast::core

@@ -34,6 +34,7 @@ Pipeline::Pipeline(const Services& services, const Replica& replica, Term term,
     if (holder == services.context.self || !view.is_up(holder)) continue;
     links_.push_back({.member = holder, .sent = announced_, .matched = announced_});
   }
+  if (is_deputy_) ++services.context.stats.takeovers;
   chain_policy_ = ChainPolicy(links_.size());
   round_wanted_ =
       term.generation != view.range(term.range).born || replica.last() > 0 || mandate.lineup;
@@ -47,6 +48,7 @@ void Pipeline::post_skipped() const {
 }
 
 void Pipeline::skip(Member member) {
+  ++services_.context.stats.benches;
   link_to(member)->is_skipped = true;
   post_skipped();
 }
@@ -364,6 +366,9 @@ Append Pipeline::next_append(Sequence& sent, uint64_t confirmed_round) const {
     Entry& entry = append.entries.emplace_back(replica_.at(++sent));
     if (entry.effect == Effect::kStoreStaged) entry.value = {};
     bytes += bytes_of(entry);
+  }
+  if (!append.entries.empty() && services_.context.view->range(term_.range).roster.exists()) {
+    append.writers_epoch = services_.replier.epoch();
   }
   return append;
 }

@@ -60,6 +60,7 @@ void Range::enter_ballot(uint32_t ballot) {
 }
 
 void Range::on_round(const Append& append) {
+  if (append.writers_epoch) services_.replier.note_epoch(*append.writers_epoch);
   if (append.lineup) {
     services_.lineups.note(id_, *append.lineup);
     services_.post_benched(term(), [&](Member who) { return !is_player(who); });

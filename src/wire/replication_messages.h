@@ -100,8 +100,10 @@ struct Append {
   Sequence kept = 0;  // So many of the committed entries may be missing at a benched holder.
   std::optional<Lineup> lineup;  // The leader's newest, until the follower has confirmed it.
   bool is_final = false;         // A promotion may follow, so the follower is to begin no ballot.
+  // No writer of these entries had a newer view. A deputy needs none to lead, so it must be told.
+  std::optional<Epoch> writers_epoch;
   HOLDFAST_FIELDS(term, round, committed, inherited, first, entries, chain, hold, kept, lineup,
-                  is_final)
+                  is_final, writers_epoch)
 };
 
 enum class Lack : uint8_t { kNothing, kEntries, kValue, kLast = kValue };

@@ -69,13 +69,16 @@ struct Stats {
   uint64_t served = 0;  // Users' requests that this rank has served, as primary or for a walk.
   BlockStats blocks;
   uint32_t benched_copies = 0;  // In the ranges that this rank leads.
+  uint32_t most_benched = 0;    // In one of them.
+  uint64_t benches = 0;         // How often it has begun to skip a holder,
+  uint64_t takeovers = 0;       // and to lead as a deputy.
 
   HOLDFAST_FIELDS(reads, writes, errors, requests_sent, messages_sent, walks, repair_bytes_sent,
                   repair_bytes_received, latency, keys, data_bytes, memory_bytes, live_bytes,
                   memory_budget, primary_keys, primary_bytes, learners, records, epoch, full_writes,
                   slow_sent, slow_unsent, slowest, slowest_range, events, saves, unknown_writes,
                   lost_calls, read_bytes, written_bytes, latency_sum_us, served, blocks,
-                  ranges_without_room, benched_copies)
+                  ranges_without_room, benched_copies, most_benched, benches, takeovers)
 };
 
 }  // namespace holdfast::core

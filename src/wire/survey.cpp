@@ -29,6 +29,7 @@ void add_stats(Stats& sum, const Stats& more) {
                            &Stats::slow_sent, &Stats::slow_unsent}) {
     sum.*field += more.*field;
   }
+  sum.most_benched = std::max(sum.most_benched, more.most_benched);
   for (size_t bucket = 0; bucket < sum.latency.size(); ++bucket) {
     sum.latency[bucket] += more.latency[bucket];
   }

@@ -48,7 +48,7 @@ inline constexpr std::array kRisingStats{
     &Stats::reads,      &Stats::writes,        &Stats::errors,         &Stats::unknown_writes,
     &Stats::lost_calls, &Stats::full_writes,   &Stats::read_bytes,     &Stats::written_bytes,
     &Stats::served,     &Stats::messages_sent, &Stats::latency_sum_us, &Stats::repair_bytes_sent,
-    &Stats::walks};
+    &Stats::walks,      &Stats::benches,       &Stats::takeovers};
 
 // Adds the figures that a survey reports. Of those that are no sums it keeps the worst or latest.
 void add_up(NodeFigures& total, const NodeFigures& more);

@@ -86,6 +86,18 @@ TEST(Health, AFillerServesButCountsAsNoCopy) {
             "lost");
 }
 
+TEST(Health, ABenchedHolderCountsAsNoCopyThoughItAnswers) {
+  FakeJob job(0, 100);
+  core::Reading now = core::read_job(job, launch(tools::Shape{100, 1, 10}.sites()));
+  const tools::HealthReport calm = core::assess(now, now);
+  now.nodes[0].sum.benched_copies = now.nodes[0].sum.most_benched = 1;
+  const tools::HealthReport health = core::assess(now, now);
+  EXPECT_EQ(calm["survives"]["nodes"], 3);
+  EXPECT_EQ(health["survives"]["nodes"], 2);
+  EXPECT_GT(health["survives"]["five_percent_loss_chance"],
+            calm["survives"]["five_percent_loss_chance"]);
+}
+
 TEST(Health, SumsSixteenThousandRanksAndNamesTheLostChassisInAScreenful) {
   const core::ViewPtr whole = launch(tools::Shape{2000, 8, 64}.sites());
   const tools::HealthReport calm = health_of(whole);

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "membership/view/announcements.h"
 #include "membership/view/release.h"
 #include "membership/view/safety.h"
 
@@ -37,6 +38,12 @@ class Rosters : public testing::Test {
     }
     apply(change);
   }
+  // Three holders, and so many notaries.
+  [[nodiscard]] std::vector<Member> quorum_and(size_t count) const {
+    std::vector<Member> members = holders(0, 3);
+    members.insert(members.end(), notaries.begin(), notaries.begin() + count);
+    return members;
+  }
   [[nodiscard]] Admission admission_of(Member old) const {
     return view->admission_of({.replaces = old, .incarnation = view->next_incarnation(old.rank)});
   }
@@ -66,6 +73,38 @@ TEST(Notaries, AnElectionOutlastsAnyDomainBesideADroppedHolder) {
       }
     }
   }
+}
+
+TEST(Notaries, AnElectionOutlastsAnyTwoOfFourDomains) {
+  for (const uint32_t copies : {4, 5}) {
+    const ViewPtr view = launch_on(40, 10, copies);
+    for (RangeId id; id.value < 40; id = id.next()) {
+      for (uint32_t pair = 0; pair < 16; ++pair) {
+        EXPECT_TRUE(can_elect(*view, id, [&](Member who) {
+          const uint32_t domain = view->layout().domain_of(who.rank).value;
+          return domain != pair / 4 && domain != pair % 4;
+        }));
+      }
+    }
+  }
+}
+
+TEST(Notaries, ThreeHoldersOfAnyNumberNeedNone) {
+  const ViewPtr first = launch_on(30, 1, 8);
+  const RangeState& range = first->range(kRange);
+  std::vector<Member> dead(range.roster.notaries.begin(), range.roster.notaries.end());
+  dead.insert(dead.end(), range.holders.begin(), range.holders.begin() + 5);
+  EXPECT_FALSE(is_undecidable(*View::advance(first, {.exited = dead}), kRange));
+  dead.push_back(range.holders[5]);
+  EXPECT_TRUE(is_undecidable(*View::advance(first, {.exited = dead}), kRange));
+}
+
+TEST_F(Rosters, AJobThatBeginsWithoutSomeRanksNeedsNoneOfTheirVotes) {
+  view = View::launch(view->shared_layout(), std::vector<Address>(30), {1}, false, {}, {}, {},
+                      false, {}, /*lacks_ranks=*/true);
+  EXPECT_NE(wait_for_new_roster(*view, kRange), std::nullopt);
+  apply({.exited = quorum_and(5)});
+  EXPECT_FALSE(is_undecidable(*view, kRange));
 }
 
 TEST(Quorums, SpanTwoDomains) {
@@ -145,6 +184,65 @@ TEST_F(Rosters, NotariesAreNotReleasedWhileAnElectionNeedsThem) {
   EXPECT_FALSE(going.empty());
 }
 
+TEST_F(Rosters, NoRestartReplacesANotaryThatAnElectionWaitsFor) {
+  move_other_ranges_away();
+  apply({.silent = {notaries.begin(), notaries.begin() + 4}});
+  EXPECT_EQ(admission_of(notaries[0]), Admission::kAllowed);
+  apply({.exited = holders(0, 3)});
+  EXPECT_EQ(admission_of(notaries[0]), Admission::kLastCopy);
+  apply({.resumed = {notaries[1]}});
+  EXPECT_EQ(admission_of(notaries[0]), Admission::kAllowed);
+}
+
+TEST_F(Rosters, NorDoSuchNotariesLeave) {
+  move_other_ranges_away();
+  Change change{.council = holders(3, 5)};
+  for (const Member who : notaries) change.leaves.push_back({who, Departure::kConfirmed});
+  apply(change);
+  EXPECT_TRUE(view->has_handed_over(notaries[0]));
+  apply({.silent = holders(3, 5), .exited = holders(0, 3)});
+  EXPECT_FALSE(view->has_handed_over(notaries[0]));
+}
+
+TEST_F(Rosters, AnEvictionInAFullStoreLeavesTwoCopiesForCertain) {
+  move_other_ranges_away();
+  apply({.exited = holders(0, 1)});
+  EXPECT_FALSE(Safety(*view).has_copy_to_spare_without(holders(1, 2)));
+  EXPECT_NE(wait_for_new_roster(*view, kRange), std::nullopt);
+  renew();
+  EXPECT_TRUE(Safety(*view).has_copy_to_spare_without(holders(1, 2)));
+}
+
+// A launcher would never take the wave of deaths for ended, and so add later ones to it.
+TEST_F(Rosters, NoRepairOrOtherEvictionWaitsForAnUndecidableRange) {
+  move_other_ranges_away();
+  apply({.exited = quorum_and(4)});
+  EXPECT_TRUE(Safety(*view).is_repaired());
+  EXPECT_TRUE(Safety(*view).can_lose({&notaries[4], 1}));
+  EXPECT_FALSE(Safety(*view).can_lose(holders(3, 4)));
+}
+
+TEST_F(Rosters, AnOutageSaysWhoseWordAnUndecidableRangeNeeds) {
+  move_other_ranges_away();
+  apply({.dead = quorum_and(4)});
+  EXPECT_EQ(outage_of(*view).undecidable, 1);
+  EXPECT_EQ(doubtful_voters(*view).size(), 7);
+  apply({.exited = quorum_and(4)});
+  EXPECT_EQ(outage_of(*view).undecidable, 1);
+  EXPECT_TRUE(doubtful_voters(*view).empty());
+}
+
+TEST_F(Rosters, AListThatARecoveryHasShortenedIsOutUntilItsElectionIsOver) {
+  Recovery recovery;
+  for (Rank rank; rank.value < view->layout().size(); rank = rank.next()) {
+    if (rank != launched[3].rank && rank != launched[4].rank) recovery.dead.push_back(rank);
+  }
+  move_other_ranges_away();
+  apply({.recoveries = {recovery}});
+  ASSERT_TRUE(view->serves(kRange));
+  EXPECT_EQ(outage_of(*view).unavailable, view->layout().size());
+}
+
 TEST(LostRange, StandsInTheWayOfNoEviction) {
   const ViewPtr first = launch_on(30);
   const Members dead = first->range(kRange).holders;
@@ -172,9 +270,7 @@ TEST_F(Rosters, AJobCanLoseTwoHoldersForCertainButNotThree) {
 }
 
 TEST_F(Rosters, WithoutAQuorumOrTwoNotariesOnlyTheUsersWordDecides) {
-  std::vector<Member> dead = holders(0, 3);
-  dead.insert(dead.end(), notaries.begin(), notaries.begin() + 3);
-  apply({.exited = dead});
+  apply({.exited = quorum_and(3)});
   EXPECT_FALSE(is_undecidable(*view, kRange));
   apply({.exited = {notaries[3]}});
   EXPECT_TRUE(is_undecidable(*view, kRange));

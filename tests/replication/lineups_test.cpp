@@ -138,6 +138,23 @@ TEST_F(WithRoster, AVoteEndsTheVotersPartInEarlierTerms) {
   EXPECT_EQ(voter.replica().last(), 0);
 }
 
+// A reader would otherwise take a restarted rank's claim of a task for that of one which is down.
+TEST_F(WithRoster, ADeputysAnswersCarryTheEpochOfAWriterWhoseViewItLacks) {
+  const Epoch writers{7};
+  replier.note_epoch(writers);
+  replica.append({.generation = range().generation});
+  Pipeline(services, replica, term()).flush();
+  Append append = std::get<Append>(sent.back());
+
+  context.self = holders[1];
+  Replier own(context, services.blocks);
+  const Services deputys{context,         services.membership, own,
+                         services.blocks, services.coding,     services.congestion,
+                         services.repair};
+  Range(deputys, kTerm.range).on(holders[0], std::move(append));
+  EXPECT_EQ(own.epoch(), writers);
+}
+
 // The deputy has committed another write in that place.
 TEST_F(WithRoster, ABenchedFollowerCommitsNoEntryThatItHasNotCompared) {
   replica.append({.generation = range().generation});

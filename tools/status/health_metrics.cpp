@@ -44,6 +44,7 @@ std::string help_of_gauge(const std::string& name) {
       {"ranges_missing_copies", "Copies that repair has yet to make"},
       {"ranges_filling", "Ranges that serve while their older keys are copied"},
       {"ranges_in_doubt", "Ranges whose every holder refuses connections"},
+      {"ranges_undecidable", "Ranges of which only dead ranks know who has the latest writes"},
       {"survives_nodes", "Further nodes that may die with no data lost"},
       {"survives_any_domain", "1 if any one domain may die with no data lost"},
       {"survives_five_percent_nodes", "Five percent of the nodes that answered"},
@@ -145,6 +146,10 @@ void add_node_counters(Exposition& out, const LabelledSums& sums) {
   add("", &Stats::served);
   out.family("walks_total", "counter", "The node's gets that were answered by a walk");
   add("", &Stats::walks);
+  out.family("benches_total", "counter", "Times that the node went on without a late holder");
+  add("", &Stats::benches);
+  out.family("takeovers_total", "counter", "Times that the node took over from a late primary");
+  add("", &Stats::takeovers);
   out.family("messages_sent_total", "counter", "Messages that the node has sent to ranks");
   add("", &Stats::messages_sent);
   out.family("repair_sent_bytes_total", "counter", "What the node has sent for repair");

@@ -77,6 +77,13 @@ std::string headline(const HealthReport& health) {
         "not behind a firewall, those keys are lost: say so with `holdfast recover`.",
         ranges("in_doubt"));
   }
+  if (health["ranges"]["undecidable"] != 0) {
+    return fmt::format(
+        "UNAVAILABLE: so many ranks are dead that nobody knows whether the remaining copies of {} "
+        "have the latest writes. If the silent nodes are gone for good, restart from a snapshot, "
+        "or run `holdfast recover --dead NODE... --accept-old-values`.",
+        ranges("undecidable"));
+  }
   if (health["job"]["restoring"] == true) {
     return "UNAVAILABLE: the job has yet to load all of its snapshot.";
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/plural.h"
+#include "membership/view/rosters.h"
 
 namespace holdfast::core {
 namespace {
@@ -108,6 +109,13 @@ std::string describe_outage(const View& view, Outage outage) {
         "firewall, those keys are lost: say so with `holdfast recover --dead NODE...`",
         outage.in_doubt, ranges);
   }
+  if (outage.undecidable > 0) {
+    return fmt::format(
+        "so many ranks are dead that nobody knows whether the remaining copies of {} of {} ranges "
+        "have the latest writes; if those ranks cannot come back, restart the job from a snapshot, "
+        "or run `holdfast recover --dead NODE... --accept-old-values`",
+        outage.undecidable, ranges);
+  }
   if (outage.unavailable == 0) return "every range serves again";
   return fmt::format(
       "{} of {} ranges are unavailable until their ranks are replaced or return; if that "
@@ -169,11 +177,15 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks) {
 
 Outage outage_of(const View& view) {
   Outage outage;
-  for (uint32_t index = 0; index < view.layout().size(); ++index) {
-    if (view.serves_all({index})) continue;
+  const auto is_up = [&](Member who) { return view.is_up(who); };
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    // A list that a recovery has shortened may yet turn out to have only the benched.
+    const bool is_undecided = may_all_be_benched(view, id, is_up) ||
+                              (view.range(id).excuses_the_gone && view.range(id).roster.exists());
+    if (view.serves_all(id) && !is_undecided) continue;
     ++outage.unavailable;
-    if (view.has_only_dead_holders({index}))
-      ++(view.has_lost_keys({index}) ? outage.lost : outage.in_doubt);
+    if (view.has_only_dead_holders(id)) ++(view.has_lost_keys(id) ? outage.lost : outage.in_doubt);
+    if (seems_undecidable(view, id)) ++outage.undecidable;
   }
   return outage;
 }
@@ -187,6 +199,19 @@ std::vector<Rank> doubtful_holders(const View& view) {
     };
     std::ranges::for_each(view.range(id).list(), note);
     std::ranges::for_each(view.range(id).reserves, note, &Reserve::member);
+  }
+  return {ranks.begin(), ranks.end()};
+}
+
+std::vector<Rank> doubtful_voters(const View& view) {
+  std::set<Rank> ranks;
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    if (!seems_undecidable(view, id) || is_undecidable(view, id)) continue;
+    for (const Members& members : {view.range(id).voters(), view.range(id).roster.notaries}) {
+      for (const Member who : members) {
+        if (view.is_dead(who) && !view.is_gone(who)) ranks.insert(who.rank);
+      }
+    }
   }
   return {ranks.begin(), ranks.end()};
 }
@@ -235,7 +260,7 @@ std::string describe_change(const Change& change, Outage before, const View& vie
   const Outage after = outage_of(view);
   const bool ended = before.unavailable > 0 && after.unavailable == 0;
   if (ended || (after.unavailable > 0 && after != before && !parts.empty()) ||
-      after.lost > before.lost) {
+      after.lost > before.lost || after.undecidable > before.undecidable) {
     parts.push_back(describe_outage(view, after));
   }
   if (parts.empty()) return {};

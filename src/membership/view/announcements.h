@@ -14,12 +14,15 @@ std::string describe_ranks(const Layout& layout, std::span<const Rank> ranks);
 struct Outage {
   size_t unavailable = 0;  // Ranges that do not serve, lost ones included.
   size_t lost = 0;
-  size_t in_doubt = 0;  // Every holder is taken for dead, but some may be behind a firewall.
+  size_t in_doubt = 0;     // Every holder is taken for dead, but some may be behind a firewall.
+  size_t undecidable = 0;  // So many are taken for dead that nobody knows who has every write.
   bool operator==(const Outage&) const = default;
 };
 Outage outage_of(const View& view);
 // The holders of the ranges in doubt that are not known to be gone, sorted.
 std::vector<Rank> doubtful_holders(const View& view);
+// Likewise the voters and notaries that could still decide the undecidable ranges.
+std::vector<Rank> doubtful_voters(const View& view);
 
 // The line for `change`, which made `view`. Empty if users have no reason to care.
 std::string describe_change(const Change& change, Outage before, const View& view);

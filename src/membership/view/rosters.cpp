@@ -1,6 +1,7 @@
 #include "membership/view/rosters.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "flow/timing.h"
 #include "kademlia/node_groups.h"
@@ -100,7 +101,11 @@ bool can_go_round(const View& view, Member who) {
 
 bool may_all_be_benched(const View& view, RangeId id, MemberTest present) {
   const RangeState& range = view.range(id);
-  if (!range.roster.exists()) return false;
+  // No lineup leaves out so many of its list, which had at least these holders.
+  if (!range.roster.exists() ||
+      std::cmp_greater(std::ranges::count_if(range.holders, present), kMostBenched)) {
+    return false;
+  }
   Members absent;
   for (const Member who : range.voters()) {
     if (!present(who) && !(range.excuses_the_gone && view.is_gone(who))) absent.push_back(who);
@@ -117,6 +122,21 @@ bool is_undecidable(const View& view, RangeId id) {
   return !can_elect(view, id, [&](Member who) { return !view.is_gone(who); }) && !view.is_lost(id);
 }
 
+bool seems_undecidable(const View& view, RangeId id) {
+  return !can_elect(view, id, [&](Member who) { return !view.is_dead(who); }) &&
+         !view.has_only_dead_holders(id);
+}
+
+bool needs_the_dead(const View& view, RangeId id) {
+  return view.has_only_dead_holders(id) || seems_undecidable(view, id);
+}
+
+bool needs_notary(const View& view, RangeId id, Member notary, MemberTest stays) {
+  return contains(view.range(id).roster.notaries, notary) &&
+         !can_elect(view, id, [&](Member who) { return who != notary && stays(who); }) &&
+         !view.has_only_dead_holders(id) && !is_undecidable(view, id);
+}
+
 std::optional<Duration> wait_for_new_roster(const View& view, RangeId id) {
   const RangeState& range = view.range(id);
   const RangeRoster& roster = range.roster;
@@ -124,13 +144,13 @@ std::optional<Duration> wait_for_new_roster(const View& view, RangeId id) {
   const auto has_successor = [&] { return !notaries_for(view, id).empty(); };
   if (!roster.exists()) return has_successor() ? std::optional(kShortWaitForRoster) : std::nullopt;
 
-  // Restarts and leavers wait for the roster's end.
+  // Restarts, leavers and recoveries wait for the roster's end.
+  const auto is_up = [&](Member who) { return view.is_up(who); };
   const auto leaves = [&](Member who) { return view.is_leaving(who.rank) && !view.is_dead(who); };
-  if (!view.serves(id) ||
+  if (!view.serves(id) || may_all_be_benched(view, id, is_up) ||
       (!roster.dropped.empty() && std::ranges::any_of(range.voters(), leaves))) {
     return Duration{};
   }
-  const auto is_up = [&](Member who) { return view.is_up(who); };
   const size_t staying = count_notaries(
       view, id, [&](Member who) { return view.is_up(who) && !view.is_leaving(who.rank); });
   const size_t living = count_notaries(view, id, [&](Member who) { return !view.is_dead(who); });
@@ -138,7 +158,7 @@ std::optional<Duration> wait_for_new_roster(const View& view, RangeId id) {
       std::ranges::any_of(roster.dropped, is_up)) {
     return kShortWaitForRoster;
   }
-  const bool can_improve = range.holders.size() <= kHoldersToServe || staying < kNotariesToWrite ||
+  const bool can_improve = !roster.dropped.empty() || staying < kNotariesToWrite ||
                            (staying < kNotaries && has_successor());
   return can_improve ? std::optional(kExpectedBack) : std::nullopt;
 }

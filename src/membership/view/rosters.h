@@ -34,6 +34,12 @@ bool may_all_be_benched(const View& view, RangeId id, MemberTest present);
 bool can_elect(const View& view, RangeId id, MemberTest present);
 // Whether too few are left for that, so that only the user's word lets the range serve again.
 bool is_undecidable(const View& view, RangeId id);
+// The same if all that are taken for dead are so, though a holder is not.
+bool seems_undecidable(const View& view, RangeId id);
+// Whether no wait brings the range back, unless ranks that are taken for dead return.
+bool needs_the_dead(const View& view, RangeId id);
+// Whether an election may yet be won, but not by those that stay without `notary`.
+bool needs_notary(const View& view, RangeId id, Member notary, MemberTest stays);
 
 // How long a primary that needs no new list waits before it asks for a new roster. Nothing if the
 // present one will do.

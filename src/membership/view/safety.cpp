@@ -20,13 +20,17 @@ bool Safety::answers(Member who) const {
   return view_.is_up(who) && (answered_.empty() || answered_[who.rank.value]);
 }
 
+bool Safety::is_beyond_repair(RangeId range) const {
+  return view_.is_lost(range) || is_undecidable(view_, range);
+}
+
 bool Safety::has_all_counts(std::optional<size_t> ranges_asked) const {
   size_t ranges = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     if (blocks_.counted_ranges > 0 && blocks_.counted_in < view_.state({range.value}).since) {
       return false;
     }
-    if (view_.is_lost(range)) continue;
+    if (is_beyond_repair(range)) continue;
     ++ranges;
     const std::optional<Member> primary = view_.primary(range);
     if (!ranges_asked && !(primary && answers(*primary))) return false;
@@ -123,6 +127,11 @@ bool Safety::is_all_lost(std::span<const Rank> dead) const {
 
 int64_t Safety::spare_fragments_without(std::span<const Member> going) const {
   if (!are_blocks_counted_ || blocks_.out_of_reach > 0) return -1;
+  // Nobody counts the blocks of such a range, but the user may yet accept them.
+  for (RangeId range; view_.codes_blocks() && range.value < view_.layout().size();
+       range = range.next()) {
+    if (is_undecidable(view_, range)) return -1;
+  }
   // A block has at most one fragment on a rank, and all in one crew. Primaries count those of a
   // rank that the view has up, even if it does not answer.
   std::map<Rank, int64_t> by_crew;
@@ -140,10 +149,12 @@ bool Safety::can_lose(std::span<const Member> going) const {
     return answers(who) && std::ranges::count(going, who) == 0;
   };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    if (view_.range(range).first_among(stays) > view_.lost_before(range) ||
-        (!view_.is_lost(range) && may_all_be_benched(view_, range, stays))) {
+    if (view_.range(range).first_among(stays) > view_.lost_before(range)) return false;
+    if (view_.is_lost(range) || !may_all_be_benched(view_, range, stays)) continue;
+    // Any voter that is left may be the one with every write.
+    const auto is_safe = [&](Member who) { return stays(who) || view_.is_gone(who); };
+    if (!is_undecidable(view_, range) || !std::ranges::all_of(view_.range(range).voters(), is_safe))
       return false;
-    }
   }
   return spare_fragments_without(going) >= 0;
 }
@@ -161,7 +172,7 @@ bool Safety::has_all_copies(RangeId range) const {
 bool Safety::is_repaired(size_t without_room) const {
   size_t short_of_copies = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    if (view_.is_lost(range)) continue;
+    if (is_beyond_repair(range)) continue;
     if (!view_.serves(range) || view_.is_filling(range)) return false;
     if (!has_all_copies(range) && ++short_of_copies > without_room) return false;
   }
@@ -173,8 +184,14 @@ bool Safety::has_copy_to_spare_without(std::span<const Member> going) const {
   const auto stays = [&](Member who) { return answers(who) && !goes(who); };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     const Members& holders = view_.range(range).holders;
-    if (std::ranges::any_of(holders, goes) && std::ranges::count_if(holders, stays) < 2)
+    const auto may_be_last_player = [&](Member holder) {
+      return may_all_be_benched(view_, range,
+                                [&](Member who) { return who != holder && stays(who); });
+    };
+    if (std::ranges::any_of(holders, goes) && (std::ranges::count_if(holders, stays) < 2 ||
+                                               std::ranges::any_of(holders, may_be_last_player))) {
       return false;
+    }
   }
   return true;
 }

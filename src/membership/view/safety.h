@@ -30,16 +30,19 @@ class Safety {
   [[nodiscard]] State state() const;
   [[nodiscard]] bool is_usable() const { return state() < State::kUnavailable; }
   [[nodiscard]] bool is_readable() const { return state_of_reads() < State::kUnavailable; }
-  // Whether some key is lost, if the ranks in `dead`, which is sorted, never come back.
+  // Whether some key is lost, or has only copies that nobody can vouch for, if the ranks in `dead`,
+  // which is sorted, never come back.
   [[nodiscard]] bool is_any_lost(std::span<const Rank> dead = {}) const;
   [[nodiscard]] bool is_all_lost(std::span<const Rank> dead) const;
   // Whether all that is not lost yet would outlast the members in `going`, together with all that
   // are suspended.
   [[nodiscard]] bool can_lose(std::span<const Member> going) const;
-  // Whether all that is not lost serves, and repair has nothing more to do for its safety.
+  // Whether all serves that can without the user's word, and repair has nothing more to do for its
+  // safety.
   // `without_room` ranges lack a copy that no rank can take.
   [[nodiscard]] bool is_repaired(size_t without_room = 0) const;
-  // Whether each range that the members in `going` hold has two other holders that answer.
+  // Whether each range that the members in `going` hold has two other holders that answer, and
+  // that cannot have been benched.
   [[nodiscard]] bool has_copy_to_spare_without(std::span<const Member> going) const;
 
   // Whether two more crashes, or one, would stop the council, though other seats could outlast
@@ -56,6 +59,7 @@ class Safety {
  private:
   [[nodiscard]] State state_of_reads() const;
   [[nodiscard]] bool answers(Member who) const;
+  [[nodiscard]] bool is_beyond_repair(RangeId range) const;
   [[nodiscard]] bool has_all_counts(std::optional<size_t> ranges_asked) const;
   [[nodiscard]] bool may_run(Member who, std::span<const Rank> dead) const;
   [[nodiscard]] size_t ranges_lost(std::span<const Rank> dead) const;

@@ -31,7 +31,7 @@ bool all_listed(const RangeState& range, const auto& predicate) {
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
                      std::span<const Kernel> kernels, SavePlan plan, bool codes_blocks,
-                     std::span<const ListenerId> listeners) {
+                     std::span<const ListenerId> listeners, bool lacks_ranks) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -58,7 +58,9 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
-  for (RangeId id; id.value < view->ranges_.size(); id = id.next()) view->renew_roster(id);
+  for (RangeId id; id.value < view->ranges_.size() && !lacks_ranks; id = id.next()) {
+    view->renew_roster(id);
+  }
   return view;
 }
 
@@ -168,12 +170,18 @@ bool View::is_seated(Member who) const { return std::ranges::count(council_, who
 bool View::has_handed_over(Member who) const {
   if (state(who.rank).departure == Departure::kReleased) return true;
   if (!is_leaving(who.rank) || is_seated(who)) return false;
-  const auto stays = [&](Member each) { return is_up(each); };
+  const auto runs = [&](Member each) { return is_up(each); };
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
-    if (range(id).counts_on(who)) return false;
+    // Notaries that leave together must not count on each other.
+    const auto stays = [&](Member each) {
+      return is_up(each) && !(is_leaving(each.rank) && contains(range(id).roster.notaries, each));
+    };
+    if (range(id).counts_on(who) || (!is_dead(who) && needs_notary(*this, id, who, stays))) {
+      return false;
+    }
     // No roster is renewed for the sake of one that is taken for dead.
     if (range(id).roster.has_dropped(who) &&
-        (!is_dead(who) || may_all_be_benched(*this, id, stays))) {
+        (!is_dead(who) || may_all_be_benched(*this, id, runs))) {
       return false;
     }
   }
@@ -237,9 +245,15 @@ const View::LastHolders& View::last_holders() const {
     }
     if (state.roster.dropped.empty() && serves(id)) continue;
     // The others that are up may all have been benched. The primary finds out, and ends the roster.
+    // If it lacks the votes for that, no wait helps.
+    const auto runs = [&](Member who) { return is_up(who); };
+    std::vector<Member>& needed = can_elect(*this, id, runs) || is_lost(id) ? spare : last;
     for (const Member voter : state.voters()) {
       const auto stays = [&](Member who) { return who != voter && is_up(who); };
-      if (may_all_be_benched(*this, id, stays)) spare.push_back(voter);
+      if (may_all_be_benched(*this, id, stays)) needed.push_back(voter);
+    }
+    for (const Member notary : state.roster.notaries) {
+      if (needs_notary(*this, id, notary, runs)) needed.push_back(notary);
     }
   }
   std::ranges::sort(last);

@@ -33,12 +33,14 @@ enum class Admission : uint8_t {
 class View {
  public:
   // View 0. A job restored from a snapshot starts above the snapshot's highest generation, and
-  // takes versions of its own from its launch's ID.
+  // takes versions of its own from its launch's ID. One that begins without some ranks has no
+  // rosters yet, as an election could need their votes.
   static ViewPtr launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                         Generation first_generation = {1}, bool restoring = false,
                         std::span<const uint64_t> budgets = {},
                         std::span<const Kernel> kernels = {}, SavePlan plan = {},
-                        bool codes_blocks = false, std::span<const ListenerId> listeners = {});
+                        bool codes_blocks = false, std::span<const ListenerId> listeners = {},
+                        bool lacks_ranks = false);
   // Reuses `layout` if given. Throws std::invalid_argument if the image contradicts itself.
   static ViewPtr from_image(ViewImage image, std::shared_ptr<const Layout> layout = nullptr);
   // The next view: a pure function of its arguments. Ranks in one thread that share a view also
@@ -180,7 +182,8 @@ class View {
   }
   // Whether some keys or all are lost, or behind firewalls.
   [[nodiscard]] bool has_only_dead_holders(RangeId id) const;
-  // Whether `who` has writes of some range that the other members that are up could not supply.
+  // Whether `who` has writes of some range that the other members that are up could not supply, or
+  // a vote without which they cannot tell.
   [[nodiscard]] bool holds_last_copy(Member who) const;
   // A value stored on a thin list would not survive what an acknowledgement promises.
   [[nodiscard]] bool stores_values(RangeId id) const { return !range(id).thin || range(id).waived; }

@@ -4,6 +4,7 @@ from trial import SCENARIOS as ALL
 
 from . import (
     absences,
+    benches,
     blocks,
     buffers,
     coded_endings,
@@ -35,6 +36,7 @@ from . import (
 __all__ = [
     "ALL",
     "absences",
+    "benches",
     "blocks",
     "buffers",
     "coded_endings",
