@@ -57,7 +57,8 @@ These are in the product, and not in the model:
 | No orphan is freed until a lineup of the term is in force | A dropped player commits a head that has no fragments | `DroppedPlayer.NoFragment…` |
 | A walk needs one ballot on every board, and skips only whom the leader skips | A stale get | `StaleWalk` |
 | No restart replaces a voter, and none is released, while those that are up may all be benched | The last copy of a write goes, though a holder is up | `Rosters.NoRestart…`, `…FailedRanks…` |
-| With `--accept-old-values`, one survivor stays listed, and its tail gets new versions | Copies differ, and a version is given twice | Seed 5000000000001021 found it |
+| With `--accept-old-values`, one survivor stays listed | Copies differ | Seed 5000000000001021 found it |
+| Each ballot has versions of its own | After `--accept-old-values`, a version is given twice | `Takeover.ADeputyGivesNoVersion…` |
 
 ## What became of the 27 rules
 

@@ -254,10 +254,10 @@ void FragmentRules::check_range(RangeId range) {
   for (const auto& [key, head] : latest_heads(cluster_, range)) {
     const RowSet kept = rows_kept(cluster_, head);
     if (kept.size() < head.data_rows) cluster_.note_lost(range);
+    // If all that knew of a bench are dead, this may be an old head of the benched.
+    if (dropped_.contains(head.name) && is_in_doubt(cluster_, range)) in_doubt_.insert(head.name);
+    if (in_doubt_.contains(head.name)) continue;
     if (dropped_.contains(head.name)) {
-      // All that knew of a bench are dead, so this may be an old head of the benched.
-      if (is_in_doubt(cluster_, range)) in_doubt_.insert(head.name);
-      if (in_doubt_.contains(head.name)) continue;
       throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");
     }
     for (uint32_t row = 0; row < head.rows.size(); ++row) {

@@ -343,7 +343,7 @@ void Durability::check(const std::string& key, const Written& written) {
                                 describe(who), range.value, cluster_.view().epoch().value,
                                 describe(Outcome{.version = written.acknowledged}), key));
   };
-  if (is_in_doubt(cluster_, range) || (state.excuses_the_gone && state.roster.exists())) return;
+  if (is_in_doubt(cluster_, range) || state.excuses_the_gone) return;
   for (const Member player : players_of(cluster_, range)) require(player, kWholeLog);
   for (const Member holder : state.holders) {
     if (!has_it(holder, kWholeLog)) check_bench(cluster_, range, holder);

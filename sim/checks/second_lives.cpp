@@ -30,10 +30,10 @@ void SecondLives::on_old_values(RangeId range) {
       const bool may_be_add = entry.result.number != 0;  // Its call has no value.
       const Epoch answered =
           answered_in_[{entry.id.origin, entry.key, may_be_add ? harness::Fingerprint{} : value}];
-      if (stores(entry.effect) && answered > cluster_.view().epoch()) {
+      if (stores(entry.effect) &&
+          (answered > cluster_.view().epoch() || is_in_doubt(cluster_, range))) {
         uncommitted_.emplace(entry.key, entry.result.version, value);
       }
-      if (stores(entry.effect) && is_in_doubt(cluster_, range)) reissued_.emplace(entry.key, value);
     }
   }
 }
@@ -67,8 +67,7 @@ std::optional<Record> SecondLives::origin_of(size_t read) const {
       })) {
     return found;
   }
-  if (!reissued_.contains({history_.key(found.key), found.response.value}) &&
-      !uncommitted_.contains(
+  if (!uncommitted_.contains(
           {history_.key(found.key), found.response.version, found.response.value}) &&
       std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {
     throw Violation("old values", fmt::format("\"{}\": nobody wrote what this found: {}",

@@ -50,8 +50,6 @@ class SecondLives final : Observer {
   std::map<std::tuple<Member, std::string, harness::Fingerprint>, Epoch> answered_in_;
   // The dead may have decided these writes once more, in another way.
   std::set<std::tuple<std::string, Version, harness::Fingerprint>> uncommitted_;
-  // In the tails of ranges whose players nobody knew. They come back under new versions.
-  std::set<std::pair<std::string, harness::Fingerprint>> reissued_;
 };
 
 }  // namespace holdfast::sim

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "replication/replica.h"
+#include "replication/services.h"
 #include "wire/cut_terms.h"
 #include "wire/listed_block.h"
 
@@ -49,7 +50,11 @@ void SlowSnapshots::note_rows(Save& save) const {
   const core::Replica* replica = owner != nullptr ? owner->peer().replica(save.range) : nullptr;
   if (replica == nullptr) return;
   const View& view = owner->peer().view();
-  if (view.version_at(view.range(save.range).generation, replica->committed()) != save.cut) return;
+  const Version end = view.version_at(view.range(save.range).generation, replica->committed());
+  if (generation_of(end) != generation_of(save.cut) ||
+      (save.cut - end) % core::kVersionsPerBallot != 0) {
+    return;
+  }
   save.unread = std::make_shared<std::map<std::string, Version>>();
   replica->table.walk(core::Cursor(), [&](uint64_t, const core::Row& row) {
     return save.unread->emplace(row.key(), row.version()).second;

@@ -46,7 +46,7 @@ void Copy::start() {
 void Copy::follow_log() {
   const bool is_new = pipeline_.find(learner_) == nullptr;
   follows_after_ = replica_.committed();
-  source_.follow_log(services_.context.view->version_at(term_.generation, 0), is_new);
+  source_.follow_log(services_.version_at(term_, 0), is_new);
   has_joined_ = !is_new;
   start();
   if (is_new) pipeline_.add_learner(learner_, number_);
@@ -148,7 +148,7 @@ void Copy::send_page(size_t byte_limit) {
   page.is_at_rate = std::exchange(has_waited_for_rate_, false);
   contends_from_ = context.now + (page.is_at_rate ? kWayBack : Duration{});
   if (page.step == CopyStep::kChanges && page.next == 0 &&
-      source_.relies_on_log(services_.context.view->version_at(term_.generation, 0))) {
+      source_.relies_on_log(services_.version_at(term_, 0))) {
     last_round_ = pipeline_.want_round();
   }
   page_bytes_ = repair_bytes(page);

@@ -30,7 +30,7 @@ Primary::Primary(const Services& services, Replica& replica, Term term, const Ra
       held_answers_(services, replica, stripes_, rewrites_),
       writes_(services, replica, pipeline_, term.generation, &held_answers_),
       staging_(services, replica, pipeline_, term),
-      reads_(services, replica, stripes_, term.generation),
+      reads_(services, replica, stripes_, term),
       publisher_(services, replica, pipeline_, term),
       repair_(services, replica, pipeline_, term, awaited),
       block_room_(block_room) {}

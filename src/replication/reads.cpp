@@ -104,15 +104,15 @@ void Reads::turn_away(Request&& request) {
 Outcome Reads::take_cut(const Request& request) {
   const Context& context = services_.context;
   const bool serves = context.view->serves(request.range);
-  const Version last =
-      context.view->version_at(generation_, serves ? replica_.committed() : replica_.last());
+  const Version last = services_.version_at(term_, serves ? replica_.committed() : replica_.last());
   Outcome outcome = replica_.cuts.take(request, last, context.now);
   if (!serves) replica_.cuts.include(request.key, last, replica_.tail());
   outcome.value = encode_value(context.self);
+  outcome.number = term_.ballot;
   return outcome;
 }
 
-// The cut may be an earlier primary's.
+// The cut may be an earlier primary's. Its version says where the log ended, if it is of ballot 0.
 Outcome Reads::check_cut(const Request& request) {
   const View& view = *services_.context.view;
   const std::optional<Version> cut = decode_value<Version>(request.value);

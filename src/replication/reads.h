@@ -20,8 +20,8 @@ Outcome read_block(const Services& services, Replica& replica, const Request& re
 // Answers confirmed reads from committed state, and keeps the waits that have no answer yet.
 class Reads {
  public:
-  Reads(const Services& services, Replica& replica, Stripes& stripes, Generation generation)
-      : services_(services), replica_(replica), stripes_(stripes), generation_(generation) {}
+  Reads(const Services& services, Replica& replica, Stripes& stripes, Term term)
+      : services_(services), replica_(replica), stripes_(stripes), term_(term) {}
 
   // Every follower has confirmed the generation since `request` arrived.
   void answer(Request&& request);
@@ -57,7 +57,7 @@ class Reads {
   Replica& replica_;
   Stripes& stripes_;
   CodedReads coded_{services_, stripes_};
-  Generation generation_;
+  Term term_;
   ExcerptCutter cutter_{services_, stripes_};
   absl::btree_map<std::string, Waiters> waiters_;
   size_t waiter_count_ = 0;

@@ -131,22 +131,6 @@ class Replica {
     }
   }
 
-  // Gives the tail's older entries the versions that they would have had in `generation`. A deputy
-  // that nobody remembers may have given their own to other writes.
-  void reissue_tail(Generation generation, Version base) {
-    Sequence place = committed_;
-    for (Entry& entry : tail_) {
-      ++place;
-      if (entry.generation >= generation) continue;
-      if (entry.effect != Effect::kNone && !is_rewrite(entry.id) &&
-          generation_of(entry.result.version) == entry.generation) {
-        entry.result.version = base + place;
-      }
-      entry.generation = generation;
-      entry.ballot = 0;
-    }
-  }
-
   // Applies the first entry of the tail.
   void commit_next() {
     const Entry& entry = tail_.front();

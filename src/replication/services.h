@@ -59,6 +59,11 @@ class BenchBudget {
   Time spent_until_ = Time::min();
 };
 
+// Leaders of one generation may order different writes in the same place, and a recovery may bring
+// back the one that was replaced. So each ballot's versions lie beyond any tail of the last.
+inline constexpr Sequence kVersionsPerBallot = Sequence{1} << 20;
+static_assert(kLastBallot * kVersionsPerBallot < Sequence{1} << (kSequenceBits - 1));
+
 // How many more bytes of user data a copy may take.
 struct Room {
   uint64_t now = 0;
@@ -110,6 +115,10 @@ struct Services {
   mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  [[nodiscard]] Version version_at(Term term, Sequence sequence) const {
+    return context.view->version_at(term.generation, term.ballot * kVersionsPerBallot + sequence);
+  }
 
   // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven.
   [[nodiscard]] Duration patience() const {

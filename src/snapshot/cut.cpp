@@ -96,8 +96,10 @@ bool StoreCut::attempt(const CutTerms& terms) {
   const std::vector<Outcome> taken =
       ask_all(Op::kCut, [&](uint32_t) { return encode_value(terms); });
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
-  const std::vector<Outcome> checked =
-      ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(versions_[range]); });
+  // Only its own taker can check a cut of a later ballot.
+  const std::vector<Outcome> checked = ask_all(Op::kCheckCut, [&](uint32_t range) {
+    return taken[range].number == 0 ? encode_value(versions_[range]) : Value{};
+  });
   std::ranges::transform(taken, owners_.begin(), &Outcome::value);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&

@@ -186,7 +186,7 @@ struct RangeState {
   bool answers_only_saves = false;
   RangeRoster roster;
   // The user has accepted old values, so an election does without the members that are gone. That
-  // lasts while the one survivor that it has chosen is the only holder.
+  // ends with the roster.
   bool excuses_the_gone = false;
 
   // The members that every round goes to: the holders, and then the fillers.

@@ -148,9 +148,9 @@ TEST_F(WithRoster, ADeputysAnswersCarryTheEpochOfAWriterWhoseViewItLacks) {
 
   context.self = holders[1];
   Replier own(context, services.blocks);
-  const Services deputys{context,         services.membership, own,
-                         services.blocks, services.coding,     services.congestion,
-                         services.repair};
+  const Services deputys{context,         services.membership,  own,
+                         services.blocks, services.coding,      services.congestion,
+                         services.repair, services.memory_bytes};
   Range(deputys, kTerm.range).on(holders[0], std::move(append));
   EXPECT_EQ(own.epoch(), writers);
 }

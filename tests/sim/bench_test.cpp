@@ -163,6 +163,18 @@ TEST(Takeover, APrimaryThatWakesGivesUpTheEntryThatOnlyItHad) {
   check_copies_agree(job.cluster);
 }
 
+// A recovery that accepts old values may yet commit the primary's.
+TEST(Takeover, ADeputyGivesNoVersionThatThePrimaryMayHaveGiven) {
+  BenchScript job;
+  job.faults.obstruct({job.primary()}, job.faults.all_but({job.primary()}), {}, 150ms);
+  const Script::Pending lost = job.start(job.primary(), Op::kPut, "lost");
+  job.pass(1ms);
+  job.faults.apply(FaultKind::kPause, {job.primary()}, 150ms);
+  const Version primarys = job.replica(0).tail().back().result.version;
+  EXPECT_GT(job.put("new").version, primarys);
+  job.finish(lost);
+}
+
 TEST(Takeover, ThePrimaryLeadsAgainAndItsSnapshotHasTheDeputysWrite) {
   BenchScript job;
   job.faults.apply(FaultKind::kPause, {job.primary()}, 200ms);

@@ -180,8 +180,8 @@ Outage outage_of(const View& view) {
   const auto is_up = [&](Member who) { return view.is_up(who); };
   for (RangeId id; id.value < view.layout().size(); id = id.next()) {
     // A list that a recovery has shortened may yet turn out to have only the benched.
-    const bool is_undecided = may_all_be_benched(view, id, is_up) ||
-                              (view.range(id).excuses_the_gone && view.range(id).roster.exists());
+    const bool is_undecided =
+        may_all_be_benched(view, id, is_up) || view.range(id).excuses_the_gone;
     if (view.serves_all(id) && !is_undecided) continue;
     ++outage.unavailable;
     if (view.has_only_dead_holders(id)) ++(view.has_lost_keys(id) ? outage.lost : outage.in_doubt);

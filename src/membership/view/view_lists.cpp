@@ -103,9 +103,7 @@ void View::relist_players(RangeId id, const Members& players) {
   range.holders = std::move(holders);
   range.roster = {};
   drop_suspended(range);
-  const bool excuses_the_gone = range.excuses_the_gone;
   renew_roster(id);
-  range.excuses_the_gone = excuses_the_gone && !range.roster.exists();
 }
 
 // Each member of the list must have every write.
