@@ -40,7 +40,7 @@ void SlowSnapshots::begin(const Save& save) {
     own.owner = decode_value<Member>(taken.value).value();
     own.cut = taken.version;
     note_rows(own);
-    ask(own, {.op = Op::kCheckCut, .value = encode_value(own.cut), .argument = own.attempt},
+    ask(own, {.op = Op::kCheckCut, .value = encode_value(mark_of(taken)), .argument = own.attempt},
         [this, own](const Outcome&) { read(own, 0, ""); });
   });
 }

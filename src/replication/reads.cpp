@@ -3,6 +3,7 @@
 #include "base/log_keys.h"
 #include "storage/usage.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 #include "wire/listed_block.h"
 
 namespace holdfast::core {
@@ -112,15 +113,17 @@ Outcome Reads::take_cut(const Request& request) {
   return outcome;
 }
 
-// The cut may be an earlier primary's. Its version says where the log ended, if it is of ballot 0.
+// The cut may be an earlier primary's.
 Outcome Reads::check_cut(const Request& request) {
   const View& view = *services_.context.view;
-  const std::optional<Version> cut = decode_value<Version>(request.value);
-  const bool is_unchanged = cut && view.serves(request.range) &&
-                            view.range(request.range).born <= generation_of(*cut) &&
-                            view.version_at(generation_of(*cut), replica_.committed()) == *cut;
-  Outcome outcome = replica_.cuts.check(request, is_unchanged ? cut : std::nullopt);
-  if (is_unchanged && replica_.cuts.await(request.key, *cut, services_.context.now)) {
+  const std::optional<CutMark> mark = decode_value<CutMark>(request.value);
+  const Version cut = mark ? mark->version : 0;
+  const bool is_unchanged = mark && view.serves(request.range) &&
+                            view.range(request.range).born <= generation_of(cut) &&
+                            services_.version_at({request.range, generation_of(cut), mark->ballot},
+                                                 replica_.committed()) == cut;
+  Outcome outcome = replica_.cuts.check(request, is_unchanged ? std::optional(cut) : std::nullopt);
+  if (is_unchanged && replica_.cuts.await(request.key, cut, services_.context.now)) {
     services_.context.count("cut_checked_by_successor");
   }
   return outcome;

@@ -96,10 +96,8 @@ bool StoreCut::attempt(const CutTerms& terms) {
   const std::vector<Outcome> taken =
       ask_all(Op::kCut, [&](uint32_t) { return encode_value(terms); });
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
-  // Only its own taker can check a cut of a later ballot.
-  const std::vector<Outcome> checked = ask_all(Op::kCheckCut, [&](uint32_t range) {
-    return taken[range].number == 0 ? encode_value(versions_[range]) : Value{};
-  });
+  const std::vector<Outcome> checked =
+      ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(mark_of(taken[range])); });
   std::ranges::transform(taken, owners_.begin(), &Outcome::value);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&

@@ -107,7 +107,7 @@ class NoisyCut {
     const std::vector<Outcome> taken =
         ask_all(Op::kCut, [](uint32_t) { return encode_value(CutTerms{1300ms}); });
     const std::vector<Outcome> checked =
-        ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(taken[range].version); });
+        ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(mark_of(taken[range])); });
     for (size_t range = 0; range < taken.size(); ++range) {
       if (taken[range].status != Status::kOk || checked[range].status != Status::kOk ||
           taken[range].version != checked[range].version) {

@@ -7,6 +7,7 @@
 #include "busy_job.h"
 #include "script.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 
 namespace holdfast::sim {
 namespace {
@@ -169,7 +170,7 @@ class Emergency : Observer {
         pass(500ms);
         limit_ += 2s;
       }
-      call.value = encode_value(cut.version);
+      call.value = encode_value(mark_of(cut));
     }
     call.op = Op::kCheckCut;
     if (ask(process, call).status != Status::kOk) return false;
