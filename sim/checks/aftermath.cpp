@@ -8,8 +8,10 @@
 
 #include "kademlia/capacity.h"
 #include "kademlia/placement.h"
+#include "membership/view/announcements.h"
 #include "replication/replica.h"
 #include "sim/checks/fragments.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 #include "sim/faults/departures.h"
 #include "wire/codec.h"
@@ -127,7 +129,18 @@ void Aftermath::stop_if_ended() const {
 
 bool Aftermath::is_lost(RangeId range) {
   const auto runs = [&](Member who) { return cluster_.find(who) != nullptr; };
-  return cluster_.view().range(range).first_among(runs) != kWholeLog;
+  const RangeState& state = cluster_.view().range(range);
+  return state.roster.exists() && std::ranges::any_of(state.holders, runs)
+             ? std::ranges::none_of(players_of(cluster_, range), runs)
+             : state.first_among(runs) != kWholeLog;
+}
+
+std::set<RangeId> Aftermath::ranges_in_doubt() {
+  std::set<RangeId> ranges;
+  for (RangeId id; id.value < probes_.size(); id = id.next()) {
+    if (is_in_doubt(cluster_, id)) ranges.insert(id);
+  }
+  return ranges;
 }
 
 // Durability checks that a filler knows every key that it should.
@@ -205,6 +218,12 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool accept_old_values = false;
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
+    for (const RangeId range : accept_old_values ? ranges_in_doubt() : std::set<RangeId>{}) {
+      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
+    }
+    for (const RangeId range : accept_old_values ? at_risk : std::set<RangeId>{}) {
+      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
+    }
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts(), cluster_.thinnings()};
     recovery.lowerings = cluster_.lowerings();
     Ranks gone;
@@ -226,12 +245,17 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
     was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
     if (outcome.status == Status::kCancelled) {
       if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
-      for (Observer* observer : cluster_.observers()) {
-        for (const RangeId range : at_risk) observer->on_old_values(range);
-      }
       accept_old_values = true;
     }
-    return outcome.status == Status::kOk ? "" : "it still returns " + describe(outcome);
+    if (outcome.status != Status::kOk) return "it still returns " + describe(outcome);
+    // As the command does, this asks first for the names and then for the flag.
+    if (outage_of(cluster_.view()).undecidable == 0) return "";
+    was_told_of_others = true;
+    if (doubtful_voters(cluster_.view()).empty()) {
+      if (ranges_in_doubt().empty()) throw Violation("recover", "it needlessly wants its flag");
+      accept_old_values = true;
+    }
+    return "some range is undecidable";
   });
 }
 
@@ -304,7 +328,7 @@ void Aftermath::act_on_lack_of_hardware() {
     everyone.push_back(cluster_.view().member(rank));
   }
   if (std::exchange(pleas_for_room_, pleas) != pleas || !cluster_.view().spans_floor(everyone) ||
-      restart_awaits_word()) {
+      restart_awaits_word() || !ranges_in_doubt().empty()) {
     recover(false);
   }
 }

@@ -7,6 +7,7 @@
 #include "coding/keeper.h"
 #include "kademlia/odds.h"
 #include "replication/replica.h"
+#include "sim/checks/players.h"
 #include "sim/describe.h"
 
 namespace holdfast::sim {
@@ -78,12 +79,12 @@ HeadsByKey latest_heads(Cluster& cluster, RangeId range) {
   if (!cluster.view().codes_blocks()) return {};
   const RangeState& state = cluster.view().range(range);
   std::map<StripeName, std::pair<std::string, Head>> by_name;
-  for (const Member member : state.list()) {
+  for (const Member member : state.roster.exists() ? players_of(cluster, range) : state.list()) {
     const Process* process = cluster.find(member);
     // One that has yet to hear of a reset still has the rows from before it.
     if (process == nullptr || process->peer().view().range(range).born != state.born) continue;
     if (const Replica* replica = process->peer().replica(range)) {
-      add_latest(*replica, state.first_of(member), by_name);
+      add_latest(*replica, state.roster.exists() ? kWholeLog : state.first_of(member), by_name);
     }
   }
   HeadsByKey heads;
@@ -251,11 +252,14 @@ void FragmentRules::check_range(RangeId range) {
   // A stripe that was dropped too early excuses nothing.
   if (has_lost_committed_block(cluster_, range, dropped_)) cluster_.note_lost(range);
   for (const auto& [key, head] : latest_heads(cluster_, range)) {
+    const RowSet kept = rows_kept(cluster_, head);
+    if (kept.size() < head.data_rows) cluster_.note_lost(range);
+    // If all that knew of a bench are dead, this may be an old head of the benched.
+    if (dropped_.contains(head.name) && is_in_doubt(cluster_, range)) in_doubt_.insert(head.name);
+    if (in_doubt_.contains(head.name)) continue;
     if (dropped_.contains(head.name)) {
       throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");
     }
-    const RowSet kept = rows_kept(cluster_, head);
-    if (kept.size() < head.data_rows) cluster_.note_lost(range);
     for (uint32_t row = 0; row < head.rows.size(); ++row) {
       if (kept.has(row) || !head.sure.has(row)) continue;
       const Process* keeper = cluster_.find(head.rows[row].keeper);

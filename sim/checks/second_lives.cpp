@@ -6,6 +6,7 @@
 
 #include "replication/replica.h"
 #include "sim/checks/invariants.h"
+#include "sim/checks/players.h"
 #include "sim/faults/injector.h"
 
 namespace holdfast::sim {
@@ -29,7 +30,8 @@ void SecondLives::on_old_values(RangeId range) {
       const bool may_be_add = entry.result.number != 0;  // Its call has no value.
       const Epoch answered =
           answered_in_[{entry.id.origin, entry.key, may_be_add ? harness::Fingerprint{} : value}];
-      if (stores(entry.effect) && answered > cluster_.view().epoch()) {
+      if (stores(entry.effect) &&
+          (answered > cluster_.view().epoch() || is_in_doubt(cluster_, range))) {
         uncommitted_.emplace(entry.key, entry.result.version, value);
       }
     }
@@ -59,6 +61,12 @@ std::optional<Record> SecondLives::origin_of(size_t read) const {
            (response.status == Status::kUnknown ||
             (response.status == Status::kOk && response.version == found.response.version));
   };
+  // A put that began beside it is recorded later.
+  if (std::ranges::any_of(std::span(history_.records).subspan(read), [&](const Record& call) {
+        return call.request.op != Op::kAdd && wrote_it(call);
+      })) {
+    return found;
+  }
   if (!uncommitted_.contains(
           {history_.key(found.key), found.response.version, found.response.value}) &&
       std::ranges::none_of(std::span(history_.records).first(read), wrote_it)) {

@@ -13,6 +13,7 @@
 #include "flow/lateness.h"
 #include "flow/memory_account.h"
 #include "flow/precedence.h"
+#include "flow/queues.h"
 #include "flow/settings.h"
 #include "flow/silence_clock.h"
 #include "membership/view/view.h"
@@ -35,6 +36,7 @@ struct Context {
   mutable Stats stats;
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
+  mutable Queues queues;
   Lateness lateness;
   mutable BackgroundBudget background;
   Duration least_round_trip{};  // As the host last gave it.
@@ -52,6 +54,11 @@ struct Context {
   // As NeedPolls::need_for. The rank is flushed whenever the answer may have changed.
   std::function<KeeperNeed(Member)> need_for_keeper = [](Member) { return KeeperNeed::kNone; };
   std::function<bool(NodeId)> is_vital = [](NodeId) { return false; };  // As NeedPolls::is_vital.
+
+  // Whether each range that lists the member could go on without it.
+  std::function<bool(Member)> can_go_round = [](Member) { return false; };
+  // As Membership::on_stalled_by.
+  std::function<Time(Member, Time)> on_stalled_by = [](Member, Time) { return kNever; };
 
   // Whether a restart, a recovery or a drain has put this process out of a job that may run on.
   [[nodiscard]] bool replaced() const {

@@ -4,6 +4,7 @@
 #include "storage/table_scan.h"
 #include "storage/usage.h"
 #include "wire/codec.h"
+#include "wire/cut_terms.h"
 #include "wire/listed_block.h"
 
 namespace holdfast::core {
@@ -123,23 +124,25 @@ void Reads::turn_away(Request&& request) {
 Outcome Reads::take_cut(const Request& request) {
   const Context& context = services_.context;
   const bool serves = context.view->serves(request.range);
-  const Version last =
-      context.view->version_at(generation_, serves ? replica_.committed() : replica_.last());
+  const Version last = services_.version_at(term_, serves ? replica_.committed() : replica_.last());
   Outcome outcome = replica_.cuts.take(request, last, context.now);
   if (!serves) replica_.cuts.include(request.key, last, replica_.tail());
   outcome.value = encode_value(context.self);
+  outcome.number = term_.ballot;
   return outcome;
 }
 
 // The cut may be an earlier primary's.
 Outcome Reads::check_cut(const Request& request) {
   const View& view = *services_.context.view;
-  const std::optional<Version> cut = decode_value<Version>(request.value);
-  const bool is_unchanged = cut && view.serves(request.range) &&
-                            view.range(request.range).born <= generation_of(*cut) &&
-                            view.version_at(generation_of(*cut), replica_.committed()) == *cut;
-  Outcome outcome = replica_.cuts.check(request, is_unchanged ? cut : std::nullopt);
-  if (is_unchanged && replica_.cuts.await(request.key, *cut, services_.context.now)) {
+  const std::optional<CutMark> mark = decode_value<CutMark>(request.value);
+  const Version cut = mark ? mark->version : 0;
+  const bool is_unchanged = mark && view.serves(request.range) &&
+                            view.range(request.range).born <= generation_of(cut) &&
+                            services_.version_at({request.range, generation_of(cut), mark->ballot},
+                                                 replica_.committed()) == cut;
+  Outcome outcome = replica_.cuts.check(request, is_unchanged ? std::optional(cut) : std::nullopt);
+  if (is_unchanged && replica_.cuts.await(request.key, cut, services_.context.now)) {
     services_.context.count("cut_checked_by_successor");
   }
   return outcome;
@@ -254,6 +257,12 @@ void Reads::on_erased(const std::string& key) {
     return true;
   });
   if (found->second.empty()) waiters_.erase(found);
+}
+
+void Reads::send_back() {
+  for (const auto& [key, waiters] : waiters_) {
+    for (const auto& [way, waiter] : waiters) services_.replier.send_back(waiter.path);
+  }
 }
 
 void Reads::make_cuts_give_way() {

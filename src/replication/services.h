@@ -5,13 +5,16 @@
 #include <vector>
 
 #include "coding/coding.h"
+#include "flow/patience.h"
 #include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "kademlia/codes.h"
 #include "membership/membership.h"
+#include "replication/known_lineups.h"
 #include "replication/last_chain.h"
 #include "replication/last_exit.h"
 #include "replication/replier.h"
+#include "storage/board.h"
 #include "storage/table.h"
 
 namespace holdfast::core {
@@ -42,6 +45,24 @@ constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
   if (!waits_for_network) return kNothing;
   return is_urgent ? kUrgent : kShare;
 }
+
+// Lets a rank bench or replace a few holders at once, and then one a second. Lateness that is more
+// frequent comes from full links, to which each lineup would add.
+class BenchBudget {
+ public:
+  [[nodiscard]] bool allows(Time now) const { return spent_until_ < now + 4 * kCost; }
+  void spend(Time now) { spent_until_ = std::max(spent_until_, now) + kCost; }
+
+ private:
+  static constexpr Duration kCost = seconds(1);
+
+  Time spent_until_ = Time::min();
+};
+
+// Leaders of one generation may order different writes in the same place, and a recovery may bring
+// back the one that was replaced. So each ballot's versions lie beyond any tail of the last.
+inline constexpr Sequence kVersionsPerBallot = Sequence{1} << 20;
+static_assert(kLastBallot * kVersionsPerBallot < Sequence{1} << (kSequenceBits - 1));
 
 // How many more bytes of user data a copy may take.
 struct Room {
@@ -83,12 +104,41 @@ struct Services {
   std::function<uint64_t()> largest_value = [] { return 0; };  // Likewise.
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
+  mutable KnownLineups lineups;
+  mutable BenchBudget bench_budget;
+  mutable Patience round_patience{milliseconds(8)};
+  mutable std::vector<Request> requeued;  // A role has ended, and left them to be served anew.
+  mutable bool has_new_leader = false;    // In some range, for which requests may be waiting.
   // When a page of each cut was last read, in any range here.
   mutable std::map<std::string, Time> cuts_read_at;
   // For the old values that readers are still pulling.
   mutable MemoryAccount::Charge replaced_values{context.memory, MemoryAccount::Use::kCached};
 
   [[nodiscard]] SpareMemory spare_memory() const { return context.host.spare_memory(); }
+
+  [[nodiscard]] Version version_at(Term term, Sequence sequence) const {
+    return context.view->version_at(term.generation, term.ballot * kVersionsPerBallot + sequence);
+  }
+
+  // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven.
+  [[nodiscard]] Duration patience() const {
+    return round_patience.limit() + 4 * context.lateness.usual();
+  }
+
+  [[nodiscard]] bool may_go_round() const {
+    return !context.queues.stand(context.now) && bench_budget.allows(context.now) &&
+           !round_patience.shows_overload(context.least_round_trip);
+  }
+
+  // Shows walks which holders they need not visit. On a follower's board that is only a hint.
+  void post_benched(Term term, absl::FunctionRef<bool(Member)> is_benched) const {
+    const Members& holders = context.view->range(term.range).holders;
+    uint32_t bits = 0;
+    for (size_t place = 0; place < holders.size(); ++place) {
+      if (is_benched(holders[place])) bits |= 1U << place;
+    }
+    if (Board* board = context.host.own_board()) board->post_benched(term, bits);
+  }
 
   // For a keeper that is suspended.
   [[nodiscard]] Absence& absence_of(Rank keeper) const {

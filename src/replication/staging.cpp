@@ -38,7 +38,7 @@ void Staging::on_missed(WriteId id) {
 void Staging::on_lacking(Member follower) {
   const Pipeline::Link* link = pipeline_.find(follower);
   if (link == nullptr || !link->lacks_value) return;
-  const Sequence first = std::max(link->matched, replica_.committed()) + 1;
+  const Sequence first = std::max(link->matched, replica_.stable()) + 1;
   for (Sequence sequence = first; sequence <= replica_.last(); ++sequence) {
     const Entry& entry = replica_.at(sequence);
     if (entry.effect != Effect::kStoreStaged) continue;
@@ -86,12 +86,18 @@ void Staging::on_link_lost(Member peer) {
   }
 }
 
+void Staging::send_back() {
+  for (auto& [id, pending] : pending_) {
+    if (pending.ordered == 0) services_.replier.send_back(std::move(pending.request.path));
+  }
+}
+
 std::vector<Request> Staging::take_ready() {
   std::vector<Request> ready;
   for (auto entry = pending_.begin(); entry != pending_.end();) {
     Pending& pending = entry->second;
     if (pending.ordered != 0) {
-      entry = pending.ordered <= replica_.committed() ? pending_.erase(entry) : std::next(entry);
+      entry = pending.ordered <= replica_.stable() ? pending_.erase(entry) : std::next(entry);
       continue;
     }
     const bool is_everywhere =
@@ -169,6 +175,17 @@ void Staging::doubt_followers(Pending& pending) {
   }
 }
 
+// A block waits even for a benched follower.
+Time Staging::report_stall(const Pending& pending) const {
+  if (pending.ordered != 0 || !services_.context.view->has_ballots(term_.range)) return kNever;
+  Time due = kNever;
+  for (const Pipeline::Link& link : pipeline_.links()) {
+    if (link.copy != 0 || contains(pending.kept_by, link.member)) continue;
+    due = std::min(due, services_.membership.on_stalled_by(link.member, pending.moved_at));
+  }
+  return due;
+}
+
 // Sending again only repeats the offer, which costs nothing where the value is arriving already.
 Time Staging::tick() {
   Time next = kNever;
@@ -186,7 +203,8 @@ Time Staging::tick() {
     }
     if (services_.context.now >= pending.doubt_at) doubt_followers(pending);
     send(id, pending);
-    next = std::min({next, pending.doubt_at, pending.send_again_at, pending.request.expires});
+    next = std::min({next, report_stall(pending), pending.doubt_at, pending.send_again_at,
+                     pending.request.expires});
   }
   return next;
 }

@@ -97,7 +97,7 @@ bool StoreCut::attempt(const CutTerms& terms) {
       ask_all(Op::kCut, [&](uint32_t) { return encode_value(terms); });
   std::ranges::transform(taken, versions_.begin(), &Outcome::version);
   const std::vector<Outcome> checked =
-      ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(versions_[range]); });
+      ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(mark_of(taken[range])); });
   std::ranges::transform(taken, owners_.begin(), &Outcome::value);
   return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&

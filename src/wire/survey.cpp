@@ -25,10 +25,11 @@ void add_stats(Stats& sum, const Stats& more) {
                            &Stats::live_bytes, &Stats::memory_budget}) {
     sum.*field += more.*field;
   }
-  for (const auto field :
-       {&Stats::learners, &Stats::ranges_without_room, &Stats::slow_sent, &Stats::slow_unsent}) {
+  for (const auto field : {&Stats::learners, &Stats::ranges_without_room, &Stats::benched_copies,
+                           &Stats::slow_sent, &Stats::slow_unsent}) {
     sum.*field += more.*field;
   }
+  sum.most_benched = std::max(sum.most_benched, more.most_benched);
   for (size_t bucket = 0; bucket < sum.latency.size(); ++bucket) {
     sum.latency[bucket] += more.latency[bucket];
   }

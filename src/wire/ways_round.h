@@ -26,6 +26,7 @@ constexpr WayRound way_round(const T& /*message*/) {
                       NeedAnswer, CutFragment, FragmentExcerpt, PassedOver, HasBlocks, AskBlock,
                       OfferBlock> ||
                 OneOf<T, Prepare, Promise, Accept, Accepted, Outbid, Canvass, Tally> ||
+                OneOf<T, AskVote, Vote, LineupNote, Noted, Doubting, SignOfLife, Summons> ||
                 OneOf<T, Decided, Nudge, FetchView, FetchPage, ViewUpdate, Roll>) {
     return WayRound::kDetour;
   } else if constexpr (OneOf<T, Append, Appended, Stage, Staged, CopyStart, CopyStop, CopyAsk,
@@ -33,8 +34,8 @@ constexpr WayRound way_round(const T& /*message*/) {
     return WayRound::kComplaint;
   } else if constexpr (OneOf<T, Walk, FindNode, FoundNodes, Petition, Referral, Receipt,
                              Farewell> ||
-                       OneOf<T, AskWitness, Testimony, AskCoWatcher, NodeHeard, AskPathTest,
-                             PathReport, HoldUps, AskSpeedTest, SpeedReport>) {
+                       OneOf<T, AskWitness, Testimony, AskCoWatcher, NodeHeard, Stalled,
+                             AskPathTest, PathReport, HoldUps, AskSpeedTest, SpeedReport>) {
     return WayRound::kOtherRank;
   } else {
     static_assert(OneOf<T, Heartbeat, Probe, ProbeAnswer, FullProbe, SpeedProbe, Congested,

@@ -7,6 +7,7 @@
 #include "membership/detector/detector_timeouts.h"
 #include "membership/detector/isolation.h"
 #include "membership/detector/node_check.h"
+#include "membership/detector/stall_reports.h"
 
 namespace holdfast::core {
 
@@ -44,6 +45,7 @@ class Suspicions {
   void on_own_pause();
   Time tick();
 
+  [[nodiscard]] StallReports& stalls() { return stalls_; }
   [[nodiscard]] bool has_doubts() const { return !suspicions_.empty(); }
   // Whether a suspicion has gone through many rounds with no result, as all do once a restart has
   // replaced this process.
@@ -72,7 +74,9 @@ class Suspicions {
     bool witness_answered = false;  // Since they were last asked.
     std::optional<NodeCheck> node;
     Time witness_heard_node = Time::min();
-    bool may_run = false;  // Its node answers, and no sibling has yet found it silent.
+    bool may_run = false;           // Its node answers, and no sibling has yet found it silent.
+    std::optional<Epoch> spare_in;  // The view in which its ranges could all go on without it.
+    bool domain_runs = false;       // Another of its domain's nodes does, if there is one.
     bool accused = false;
     bool accused_dead = false;
 
@@ -95,6 +99,9 @@ class Suspicions {
   void forget_orphans_with_watchers();
   [[nodiscard]] Members witnesses_for(Rank suspect, uint32_t round) const;
   [[nodiscard]] Duration slack_for_answer(Member suspect) const;
+  [[nodiscard]] bool is_domain_mate(Rank rank, Rank suspect) const;
+  void probe_domain(Suspicion& suspicion);
+  [[nodiscard]] bool is_spare(Suspicion& suspicion) const;
   Time judge_death(Suspicion& suspicion);
   Time judge(Suspicion& suspicion);
   void accuse(Suspicion& suspicion, bool dead, bool whole_node);
@@ -105,6 +112,7 @@ class Suspicions {
   const Router& router_;
   const Isolation& isolation_;
   CouncilClient& council_client_;
+  StallReports stalls_{context_, router_};
   std::vector<Suspicion> suspicions_;
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "membership/view/rosters.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -19,13 +20,17 @@ bool Safety::answers(Member who) const {
   return view_.is_up(who) && (answered_.empty() || answered_[who.rank.value]);
 }
 
+bool Safety::is_beyond_repair(RangeId range) const {
+  return view_.is_lost(range) || is_undecidable(view_, range);
+}
+
 bool Safety::has_all_counts(std::optional<size_t> ranges_asked) const {
   size_t ranges = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     if (blocks_.counted_ranges > 0 && blocks_.counted_in < view_.state({range.value}).since) {
       return false;
     }
-    if (view_.is_lost(range)) continue;
+    if (is_beyond_repair(range)) continue;
     ++ranges;
     const std::optional<Member> primary = view_.primary(range);
     if (!ranges_asked && !(primary && answers(*primary))) return false;
@@ -48,7 +53,8 @@ Safety::Copies Safety::copies_of(RangeId range) const {
   const bool all_answer =
       std::ranges::all_of(state.list(), [&](Member who) { return answers(who); });
   return {.domains = domains.size(),
-          .serves = view_.serves_all(range) && !view_.restoring() && all_answer,
+          .serves = view_.serves_all(range) && !view_.restoring() && all_answer &&
+                    can_elect(view_, range, [&](Member who) { return answers(who); }),
           .is_short = nodes.size() < layout.copies(),
           // `recover` and moves lower the floor, but not what was promised at launch.
           .is_in_one_domain = domains.size() == 1 && full_floor(layout.at_launch()).domains > 1,
@@ -102,7 +108,8 @@ size_t Safety::ranges_lost(std::span<const Rank> dead) const {
   const auto runs = [&](Member who) { return may_run(who, dead); };
   size_t count = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    count += view_.range(range).first_among(runs) != kWholeLog ? 1 : 0;
+    const bool has_rows = view_.range(range).first_among(runs) == kWholeLog;
+    count += has_rows && can_elect(view_, range, runs) ? 0 : 1;
   }
   return count;
 }
@@ -120,6 +127,11 @@ bool Safety::is_all_lost(std::span<const Rank> dead) const {
 
 int64_t Safety::spare_fragments_without(std::span<const Member> going) const {
   if (!are_blocks_counted_ || blocks_.out_of_reach > 0) return -1;
+  // Nobody counts the blocks of such a range, but the user may yet accept them.
+  for (RangeId range; view_.codes_blocks() && range.value < view_.layout().size();
+       range = range.next()) {
+    if (is_undecidable(view_, range)) return -1;
+  }
   // A block has at most one fragment on a rank, and all in one crew. Primaries count those of a
   // rank that the view has up, even if it does not answer.
   std::map<Rank, int64_t> by_crew;
@@ -138,6 +150,11 @@ bool Safety::can_lose(std::span<const Member> going) const {
   };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     if (view_.range(range).first_among(stays) > view_.lost_before(range)) return false;
+    if (view_.is_lost(range) || !may_all_be_benched(view_, range, stays)) continue;
+    // Any voter that is left may be the one with every write.
+    const auto is_safe = [&](Member who) { return stays(who) || view_.is_gone(who); };
+    if (!is_undecidable(view_, range) || !std::ranges::all_of(view_.range(range).voters(), is_safe))
+      return false;
   }
   return spare_fragments_without(going) >= 0;
 }
@@ -155,7 +172,7 @@ bool Safety::has_all_copies(RangeId range) const {
 bool Safety::is_repaired(size_t without_room) const {
   size_t short_of_copies = 0;
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
-    if (view_.is_lost(range)) continue;
+    if (is_beyond_repair(range)) continue;
     if (!view_.serves(range) || view_.is_filling(range)) return false;
     if (!has_all_copies(range) && ++short_of_copies > without_room) return false;
   }
@@ -167,8 +184,14 @@ bool Safety::has_copy_to_spare_without(std::span<const Member> going) const {
   const auto stays = [&](Member who) { return answers(who) && !goes(who); };
   for (RangeId range; range.value < view_.layout().size(); range = range.next()) {
     const Members& holders = view_.range(range).holders;
-    if (std::ranges::any_of(holders, goes) && std::ranges::count_if(holders, stays) < 2)
+    const auto may_be_last_player = [&](Member holder) {
+      return may_all_be_benched(view_, range,
+                                [&](Member who) { return who != holder && stays(who); });
+    };
+    if (std::ranges::any_of(holders, goes) && (std::ranges::count_if(holders, stays) < 2 ||
+                                               std::ranges::any_of(holders, may_be_last_player))) {
       return false;
+    }
   }
   return true;
 }

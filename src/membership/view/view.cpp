@@ -8,6 +8,7 @@
 #include "kademlia/placement.h"
 #include "membership/view/leavers.h"
 #include "membership/view/restoring.h"
+#include "membership/view/rosters.h"
 #include "membership/view/seating.h"
 
 namespace holdfast::core {
@@ -30,7 +31,7 @@ bool all_listed(const RangeState& range, const auto& predicate) {
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
                      Generation first_generation, bool restoring, std::span<const uint64_t> budgets,
                      std::span<const Kernel> kernels, SavePlan plan, bool codes_blocks,
-                     std::span<const ListenerId> listeners) {
+                     std::span<const ListenerId> listeners, bool lacks_ranks) {
   require(addresses.size() == layout->size(), "each rank needs one address");
   const auto everyone = [](Rank) { return true; };
   auto view = std::make_shared<View>();
@@ -57,6 +58,9 @@ ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Addre
   view->plan_ = std::make_shared<SavePlan>(std::move(plan));
   view->ring_ = std::make_shared<Ring>(*layout);
   view->layout_ = std::move(layout);
+  for (RangeId id; id.value < view->ranges_.size() && !lacks_ranks; id = id.next()) {
+    view->renew_roster(id);
+  }
   return view;
 }
 
@@ -72,6 +76,8 @@ ViewPtr View::from_image(ViewImage image, std::shared_ptr<const Layout> layout) 
   require(known(image.council), "its council is empty or names an unknown rank");
   for (const RangeState& range : image.ranges) {
     require(known(range.list()), "a range has no holder or an unknown one");
+    require(!range.roster.exists() || (known(range.roster.notaries) && known(range.voters())),
+            "a range has an unknown voter");
     for (const Reserve& reserve : range.reserves) {
       require(known({&reserve.member, 1}), "a range has an unknown reserve");
     }
@@ -177,7 +183,23 @@ bool View::is_seated(Member who) const { return std::ranges::count(council_, who
 
 bool View::has_handed_over(Member who) const {
   if (state(who.rank).departure == Departure::kReleased) return true;
-  return is_leaving(who.rank) && !is_seated(who) && ranges_of(who).empty();
+  if (!is_leaving(who.rank) || is_seated(who)) return false;
+  const auto runs = [&](Member each) { return is_up(each); };
+  for (RangeId id; id.value < ranges_.size(); id = id.next()) {
+    // Notaries that leave together must not count on each other.
+    const auto stays = [&](Member each) {
+      return is_up(each) && !(is_leaving(each.rank) && contains(range(id).roster.notaries, each));
+    };
+    if (range(id).counts_on(who) || (!is_dead(who) && needs_notary(*this, id, who, stays))) {
+      return false;
+    }
+    // No roster is renewed for the sake of one that is taken for dead.
+    if (range(id).roster.has_dropped(who) &&
+        (!is_dead(who) || may_all_be_benched(*this, id, runs))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Incarnation View::next_incarnation(Rank rank) const {
@@ -235,6 +257,18 @@ const View::LastHolders& View::last_holders() const {
     if (has_one_copy_up && !suspended.empty() && is_being_copied(id)) {
       spare.insert(spare.end(), suspended.begin(), suspended.end());
     }
+    if (state.roster.dropped.empty() && serves(id)) continue;
+    // The others that are up may all have been benched. The primary finds out, and ends the roster.
+    // If it lacks the votes for that, no wait helps.
+    const auto runs = [&](Member who) { return is_up(who); };
+    std::vector<Member>& needed = can_elect(*this, id, runs) || is_lost(id) ? spare : last;
+    for (const Member voter : state.voters()) {
+      const auto stays = [&](Member who) { return who != voter && is_up(who); };
+      if (may_all_be_benched(*this, id, stays)) needed.push_back(voter);
+    }
+    for (const Member notary : state.roster.notaries) {
+      if (needs_notary(*this, id, notary, runs)) needed.push_back(notary);
+    }
   }
   std::ranges::sort(last);
   std::ranges::sort(spare);
@@ -253,6 +287,21 @@ std::optional<Member> View::primary(RangeId id) const {
     if (is_up(filler.member)) return filler.member;
   }
   return std::nullopt;
+}
+
+std::optional<Member> View::leader(Term term) const {
+  if (term.ballot == 0) return primary(term.range);
+  if (!has_ballots(term.range)) return std::nullopt;
+  const Members& holders = range(term.range).holders;
+  return holders[term.ballot % holders.size()];
+}
+
+// A lineup leaves out at most two, so such a list always has a player. And its own votes are
+// enough.
+bool View::has_ballots(RangeId id) const {
+  const RangeState& state = range(id);
+  return state.roster.exists() && state.holders.size() > kMostBenched &&
+         state.roster.dropped.size() <= kMostBenched && !state.excuses_the_gone && serves(id);
 }
 
 bool View::serves(RangeId id) const {

@@ -1,0 +1,206 @@
+# Benches: a range goes on without a late holder
+
+**State: built, and not yet fit to land.** No seed has given a wrong answer or lost a write, but [a second reading](#the-second-reading) found two ways to, which are mended. Nine tests fail, and two more are in doubt. [What is left](#what-is-left) is in order.
+
+## The problem
+
+Every call waited for all holders of its range. So one silent or frozen node stopped its ranges until the detector and the council had acted: 250 to 600 ms on real processes.
+A killed node stalled them for 30 ms, so seven eighths of that was the detector's wait. A quicker detector would suspend more healthy nodes, at about five views and 40 copies each. Among 2,000 nodes some node is always late.
+
+Of the calls that freezes delayed by over 100 ms, 77% waited for a follower, 19% for the primary and 4% for a hop. So all three need a way round.
+
+## The design
+
+| Late | Way round |
+|---|---|
+| A follower | Its leader benches it, by a lineup that the other holders and four of five notaries take |
+| The primary | A follower stands for the next ballot, and leads as a deputy until the primary plays again |
+| A hop, or a stop of a walk | The origin hedges: it sends the call again, to a follower, by other nodes |
+
+The [architecture](../docs/contributing/architecture.md#a-late-holder) says where each part is, and [bench-model.md](bench-model.md) has the rules that keep answers right. No clock decides an answer.
+
+| Not built | Why |
+|---|---|
+| Majorities, without notaries | With 5% of 2,000 nodes dead, some range has no majority in 36% of cases, against 1 in 8,800 before. With five notaries it is about 1 in 8,000 (all calculated for the first design, whose quorums are the same) |
+| Paxos on the log, with the best log adopted | The first design. It changes fills, reserves and copies, which have lost data before. Lineups leave them as they are |
+| Notaries that take the writes themselves | Reads would then have to ask them too |
+| Leases | Nobody can be benched until a lease ends, so the lease becomes the stall. `reads=leased` is removed for that reason |
+| A copy for a follower that is beyond the kept log | The bench ends instead when the kept log is full, and the detector is told. That saves a path that would seldom run |
+
+## Figures
+
+These are from before the second reading. [Pauses and queues](#pauses-and-queues) has the later ones.
+
+Times are in ms. A stall is the longest small call of a scene.
+
+**Real processes**, by the scoreboard. Each is one run on a busy machine, and a second figure is from an earlier build.
+
+| Scene | Before | After |
+|---|---|---|
+| A silent node: stall | 265, 231 | 39, 97 |
+| Freezes: stall | 588, 344 | 70, 47 |
+| Freezes: p99; views | 177; 25, 32 | 13; 0, 0 |
+| A silent node, with blocks: small calls' stall; blocks' | 222; 225 | 37; 54 |
+| Freezes, with blocks: small calls' stall; blocks'; views | 293; 281; 22 | 64; **394**; 0 |
+| Processor time a call, µs, in two scenes | 728, 641 | 732, 694 |
+
+**Simulated**, by `holdfast sim noise` with 50 nodes of 8 ranks: the median of three seeds, and the worst.
+
+| Scene | Before | After |
+|---|---|---|
+| A silent node | 245 | 57 (66) |
+| A silent chassis | 261 | 97 (109) |
+| A silent chassis, among 4,000 ranks, one seed | Not run | 147, and 4 calls over 100 |
+| Two silent holders of a range | 249 | 84 (92) |
+| A killed node | 30 | **40** (46) |
+| Freezes: stall; p99; views | 396; 132; 30 | 178 (241); 25; 0 |
+| A node at a sixth of the speed: stall; p99; its own calls that fail | 1,378; 424; 189 | 216 (259); 31; **274** |
+| A node at a third of the speed: stall; p99 | 121 to 135; 47 | **293** (304); 41 |
+| Overloaded processors: stall; p99 | 75; 51 | **208** (243); 51 |
+| The storm, on one seed and an earlier build: stall; p99; views | 971; 310; 102 | **1,803**; 214; 42 |
+
+Bold figures are worse than before. So the target of tens of milliseconds is met for one silent node, and for freezes on real processes. It is missed for a chassis, for simulated freezes and for slow nodes.
+Simulated freezes had 108 to 122 before the budgets of benches and hedges came in. Which of those limits costs the rest has not been measured.
+
+**Seeds.** About 10,000 bench seeds ran, over several builds. They found two faults, both mended: an election among six copies that never ended, and the one of `--accept-old-values` below.
+A late build passed 2,000 bench seeds, 1,000 ordinary ones and 300 coded ones. Of 1,000 scarce ones it failed one, which also failed without benches and has since been mended.
+The last build passed 600 more bench seeds, and 250 of each of the five other kinds.
+
+## What each rule gains
+
+All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks, or on the named test. Times are in ms.
+
+| Change | Before | After |
+|---|---|---|
+| Benches, takeovers and hedges, with the old detector. Freezes: stall; views | 396; 30 | 585; 39 |
+| The patient detector | 585; 39 | 619; 0 |
+| Hedge a call that a hop holds, as the hop's window for a frozen node is full | 619 | 123 |
+| A hedged call's time does not teach patience. With half of all calls hedged, it had learnt to wait 90 ms. A silent chassis | 187 | 98 to 113 |
+| A follower asks a quorum before it takes over. Takeovers in three seeds of overload | 153, 92, 25 | 21, 3, 3 |
+| Any of them that has heard the leader ends the doubt | 21, 3, 3 | 5, 1, 3 |
+| A follower says that it has taken a hedge, and the origin then waits longer. p99 at a third of the speed | 69 | 45 |
+| Add 4 times the usual lateness of timers to the patience, not 12. p99 at a sixth of the speed | 75 | 50 |
+| Walks skip the benched, and one slow walk is no queue. Freezes: p99; messages a call | 34; 8.8 | 28; 8.4 |
+| At most two hedges on their way to a leader, and a fine for one that did not help. A hot range's share of unknown writes | 0.075 | 0.036 |
+
+## Wrong guesses
+
+- **`Congestion::restraint` as the sign of a full link.** It made several tests of overload pass. But a probe of a frozen node raises the same peak, so the next freeze got no bench: 500 calls took over 100 ms instead of 10. A budget of benches and a high median took its place.
+- **A stalled leader opens its own inquiry.** That made four more accusers for each rank. Now it only tells the watcher to be quick.
+- **Whole blocks skip a benched follower.** It worked, but one block fills the kept log, and tests of slow followers lost their meaning. Blocks wait, and get the quick verdict.
+- **More hedges, sooner.** Up to seven for each call reached one busy leader, and made a slow node's neighbours slow too.
+- **With `--accept-old-values`, elect among the survivors as usual.** Two stale ones may differ, and a stale tail may have a version that a deputy gave to another write.
+- **The wait for a round goes on across a bench.** The next answer to be read then made the second follower late by the first one's time, and it was benched too.
+
+## Pauses and queues
+
+Under overload, lateness is a queue, and going round it lengthens it. `flow/queues` tells the two apart: what a pause has delayed all arrives at once, and what is sent afterwards is prompt.
+So a queue stands for a second once an answer has taken over 50 ms, and so has one that was asked for just after it. A rank then sends no hedge or stall report, benches nobody, and has no patience.
+
+Simulated, on seed 1 of the scoreboard's scenes: the stall and the p99, in ms. The keen rule takes 20 ms for slow, and counts the probes of the benched too.
+
+| Scene or test | Without the rule | With it | The keen rule |
+|---|---|---|---|
+| A silent node | 57; 11 | 57; 11 | 68; 11 |
+| A silent chassis | 97; 25 | 97; 25 | 190; 27 |
+| Freezes | 118; 27; no view | 118; 27; no view | 386; 31; 37 views |
+| A third of the speed | 182; 41 | **292**; 48 | 346; 57 |
+| A sixth of the speed | 258; 31 | **1,003**; 31 | 1,270; 132 |
+| `BadLinks.AMachineThatCannotCarry…` (three seeds), `SlowGets.ALargeGetWorksTwo…` | Fail | Pass | Not run |
+| `Admission.AHotRange…`, `StarvedMachine.IsOutWithin…` 2 | Not run | Fail | Pass |
+
+The rule mends four tests and costs pauses nothing, but it gives back most of the gain in stalls beside a slow node. It judges a whole rank, so one slow partner ends all going round. The budgets are all still there: nothing has been measured without them.
+
+Patience could also be dropped, or be granted only on a leader's word that it has benched the rank. The first brings back 39 views in the freezes. The second would make a freeze cost views just where nobody waits.
+
+## The second reading
+
+Someone who did not write the benches read all of them for safety. These histories went wrong, and are mended.
+
+| History | Cure | Test |
+|---|---|---|
+| **A lost block.** A primary orders a head that nobody else gets, and is dropped. Its successor has one round confirmed, and frees that head's fragments as orphans. The other players fail before a new lineup is in force, so the first is listed again, and commits the head over the key's old value | No orphan is freed until a lineup of the term is in force | `DroppedPlayer.NoFragment…` |
+| **A lost write.** Two of three players die, and a launcher's eviction replaces the third. The view protected only voters that were not up | A voter that is up is protected too. A roster that can bench nobody ends after 30 s, so that the eviction gets its turn | `Rosters.NoEviction…` |
+| Three holders die, and four notaries that have failed are released before the election. Only `--accept-old-values` then helps | Notaries are kept back while an election needs them | `Rosters.NotariesAreNotReleased…` |
+| One range is lost. All its voters "may be benched", so `launch` never evicts again | A lost range is passed over, as it was before | `LostRange.…` |
+| A primary awaits a former primary's cut, is outbid, and leads again. It has forgotten the cut, frees its fragments, and the snapshot must begin again | It steps up as a new primary does | `WithRoster.APrimaryThatTakesTheLeadBack…` |
+| A leaver is taken for dead and dropped. It waits for the roster's end, but no roster is renewed for the dead | It waits only if all that are up may be benched | `Close.ALeaverThatIsTakenForDead…` |
+| A domain loses power. Its nodes get quick or patient verdicts, as ranges happen to wait for them. The first view takes the rest for sound keepers, and a write is acknowledged on a head that is unsafe | No patience unless another node of the domain answers | `Rebuilding.AnInheritedHead…`, `PatientDetector.…AWholeDomain` |
+
+No fault was found in these. Each has its argument, for the next reader to attack.
+
+| Where | Why it holds |
+|---|---|
+| `relist_players` | It runs only in a generation without ballots, after an election that has ended the earlier ones. A dropped player has all that is committed, as nothing commits until a lineup without it is in force |
+| The followers that a walk skips | The set that counts is read on the leader's board, after the get began, and the leader shows a follower as playing before any lineup has it. The rest are a quorum, and none had voted. A follower's hint only changes the order of visits |
+| The pledge | Only a later round lifts it, and `Repair::plan` sends none once the council is asked. A holder that had begun a ballot does not answer the final round |
+| Cuts | An outbid primary's cut passes its check only if the committed log still ends there, and only a player checks |
+| The sealed save | The seal begins a generation, so an election precedes the cut, and a list that does not serve is relisted first. `Takeover.TheSaveOfASealedJob…` scripts both |
+| Waits and guests | A deputy answers waits after a round, as a primary does. A hedge has its write's ID, so it takes effect once |
+| A notary that restarts | Its successor is another member, whose vote no roster counts |
+
+[bench-safety.md](bench-safety.md) has the third reading, which mended what this one left, and the checks on real processes.
+
+## What is left
+
+1. **Build the head, and run the bench seeds.** Seed 5000000000000071 failed with "keeps a spare copy" while the check allowed none with a live cut. That allowance is back, but has not been built since, so the cause is a guess.
+   The last build had switches for the experiments above and for taking rules out, which are not committed. With them at their defaults it passed all of `replication_test`, the quick and the coded seeds, and `membership_test` (one new test needed a better set-up, and only the rosters' tests ran after that).
+2. **Mend the tests that fail.** About 750 of `sim_test` ran, but not the other searches, `Congested` or `Overloaded`. Small changes move failures between seeds, so judge a fix by the whole suite.
+
+   | Test | Fault | Hint |
+   |---|---|---|
+   | `Admission.AHotRange…` | 1.4% of writes end unknown, against 1% | Passes with the keen rule, and earlier without hedges or benches |
+   | `StarvedMachine.IsOutWithin…` 2 | The wrong ranks are suspended | The same |
+   | `Admission.ASlowNode…` | 72,534 of 75,234 calls are done | Earlier it failed without hedges, benches or patience too. Look at elections, and at links to notaries |
+   | `ManyRanks.AColdStart…` | A stall of 558 ms in the first second; 27 views, against 25 | Earlier it passed without hedges. Try none while links are being dialed |
+   | `LastingCutAfterLosses.TheEnd…` | The end that blocks need is not up | Earlier it passed without hedges |
+   | `Transfer.APutDoesNotFail…` | Three values are staged again | Not traced. Elections and pledges shift when a learner is added |
+   | `LargeCalls.DoNotYield…` | A call fails | New with the second reading's changes, and not traced |
+   | `BadLinks.NodesThatLoseAThirdOfTheirPackets…` 1 | A stall of 14 s, against 10 | The same. Seed 0 failed before, and passes |
+   | `StarvedMachine.StaysIfItsRanksTakeTurns…` 2 | Two views | The same. A twin failed before, and passes |
+   | `FollowedLog.HasEachRecordOnce…` | Unknown | It was stopped after 30 s on a busy machine |
+
+3. **Judge queues for each partner,** so that one slow node can still be gone round. Then try deleting `BenchBudget`, `Patience::shows_overload` and the fine for hedges. Mend the weaknesses that the second reading lists, and have someone else read its fixes.
+4. **Run what has not been run:** the cases, the users' programs, the promises, the recipes, the lint and the sanitizers. Of the tests on real processes, only the guests', the demo and about ten others have run. They pass. Fortran builds, and has not been run. See how soon a guest leaves a silent host, now that the detector is patient.
+5. **Win back the bold figures**, and the simulated freezes. Notaries now have a domain each where they can, which left the chassis at 97 ms, and `kLongestBench` also ends the bench of a follower that is never level. Neither has a test of its own. One lead is left:
+   - A hedge that comes while two are on their way to the leader is kept only for a takeover. If the first attempt was lost at a hop, the call waits for its next hedge.
+6. **Measure:** 100,000 seeds of each kind, the calm scene on real processes, 512 real ranks, 16,000 simulated ones, and three runs of each scene.
+7. **Have the promises checked** on real processes, by someone who did not write this.
+8. **Let a deputy serve blocks, scans and cuts.** They wait for the view's primary, with the quick verdict. A deputy must judge orphans only after a confirmed round. The detector's patience can then grow from 470 ms to a second.
+9. **Try one rule in place of the speed tests:** suspend a node that is benched for most of a period. It has not been tried, and the speed tests are all still there.
+
+## When it lands
+
+**Changelog**
+
+- Small calls go on without a late holder. A range benches a late follower, and a follower takes over from a late primary, with no view and no copy. Blocks, scans and snapshots still wait for the detector.
+- A silent node that its ranges can go round is suspended after about 0.6 s instead of 0.3 s, so short freezes cost no view. A silent domain is suspended as soon as before.
+- `holdfast status` has a `benched` line, and the metric `repair_copies_benched`.
+- **Removed: leased reads.** Upgrade: delete `reads=` from Python, C++ and Fortran options, and unset `HOLDFAST_READS`, which is now ignored. In C the field is called `unused` and keeps its place, so built programs run. Gets are as consistent as before, and cost what the default cost.
+
+**Elsewhere**
+
+| File | Change |
+|---|---|
+| The journal's index | Add this entry. `bench-model.md` is rewritten: lineups, their 16 rules and their model. The part of `reads.md` on leases is history |
+| README | Measure the stalls anew, and drop the leased row. `bench/results.py` keeps that label for the old results |
+| `tests/schedule` | Measure `bench_test`, `Search.BenchSeeds…`, `lineups_test`, `rosters_test`, `queues_test` and `lineup_model_test`, and drop the removed tests |
+| CI's seed search | Add the bench seeds, which begin at 5000000000000000 |
+
+**Tests that were removed or changed**
+
+| Test | Change | Second reader's verdict |
+|---|---|---|
+| `lease_test`, `Race.NoRankIsPromotedWhileADeposedPrimarysLeaseLasts`, the case `paused_follower_cuts_lease_short`, the scenario `short_pauses_leased` | Removed with leases. `rounds.py` and `fills.py` drop the setting, and one case's control uses a bad `HOLDFAST_LOG` instead | Right: the mechanism is gone |
+| `ballot_model`, `roster_model` | Replaced by `lineup_model` | They modelled another design. They had exhaustive searches, and this has only random ones |
+| `ShortFreezes.ANodeThatFreezesNowAndThen…` | Freezes of 700 ms, not 500 | Kept. It needs a suspension, 500 ms must now cause none, and its limits are the same |
+| `ShortFreezes.ABlockThatIsWritten…`, `ABlockOnFewerKeepers…` | They wait for the suspension, not for 600 ms | Kept. That only sets the scene, and the put still falls within the freeze |
+| `BadLinks.AMachineThatQueuesStays…` | It allowed 330 ms more for a silent chassis | **Put back.** That was the outcome under test |
+| `origin_test` | Its fixture counts hedges apart from repeats, and a new test bounds them | Kept |
+| The simulator's `KeptCopies` | It exempted every listing of a lineup | **Tightened:** only members that the lineup leaves out |
+| Its check of tails | It looked only at listed members | **Tightened:** all but dropped voters |
+| Its check of spare copies | It allowed one with a live cut | Kept: the product has always kept such a copy for its cut. See the first item of what is left |
+| Its `Aftermath` | It accepts old values for ranges in doubt | Kept, as the manual now says so. It hides the first weakness above |
+
+`Durability` counts players, and has `check_bench` and `check_lineup`. `SecondLives` knows the versions that `--accept-old-values` gives anew, and the nemesis knows of benches.
+The detector's older tests are unchanged. Their job has no replication, so nothing can go round a rank, and they get the quick verdict. `PatientDetector` tests the other.
