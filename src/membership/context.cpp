@@ -3,6 +3,10 @@
 namespace holdfast::core {
 
 // One block can fill a shared link, so such work gives way to half the queue that messages do.
+bool Context::meets_queues() const {
+  return std::max(round_patience.limit(), call_patience.limit()) > kOverdue + kWitnessWait;
+}
+
 Time Context::background_turn_at(Time since, BackgroundBudget::Work work) const {
   constexpr int kLegsOfCall = 4;  // Each may cross the network, and wait for a processor.
   const Duration queue = congestion.peak(now) - kLegsOfCall * least_round_trip;

@@ -12,8 +12,8 @@
 #include "flow/host.h"
 #include "flow/lateness.h"
 #include "flow/memory_account.h"
+#include "flow/patience.h"
 #include "flow/precedence.h"
-#include "flow/queues.h"
 #include "flow/settings.h"
 #include "flow/silence_clock.h"
 #include "membership/view/view.h"
@@ -36,7 +36,8 @@ struct Context {
   mutable Stats stats;
   mutable std::map<std::string_view, uint64_t> events;
   Congestion congestion;
-  mutable Queues queues;
+  mutable Patience round_patience{milliseconds(8), milliseconds(8)};
+  mutable Patience call_patience{milliseconds(12), kHeartbeatPeriod};  // A first call may dial.
   Lateness lateness;
   mutable BackgroundBudget background;
   Duration least_round_trip{};  // As the host last gave it.
@@ -76,6 +77,8 @@ struct Context {
   [[nodiscard]] const Layout& layout() const { return view->layout(); }
   [[nodiscard]] Duration slack() const { return congestion.slack(now); }
   [[nodiscard]] Duration restraint() const { return congestion.restraint(congestion.peak(now)); }
+  // Whether so many answers are slow that the detector would be quicker than a way round.
+  [[nodiscard]] bool meets_queues() const;
   [[nodiscard]] Duration backstop() const {
     return kResendBackstop + std::min(slack(), kResendBackstop);
   }

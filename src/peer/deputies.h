@@ -29,11 +29,14 @@ class Deputies {
                      [&](const auto& each) { return !is_fresh({each.first}, each.second); });
     }
     known_[range.value] = {context_.view->range(range).generation,
-                           std::max(ballot, ballot_in(range)), context_.now + kHoldUp};
+                           std::max(ballot, ballot_in(range)), context_.now + kHintLife};
     return is_news;
   }
 
  private:
+  // A stale hint costs one more hop, and a missing one two more messages to a slow primary.
+  static constexpr Duration kHintLife = seconds(3);
+
   struct Hint {
     Generation generation;
     uint32_t ballot = 0;

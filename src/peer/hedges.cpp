@@ -3,11 +3,17 @@
 #include "kademlia/node_groups.h"
 
 namespace holdfast::core {
+namespace {
 
-// Where even the quickest of the last answers was slow, a slow call is no outlier.
-Duration Hedges::patience() const {
-  return std::max(patience_.limit(), 3 * std::ranges::min(last_answers_));
-}
+constexpr size_t kMostHedgedCalls = 4;
+constexpr size_t kMostOvertaken = 16;
+constexpr size_t kMostDeferred = 1024;
+// Where nothing is answered, the fault is likely this rank's own.
+constexpr uint32_t kMostWithoutAnswer = 4;
+// An answer that takes longer has met a pause, which says nothing of later calls.
+constexpr int kPatiencesOfQueue = 4;
+
+}  // namespace
 
 Time Hedges::watch_for(uint64_t number, Duration span) {
   watched_.emplace(context_.now + span, number);
@@ -24,32 +30,53 @@ Time Hedges::watch_taken(uint64_t number, uint32_t hedges) {
   return watch_for(number, patience() * (2 + hedges));
 }
 
-// A hedged call shows only that it was late. Its time is that of the hedge's way.
-void Hedges::on_answer(Duration took, bool was_hedged) {
-  patience_.note(was_hedged ? std::min(took, patience_.limit()) : took);
-  context_.queues.note(took, context_.now);
-  // A hedge that did not help has only added to a queue.
-  if (was_hedged && took > kPatiencesOfHelp * patience()) {
-    credit_ -= std::min(credit_, 4 * kCreditPerHedge);
-  }
-  if (!was_hedged) last_answers_[answers_++ % last_answers_.size()] = took;
-}
-
-void Hedges::earn() {
-  credit_ = std::min(credit_ + kCreditPerAnswer, kMostCredit);
-  since_answer_ = 0;
-}
-
-bool Hedges::take(size_t bytes) {
-  const size_t cost =
-      std::min<size_t>(kCreditPerHedge * (1 + bytes / kPacketBytes), kMostCredit / 2);
-  if (credit_ < cost || since_answer_ == kMostWithoutAnswer ||
-      context_.queues.stand(context_.now) || patience_.shows_overload(context_.least_round_trip)) {
+bool Hedges::take(uint64_t number) {
+  std::erase_if(out_, [&](const Hedged& each) { return context_.now >= each.since + kHalfLife; });
+  const bool is_first = std::ranges::find(out_, number, &Hedged::number) == out_.end();
+  if (is_first ? since_answer_ > 0 || out_.size() == kMostHedgedCalls
+               : since_answer_ == kMostWithoutAnswer) {
+    if (deferred_.size() == kMostDeferred) deferred_.pop_front();
+    deferred_.push_back(number);
     return false;
   }
   ++since_answer_;
-  credit_ -= cost;
+  if (is_first) out_.push_back({number, context_.now});
   return true;
+}
+
+bool Hedges::are_rare() const {
+  return (out_.size() < kMostHedgedCalls || context_.now >= out_.front().since + kHalfLife) &&
+         context_.congestion.standing_queue(context_.now) == Duration{};
+}
+
+void Hedges::on_ended(uint64_t number) {
+  std::erase_if(out_, [&](const Hedged& each) { return each.number == number; });
+}
+
+// A rank has more calls than rounds. Its benches should come before the hedges of others.
+void Hedges::note_time(Duration took) {
+  context_.call_patience.note(took);
+  context_.round_patience.note(took * 2 / 3);
+}
+
+void Hedges::on_overtaken(uint64_t number, Time sent) {
+  if (overtaken_.size() == kMostOvertaken) overtaken_.erase(overtaken_.begin());
+  overtaken_.push_back({number, sent});
+}
+
+void Hedges::on_stray_answer(const ReturnPath& path) {
+  const auto found = std::ranges::find(overtaken_, path.number, &Hedged::number);
+  if (path.is_hedge || found == overtaken_.end()) return;
+  const Duration took = context_.now - found->since;
+  if (took < kPatiencesOfQueue * patience()) note_time(took);
+  overtaken_.erase(found);
+}
+
+std::optional<uint64_t> Hedges::take_deferred() {
+  if (deferred_.empty()) return std::nullopt;
+  const uint64_t number = deferred_.front();
+  deferred_.pop_front();
+  return number;
 }
 
 // The holder at this rank's own seat is the nearest. Each further hedge takes the next one.

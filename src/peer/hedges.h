@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
+#include <deque>
 #include <optional>
 #include <queue>
 #include <vector>
 
-#include "flow/patience.h"
 #include "kademlia/router.h"
 #include "membership/context.h"
 
@@ -32,37 +31,39 @@ class Hedges {
   }
   void forget_first() { watched_.pop(); }
 
-  void earn();                                     // By any answer.
-  void on_answer(Duration took, bool was_hedged);  // Of a small call.
-  // Where many calls are late, hedges would only add to the load that delays them.
-  [[nodiscard]] bool take(size_t bytes);
-  // Whether few have been, so that a late call says nothing of the others.
-  [[nodiscard]] bool are_rare() const {
-    return credit_ >= kMostCredit / 2 &&
-           context_.congestion.standing_queue(context_.now) == Duration{};
-  }
+  // A call is hedged beside others only if some answer has been prompt since the last hedge, as all
+  // may be late for one queue. Otherwise it is deferred.
+  [[nodiscard]] bool take(uint64_t number);
+  // Whether few are, so that a late call says nothing of the others.
+  [[nodiscard]] bool are_rare() const;
+  void on_prompt_answer() { since_answer_ = 0; }
+  void on_ended(uint64_t number);
+  // A first attempt counts for the patience even if a hedge has overtaken it. So ways that are slow
+  // get more time, and only those that are silent do not.
+  void note_time(Duration took);
+  void on_overtaken(uint64_t number, Time sent);
+  void on_stray_answer(const ReturnPath& path);
+  // The deferred call whose turn it is, after a prompt answer.
+  [[nodiscard]] std::optional<uint64_t> take_deferred();
 
   // To another holder than the `last` attempt, by a way that shares no node with that one's.
   [[nodiscard]] Way way_after(Way last, RangeId range, bool is_first) const;
 
  private:
-  // Where nothing is answered, the fault is likely this rank's own.
-  static constexpr uint32_t kMostWithoutAnswer = 8;
-  static constexpr int kPatiencesOfHelp = 5;
-  static constexpr uint32_t kCreditPerAnswer = 3;
-  static constexpr uint32_t kCreditPerHedge = 10;
-  static constexpr uint32_t kMostCredit = 20 * kCreditPerHedge;
+  struct Hedged {
+    uint64_t number;
+    Time since;
+  };
 
-  [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration patience() const { return context_.call_patience.limit(); }
 
   using Watch = std::pair<Time, uint64_t>;
 
   const Context& context_;
   const Router& router_;
-  Patience patience_{milliseconds(12)};
-  std::array<Duration, 5> last_answers_{};
-  size_t answers_ = 0;
-  uint32_t credit_ = kMostCredit;
+  std::vector<Hedged> out_;
+  std::vector<Hedged> overtaken_;
+  std::deque<uint64_t> deferred_;
   uint32_t since_answer_ = 0;
   std::priority_queue<Watch, std::vector<Watch>, std::greater<>> watched_;  // Some have ended.
 };

@@ -6,6 +6,8 @@ namespace holdfast::core {
 namespace {
 
 constexpr uint8_t kMostHedges = 10;
+// A hedge carries its value past the windows, over two more links.
+constexpr size_t kMostHedgedBytes = size_t{4} << 10;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ Rank Origin::leader_for(const Pending& pending) const {
   return (deputy ? deputy : view.primary(pending.range))->rank;
 }
 
-// The range's other calls need no hedges of their own, for which a batch would lack the budget.
+// The range's other calls need no hedges of their own, of which only a few can be out.
 void Origin::note_leader(const Pending& pending, const Reply& reply) {
   if (!pending.is_small_call() || pending.is_walking() ||
       !deputies_.note(pending.range, reply.path.deputy)) {
@@ -57,54 +59,66 @@ Origin::Pending* Origin::find_watched(uint64_t number, Time late_at) {
   return nullptr;
 }
 
-// No deputy will serve the call, so the detector must not be patient with its primary.
-void Origin::report_silent_primary(uint64_t number, Pending& pending) {
-  const Member primary = context_.view->range(pending.range).holders.front();
+// Nothing goes round for this call, so the detector must not be patient with those that it awaits.
+void Origin::report_stall(uint64_t number, Pending& pending) {
+  const View& view = *context_.view;
+  const Member primary = view.range(pending.range).holders.front();
   if (pending.state != State::kOut || primary == context_.self) return;
-  const Duration wait = context_.on_stalled_by(primary, pending.sent) - context_.now;
+  Time due = kNever;
+  if (pending.first_hop != context_.self.rank && pending.first_hop != primary.rank) {
+    due = context_.on_stalled_by(view.member(pending.first_hop), pending.sent);
+  }
+  if (can_bench(view, pending.range)) due = context_.on_stalled_by(primary, pending.sent);
+  if (due == kNever) return;
   const Duration waited = context_.now - pending.sent;
-  // A small call may get its hedge from the next answers' credit.
-  pending.late_at = hedges_.watch_for(
-      number, pending.is_small_call() ? waited / 2 + milliseconds(1) : std::max(wait, waited / 4));
+  // A small call may yet get its hedge.
+  pending.late_at =
+      hedges_.watch_for(number, pending.is_small_call() ? waited / 2 + milliseconds(1)
+                                                        : std::max(due - context_.now, waited / 4));
+}
+
+// A window that one pause has closed must not hold a rank's only calls.
+void Origin::pass_window(uint64_t number, Pending& pending) {
+  const CallGate::Demand demand = demand_of(number, pending);
+  if (unsent_.size() > kMostPassingWindow || gate_.is_asked_to_rest(demand) || !hedges_.are_rare())
+    return;
+  context_.count("call_passed_its_window");
+  pending.passed_after = context_.call_patience.limit();
+  gate_.withdraw(demand);
+  on_admitted(number, {});
+}
+
+bool Origin::suits_hedge(const Pending& pending) {
+  // A hop may hold it back to protect a node, and a heavy call's hedge costs many packets.
+  const bool is_costly = pending.was_held || pending.is_heavy();
+  return pending.hedges < kMostHedges && pending.call.value.size() <= kMostHedgedBytes &&
+         can_bench(*context_.view, pending.range) && !gate_.is_cut_off() &&
+         (!is_costly || (hedges_.are_rare() && unsent_.empty()));
 }
 
 void Origin::on_late(uint64_t number, Pending& pending) {
   if (!context_.view->has_ballots(pending.range) || context_.now >= give_up_at(pending)) return;
-  if (!pending.is_small_call()) return report_silent_primary(number, pending);
-  if (pending.state == State::kQueued) {
-    const CallGate::Demand demand = demand_of(number, pending);
-    if (unsent_.size() > kMostPassingWindow || gate_.is_asked_to_rest(demand) ||
-        !hedges_.are_rare() || !hedges_.take(0))
-      return;
-    context_.count("call_passed_its_window");
-    gate_.withdraw(demand);
-    return on_admitted(number, {});
-  }
+  if (!pending.is_small_call()) return report_stall(number, pending);
+  if (pending.state == State::kQueued) return pass_window(number, pending);
   if (pending.state != State::kOut || pending.is_cancelled) return;
-  // A hop may hold it back to protect a node, and a heavy call's hedge costs many packets. So where
-  // many calls wait, these are left to the detector.
-  const bool is_costly = pending.was_held || pending.is_heavy();
-  const size_t bytes =
-      pending.is_heavy() ? std::max<size_t>(pending.call.value.size(), pending.permit.credit) : 0;
-  if (pending.hedges == kMostHedges || (is_costly && !(hedges_.are_rare() && unsent_.empty())) ||
-      !hedges_.take(bytes)) {
-    context_.count("hedge_over_budget");
-    return report_silent_primary(number, pending);
+  if (!suits_hedge(pending) || !hedges_.take(number)) {
+    context_.count("hedge_withheld");
+    return report_stall(number, pending);
   }
-  context_.count("call_hedged");
-  if (hedges_.are_rare()) gate_.abandon(pending.permit);
   const Hedges::Way way =
       hedges_.way_after({pending.hedge_target.value_or(pending.target), pending.first_hop},
                         pending.range, ++pending.hedges == 1);
   pending.hedge_target = way.target;
+  context_.count("call_hedged");
   if (pending.is_walking()) {
     context_.count("walk_given_up");
-    if (hedges_.are_rare()) walk_policy_.on_walk_failed(pending.range);
+    pending.has_walked = true;
     retry_by(pending, pending.sent + backstop(pending));
   }
   pending.way = Way::kToPrimary;
   Request request = request_for(number, pending);
   request.hedge = Hedge::kToFollower;
+  request.path.is_hedge = true;
   request.target = way.target;
   way.target == context_.self.rank ? own.push_back(std::move(request))
                                    : context_.send(way.first_hop, std::move(request));
@@ -120,6 +134,27 @@ Time Origin::hedge_late_calls() {
     if (pending != nullptr) on_late(number, *pending);
   }
   return kNever;
+}
+
+void Origin::time_answer(const Pending& pending, const Reply& reply) {
+  if (!pending.is_small_call() || pending.is_lasting_wait()) return;
+  const Duration took = context_.now - pending.sent;
+  const bool is_prompt = took < context_.call_patience.limit();
+  if (reply.path.is_hedge && pending.hedges > 0) {
+    context_.count("hedge_helped");
+    hedges_.on_overtaken(reply.path.number, pending.sent);
+    if (pending.has_walked) walk_policy_.on_walk_failed(pending.range);
+  } else {
+    hedges_.note_time(took + pending.passed_after);
+    if (!is_prompt) return;
+  }
+  hedges_.on_prompt_answer();
+  while (const std::optional<uint64_t> number = hedges_.take_deferred()) {
+    const auto next = sent_.find(*number);
+    if (next == sent_.end() || &next->second == &pending || next->second.hedges > 0) continue;
+    next->second.late_at = hedges_.watch_for(*number, {});
+    return;
+  }
 }
 
 void Origin::on_hedge_taken(uint64_t number, Pending& pending) {

@@ -1,5 +1,7 @@
 #include "replication/bench.h"
 
+#include <map>
+
 #include "membership/view/rosters.h"
 #include "replication/pipeline.h"
 
@@ -8,9 +10,13 @@ namespace {
 
 // The last answer gets this long after the quorum's, however quick those were.
 constexpr Duration kLeastGrace = milliseconds(2);
+// A follower that is so far behind the quorum in two rounds running is benched, whatever the
+// patience.
+constexpr Duration kLeastLag = milliseconds(10);
+constexpr uint32_t kPromptAnswersToPlay = 3;
 constexpr Duration kProbeGap = milliseconds(40);
 constexpr Duration kProbeBackstop = milliseconds(250);
-constexpr uint32_t kPromptAnswersToPlay = 3;
+constexpr Duration kLongestProbeGap = seconds(1);
 constexpr Duration kRelapseWithin = seconds(2);
 constexpr uint32_t kMostRelapses = 4;
 // A benched copy counts for nothing. So a follower that is still silent after this is reported,
@@ -23,6 +29,19 @@ constexpr uint64_t kBudgetPerKeptByte = 64;
 constexpr uint64_t kMostKeptBytes = uint64_t{32} << 20;
 
 }  // namespace
+
+bool leaves_a_lone_copy(const View& view, RangeId range, const Members& players) {
+  const auto count_by_domain = [&](const Members& members) {
+    std::map<DomainId, size_t> counts;
+    for (const Member who : members) ++counts[view.layout().domain_of(who.rank)];
+    return counts;
+  };
+  const auto listed = count_by_domain(view.range(range).holders);
+  auto playing = count_by_domain(players);
+  return listed.size() == 2 && std::ranges::any_of(listed, [&](const auto& each) {
+           return each.second > 1 && playing[each.first] < 2;
+         });
+}
 
 Bench::Bench(const Services& services, Pipeline& pipeline, Term term, const Mandate& mandate)
     : services_(services),
@@ -114,10 +133,13 @@ void Bench::on_answer(Member from, bool is_level) {
   if (!is_prompt) services_.membership.on_held_up(from, took);
   const bool shows_queue = !is_prompt && seat.was_slow;
   seat.was_slow = !is_prompt;
+  // It is slow and not paused, so it would seem prompt only for as long as it is benched.
+  if (shows_queue) seat.relapses = kMostRelapses;
   seat.probe_at = context.now;
   if (context.now >= seat.benched_at + kLongestBench) return let_play(seat);
   if (!is_level) return;
-  seat.probe_at += shows_queue ? kProbeBackstop : kProbeGap;
+  seat.probe_at +=
+      shows_queue ? std::clamp(10 * took, kProbeBackstop, kLongestProbeGap) : kProbeGap;
   seat.prompt_answers = is_prompt ? seat.prompt_answers + 1 : 0;
   if (seat.prompt_answers >= kPromptAnswersToPlay << seat.relapses) let_play(seat);
 }
@@ -150,6 +172,20 @@ void Bench::review_lineup() {
   is_calm_ = lineups_.is_whole() && std::ranges::none_of(seats_, &Seat::is_benched);
 }
 
+void Bench::end_wait() {
+  const Duration took = services_.context.now - std::exchange(waiting_since_, kNever);
+  services_.context.round_patience.note(took);
+  if (quorum_at_ == kNever && took >= kLeastLag) return;  // A slow chain does not say who was.
+  for (Seat& seat : seats_) seat.lagged = std::exchange(seat.lags, false);
+}
+
+Time Bench::review_chain() {
+  const Time due = waiting_since_ + std::max(services_.patience(), 2 * pipeline_.chain_patience());
+  if (services_.context.now < due) return due;
+  if (may_bench()) pipeline_.ask_each_early();
+  return kNever;
+}
+
 Time Bench::review_round() {
   const Time now = services_.context.now;
   const auto is_late = [&](const Seat& seat) { return !seat.is_benched() && owes(seat); };
@@ -158,25 +194,19 @@ Time Bench::review_round() {
   for (const Seat& seat : seats_) {
     if (!seat.is_benched()) confirmed = std::min(confirmed, pipeline_.find(seat.member)->round);
   }
-  if (!waits || confirmed >= waited_round_) {
-    if (waiting_since_ != kNever) services_.round_patience.note(now - waiting_since_);
-    waiting_since_ = kNever;
-  }
+  if (waiting_since_ != kNever && (!waits || confirmed >= waited_round_)) end_wait();
   if (!waits) return kNever;
   if (waiting_since_ == kNever) {
     waiting_since_ = now;
     waited_round_ = confirmed + 1;
     quorum_at_ = kNever;
   }
+  if (pipeline_.awaits_chain()) return review_chain();
   const Duration patience = services_.patience();
   const Time late_at = waiting_since_ + patience;
-  if (pipeline_.awaits_chain()) {
-    const Time due = std::max(late_at, waiting_since_ + 2 * pipeline_.chain_patience());
-    if (now < due) return due;
-    if (may_bench() && services_.may_go_round()) pipeline_.ask_each();
-    return kNever;
-  }
-  if (!lineups_.allows(playing_with([&](const Seat& seat) { return !owes(seat); }))) {
+  const Members prompt = playing_with([&](const Seat& seat) { return !owes(seat); });
+  if (!lineups_.allows(prompt) ||
+      leaves_a_lone_copy(*services_.context.view, term_.range, prompt)) {
     if (is_calm_) return kNever;
     if (now < late_at + patience) return late_at + patience;
     for (Seat& seat : seats_) {
@@ -188,13 +218,19 @@ Time Bench::review_round() {
   quorum_at_ = std::min(quorum_at_, now);
   const Duration took = quorum_at_ - std::max(waiting_since_, pipeline_.round_began());
   const Time due = std::max(late_at, quorum_at_ + std::clamp(3 * took, kLeastGrace, 2 * patience));
-  if (now < due) return due;
-  if (!may_bench() || !services_.may_go_round())
-    return now < all_play_until_ ? all_play_until_ : kNever;
+  const Time lags_at = quorum_at_ + std::max(4 * took, kLeastLag);
+  for (Seat& seat : seats_) seat.lags = seat.lags || (now >= lags_at && is_late(seat));
+  const auto lags_again = [&](const Seat& seat) {
+    return is_late(seat) && seat.lags && seat.lagged;
+  };
+  if (now < due && std::ranges::none_of(seats_, lags_again)) {
+    return now < lags_at ? std::min(due, lags_at) : due;
+  }
+  if (!may_bench()) return now < all_play_until_ ? all_play_until_ : kNever;
   for (Seat& seat : seats_) {
     if (is_late(seat)) bench(seat);
   }
-  services_.bench_budget.spend(now);
+  services_.context.round_patience.note(now - waiting_since_);
   waiting_since_ = kNever;
   return now;
 }
@@ -220,7 +256,8 @@ Time Bench::review_benched(Seat& seat) {
     services_.membership.doubt_path(seat.member, /*is_block=*/false);
   }
   pipeline_.repeat_to(seat.member);
-  return seat.probe_at = context.now + kProbeBackstop + context.restraint();
+  return seat.probe_at = context.now + (seat.was_slow ? kLongestProbeGap : kProbeBackstop) +
+                         context.restraint();
 }
 
 // Whatever keeps the leader from skipping a silent follower, only a view can then help.

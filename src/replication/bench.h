@@ -15,6 +15,10 @@ struct Mandate {
   uint32_t relapses = 0;         // How often that has lately happened.
 };
 
+// Whether a list that lies in two domains would be left with one player in either. The loss of the
+// other would then leave a single copy, where it now leaves two.
+bool leaves_a_lone_copy(const View& view, RangeId range, const Members& players);
+
 // Decides which followers a leader goes on without, and when they play again. A wrong guess here
 // costs time, but never an answer: Lineups says when a benched follower may really be skipped.
 // journal/benches.md has what each rule gains.
@@ -42,6 +46,8 @@ class Bench {
     uint32_t prompt_answers = 0;
     uint32_t relapses = 0;
     bool was_slow = false;  // A second slow answer shows a queue, which probes must not lengthen.
+    bool lags = false;      // Far behind the quorum, in the present wait.
+    bool lagged = false;    // Likewise in the last wait that could show it.
 
     [[nodiscard]] bool is_benched() const { return benched_at != kNever; }
   };
@@ -52,6 +58,8 @@ class Bench {
   [[nodiscard]] bool may_bench() const;
   void bench(Seat& seat);
   void let_play(Seat& seat);
+  void end_wait();
+  Time review_chain();
   Time review_round();
   Time report_stall();
   Time review_benched(Seat& seat);

@@ -56,6 +56,10 @@ Duration ChainPolicy::on_chain_returned(Duration took) {
   return std::max(took - extra(quickest_), took * 2 / crossings_);
 }
 
+void ChainPolicy::forgive_lone_failure(Time now) {
+  if (failures_ == 1) resumes_at_ = std::min(resumes_at_, now);
+}
+
 void ChainPolicy::on_chain_failed(Time now) {
   resumes_at_ = now + doubled(kFirstChainPause, failures_++, kLongestChainPause);
 }

@@ -29,6 +29,7 @@ class ChainPolicy {
   // Two followers may be cut off from each other, which direct rounds never show. So each failure
   // in a row doubles the time until the next try.
   void on_chain_failed(Time now);
+  void forgive_lone_failure(Time now);
 
  private:
   // What a chain takes beyond a direct round, if every link has this round trip.

@@ -148,6 +148,7 @@ Lack Follower::take(Append& append) {
         staged = std::move(uploaded);
       }
       if (entry.effect == Effect::kStoreStaged) {
+        if (!staged) staged = staged_before_.extract(entry.upload.value_or(entry.id));
         if (!staged) return Lack::kValue;
         entry.value = std::move(staged.mapped().value);
       }
@@ -157,6 +158,7 @@ Lack Follower::take(Append& append) {
     }
     ++matched_;
   }
+  if (matched_ >= append.inherited) staged_before_.clear();
   return Lack::kNothing;
 }
 
@@ -193,6 +195,11 @@ void Follower::on(Stage&& stage) {
     next_expiry_ = std::min(next_expiry_, expires);
   }
   services_.context.send(primary_, Staged{term_, stage.id});
+}
+
+void Follower::keep_values_of(Follower& last) {
+  if (last.primary_ != primary_) return;
+  staged_before_ = std::move(last.staged_);
 }
 
 Time Follower::tick() {

@@ -25,6 +25,9 @@ class Follower {
   }
   void stop_fill() { learner_.reset(); }
 
+  // The tail that the leader has inherited may name values that were staged in the last term.
+  void keep_values_of(Follower& last);
+
   void on(const CopyStart& start);  // Of the same copy.
   void on(Append&& append);
   void on(Stage&& stage);
@@ -55,6 +58,8 @@ class Follower {
   bool follows_log_ = true;
   Sequence matched_;  // The log is known to equal this primary's up to here.
   absl::btree_map<WriteId, StagedValue> staged_;
+  absl::btree_map<WriteId, StagedValue>
+      staged_before_;  // In the last term. They are not passed on.
   bool lacks_value_ = false;
   Time next_expiry_ = kNever;
   std::optional<Learner> learner_;

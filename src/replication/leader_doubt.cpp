@@ -41,8 +41,9 @@ Time LeaderDoubt::tick() {
   if (context.now < ask_at) return ask_at;
   asked_at_ = context.now;
   answered_ = {context.self};
+  const std::optional<Lineup> lineup = services_.lineups.find(term_.range);
   for (const Member holder : context.view->range(term_.range).holders) {
-    if (holder != context.view->leader(term_)) {
+    if (holder != context.view->leader(term_) && (!lineup || contains(lineup->players, holder))) {
       context.send(holder, Doubting{term_, stamp_of(asked_at_), asked_at_ - began_});
     }
   }

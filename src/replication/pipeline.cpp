@@ -223,7 +223,6 @@ void Pipeline::time_direct_answer(Member from) {
   const Context& context = services_.context;
   const Duration took = context.now - round_began_;
   services_.congestion.note(took, context.now);
-  context.queues.note(took, context.now);
   chain_policy_.on_direct_answer(took, /*is_first=*/!round_answered_, context.now);
   if (!std::exchange(round_answered_, true)) {
     services_.congestion.note_quickest(took, context.now);
@@ -241,7 +240,6 @@ void Pipeline::time_chain() {
   const Duration took = context.now - chain_began_;
   const Duration round_trip = chain_policy_.on_chain_returned(took);
   services_.congestion.note(round_trip, context.now);
-  context.queues.note(round_trip, context.now);
   if (is_far_later(took, context.least_round_trip)) {
     for (const Link& link : playing()) {
       services_.membership.on_held_up(link.member, took / std::ssize(links_));
@@ -352,6 +350,11 @@ void Pipeline::ask_each() {
   for (Link& link : links_) {
     if (owes(link)) ship(link);
   }
+}
+
+void Pipeline::ask_each_early() {
+  ask_each();
+  chain_policy_.forgive_lone_failure(services_.context.now);
 }
 
 // The newest round, with the entries after `sent` that fit one message. It advances `sent`.

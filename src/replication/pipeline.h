@@ -73,6 +73,8 @@ class Pipeline {
   }
   // Gives that chain up, and sends its round to each follower.
   void ask_each();
+  // Long before a chain counts as lost. Only if the next is late too are chains given up.
+  void ask_each_early();
 
   // Has the next round go to each follower. A chain would hide a cut link that it does not use.
   void want_direct_round() { round_wanted_ = direct_round_wanted_ = true; }

@@ -14,8 +14,8 @@ namespace {
 constexpr uint32_t kMostHedgesOut = 2;  // For which the leader has yet to give a sign.
 // Holders that disagree on the leader pass a call round for a moment.
 constexpr size_t kMostPasses = 12;
-// A deputy probes the benched far more often.
 constexpr Duration kSilenceOfDeputy = milliseconds(400);
+constexpr Duration kSilenceOnBench = milliseconds(1600);  // A deputy probes it more often.
 constexpr Duration kLateAgainWithin = seconds(3);
 constexpr Duration kLongestPatience = seconds(2);
 
@@ -77,7 +77,8 @@ void Range::on_round(const Append& append) {
 void Range::on_leader_heard() {
   const Context& context = services_.context;
   doubt_.reset();
-  outlook_.stand_at = is_primary() ? context.now + kSilenceOfDeputy + context.slack() : kNever;
+  const Duration silence = is_player(context.self) ? kSilenceOfDeputy : kSilenceOnBench;
+  outlook_.stand_at = is_primary() ? context.now + silence + context.slack() : kNever;
 }
 
 bool Range::is_too_early(const Request& request) const {
@@ -96,6 +97,13 @@ bool Range::passes_on(Request& request) {
   if (!follower_ || !state_.lists(context.self) || !request.is_small_call() ||
       !context.view->has_ballots(id_) || request.path.hops.size() >= kMostPasses) {
     return false;
+  }
+  // A benched primary may be slow. Sending the origin on costs it half as many messages.
+  if (is_primary() && !is_player(context.self) && request.path.deputy < ballot_ &&
+      !request.path.is_hedge && request.path.sharing != Sharing::kMerged) {
+    request.path.deputy = ballot_;
+    services_.replier.pass_back({std::move(request.path), Verdict::kMoved});
+    return true;
   }
   if (request.hedge == Hedge::kToFollower) {
     doubt_leader(request);
@@ -119,6 +127,12 @@ bool Range::passes_on(Request& request) {
 void Range::doubt_leader(const Request& hedge) {
   const Context& context = services_.context;
   if (!is_player(context.self) || !can_bench(*context.view, id_)) return;
+  Members others = state_.holders;
+  others.erase(std::ranges::find(others, *leader()));
+  if (leaves_a_lone_copy(*context.view, id_, others)) {
+    services_.membership.on_stalled_by(*leader(), context.now - kHeartbeatPeriod);
+    return;
+  }
   if (!doubt_) {
     const bool is_relapse =
         leader() == context.view->primary(id_) && context.now < handed_back_at_ + kLateAgainWithin;
@@ -220,10 +234,8 @@ void Range::on_elected() {
 Time Range::review_ballot() {
   const Time now = services_.context.now;
   if (doubt_ && doubt_->is_over()) doubt_.reset();
-  const bool may_stand = !outlook_.is_pledged && services_.may_go_round();
-  const Time late_at = doubt_ && may_stand ? doubt_->tick() : kNever;
+  const Time late_at = doubt_ && !outlook_.is_pledged ? doubt_->tick() : kNever;
   if (now >= late_at) {
-    services_.bench_budget.spend(now);
     stand(leader());
     doubt_.reset();
   } else if (now >= outlook_.stand_at) {

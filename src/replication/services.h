@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "coding/coding.h"
-#include "flow/patience.h"
 #include "flow/window.h"
 #include "kademlia/capacity.h"
 #include "kademlia/codes.h"
@@ -45,19 +44,6 @@ constexpr Precedence::Need need_of(bool waits_for_network, bool is_urgent) {
   if (!waits_for_network) return kNothing;
   return is_urgent ? kUrgent : kShare;
 }
-
-// Lets a rank bench or replace a few holders at once, and then one a second. Lateness that is more
-// frequent comes from full links, to which each lineup would add.
-class BenchBudget {
- public:
-  [[nodiscard]] bool allows(Time now) const { return spent_until_ < now + 4 * kCost; }
-  void spend(Time now) { spent_until_ = std::max(spent_until_, now) + kCost; }
-
- private:
-  static constexpr Duration kCost = seconds(1);
-
-  Time spent_until_ = Time::min();
-};
 
 // Leaders of one generation may order different writes in the same place, and a recovery may bring
 // back the one that was replaced. So each ballot's versions lie beyond any tail of the last.
@@ -105,8 +91,6 @@ struct Services {
   size_t ranges_kept = 0;
   mutable LastChain last_chain;
   mutable KnownLineups lineups;
-  mutable BenchBudget bench_budget;
-  mutable Patience round_patience{milliseconds(8)};
   mutable std::vector<Request> requeued;  // A role has ended, and left them to be served anew.
   mutable bool has_new_leader = false;    // In some range, for which requests may be waiting.
   // When a page of each cut was last read, in any range here.
@@ -122,12 +106,7 @@ struct Services {
 
   // For a fellow holder. Where this rank's own timers are late as a rule, all answers are uneven.
   [[nodiscard]] Duration patience() const {
-    return round_patience.limit() + 4 * context.lateness.usual();
-  }
-
-  [[nodiscard]] bool may_go_round() const {
-    return !context.queues.stand(context.now) && bench_budget.allows(context.now) &&
-           !round_patience.shows_overload(context.least_round_trip);
+    return context.round_patience.limit() + 4 * context.lateness.usual();
   }
 
   // Shows walks which holders they need not visit. On a follower's board that is only a hint.

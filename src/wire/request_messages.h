@@ -61,7 +61,9 @@ struct ReturnPath {
   bool by_hops = false;
   Coder coder = Coder::kPrimary;
   uint32_t deputy = 0;  // Set by a leader that is not the view's primary: its ballot.
-  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder, deputy)
+  bool is_hedge = false;
+  HOLDFAST_FIELDS(origin, number, hops, share, credit, sharing, rest_ms, by_hops, coder, deputy,
+                  is_hedge)
 
   [[nodiscard]] bool asks_alone() const { return sharing >= Sharing::kAlone; }
 

@@ -14,10 +14,10 @@ Time StallReports::report(Member holder, Time since) {
   forget_old(sent_at_);
   const auto sent = sent_at_.find(holder);
   const Time due = std::max({since, context_.last_heard(holder),
-                             sent != sent_at_.end() ? sent->second : Time::min()}) +
+                             sent != sent_at_.end() ? sent->second + kHoldUp / 2 : Time::min()}) +
                    silence;
   if (now < due) return due;
-  if (context_.queues.stand(now)) return now + silence;
+  if (context_.meets_queues()) return now + silence;
   sent_at_[holder] = now;
   context_.count("stall_reported");
   for (const Member watcher : watchers_of(*context_.view, holder.rank)) {

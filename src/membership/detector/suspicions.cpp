@@ -318,7 +318,7 @@ void Suspicions::probe_domain(Suspicion& suspicion) {
   const Rank suspect = suspicion.suspect.rank;
   suspicion.domain_runs = suspicion.domain_runs || is_domain_mate(context_.self.rank, suspect) ||
                           layout.nodes_in(layout.domain_of(suspect)) == 1;
-  if (suspicion.domain_runs || suspicion.refused || context_.queues.stand(context_.now) ||
+  if (suspicion.domain_runs || suspicion.refused || context_.meets_queues() ||
       !context_.can_go_round(suspicion.suspect)) {
     return;
   }
@@ -334,8 +334,7 @@ void Suspicions::probe_domain(Suspicion& suspicion) {
 
 bool Suspicions::is_spare(Suspicion& suspicion) const {
   const View& view = *context_.view;
-  if (!suspicion.domain_runs || stalls_.has(suspicion.suspect) ||
-      context_.queues.stand(context_.now)) {
+  if (!suspicion.domain_runs || stalls_.has(suspicion.suspect) || context_.meets_queues()) {
     return false;
   }
   if (suspicion.spare_in != view.epoch() && context_.can_go_round(suspicion.suspect)) {
