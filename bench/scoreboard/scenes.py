@@ -195,6 +195,8 @@ STALL = [
 
 WEAK = "--processor-slowdown 24"  # Cores are then about two thirds busy, instead of a third.
 STORM = f"{WEAK} --slow-nodes 2 --freeze-gap 15 --fault partition:domain=1@2+4"
+# Like busy virtual machines, whose hosts take a tenth of the time: calls take 20 ms, and some 100.
+STOLEN = f"{WEAK} --round-trip-ms 3 --freeze-gap 0.2 --shortest-freeze-ms 3 --longest-freeze-ms 60"
 BUSY_CORES = "--nodes 40 --ranks-per-node 6 --nodes-per-domain 8 --processor-slowdown 280 --calls 3"
 CODED = "--copies 0 --block-megabytes 20"
 SILENT_CHASSIS = "--seconds 3 --fault power:domain=1@0.5"
@@ -223,6 +225,12 @@ SIMULATED = [
         "two-holders", "Two holders of a range lose power", "--seconds 3 --fault power:group=2@0.5"
     ),
     noise("freezes", "Each node freezes about once in 30 s", "--freeze-gap 30", **UNDISTURBED),
+    noise("stolen", "Each node stops for 3 to 60 ms, five times a second", f"{STOLEN} --seconds 4"),
+    noise(
+        "stolen-chassis",
+        "As sim-stolen, and a chassis loses power",
+        f"{STOLEN} --seconds 4 --fault power:domain=1@1.5",
+    ),
     noise("third-speed", "Two nodes have a third of the speed", f"{WEAK} --slow-nodes 2"),
     noise(
         "sixth-speed",

@@ -65,7 +65,11 @@ def noise(job: Simulated, build: Path, seed: int) -> Figures:
         "healthy_suspensions": report["suspensions_of_healthy_ranks"],
     }
     if own["calls"]:
-        figures |= {"own_p50_ms": own["p50_ms"], "own_failed": own["errors"]}
+        figures |= {
+            "own_p50_ms": own["p50_ms"],
+            "own_p99_ms": own["p99_ms"],
+            "own_failed": own["errors"],
+        }
     return figures
 
 
