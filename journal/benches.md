@@ -68,7 +68,7 @@ The last build passed 600 more bench seeds, and 250 of each of the five other ki
 
 ## What each rule gains
 
-All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks, or on the named test. Times are in ms.
+These are the first steps, and [the later ones](#when-to-go-round) replaced some. All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks, or on the named test. Times are in ms.
 
 | Change | Before | After |
 |---|---|---|
@@ -85,33 +85,60 @@ All are simulated, on one seed of `holdfast sim noise` with 50 nodes of 8 ranks,
 
 ## Wrong guesses
 
-- **`Congestion::restraint` as the sign of a full link.** It made several tests of overload pass. But a probe of a frozen node raises the same peak, so the next freeze got no bench: 500 calls took over 100 ms instead of 10. A budget of benches and a high median took its place.
+- **`Congestion::restraint` as the sign of a full link.** It made several tests of overload pass. But a probe of a frozen node raises the same peak, so the next freeze got no bench: 500 calls took over 100 ms instead of 10.
 - **A stalled leader opens its own inquiry.** That made four more accusers for each rank. Now it only tells the watcher to be quick.
 - **Whole blocks skip a benched follower.** It worked, but one block fills the kept log, and tests of slow followers lost their meaning. Blocks wait, and get the quick verdict.
 - **More hedges, sooner.** Up to seven for each call reached one busy leader, and made a slow node's neighbours slow too.
 - **With `--accept-old-values`, elect among the survivors as usual.** Two stale ones may differ, and a stale tail may have a version that a deputy gave to another write.
 - **The wait for a round goes on across a bench.** The next answer to be read then made the second follower late by the first one's time, and it was benched too.
 
-## Pauses and queues
+## When to go round
 
-Under overload, lateness is a queue, and going round it lengthens it. `flow/queues` tells the two apart: what a pause has delayed all arrives at once, and what is sent afterwards is prompt.
-So a queue stands for a second once an answer has taken over 50 ms, and so has one that was asked for just after it. A rank then sends no hedge or stall report, benches nobody, and has no patience.
+Going round helps if one partner is late and the others are prompt. If all are late it lengthens their queue, and a node that is slow but alive gets more messages than before.
 
-Simulated, on seed 1 of the scoreboard's scenes: the stall and the p99, in ms. The keen rule takes 20 ms for slow, and counts the probes of the benched too.
+The first answer was a pile of limits: a budget of benches, a credit and a fine for hedges, a test of the median, and a rule that stopped all going round for a second after two slow answers.
+That rule judged a whole rank, so one slow partner ended all going round. The stall beside a node at a sixth of the speed was 1,003 ms with it and 258 without, and nine tests failed. All five are deleted, for these:
 
-| Scene or test | Without the rule | With it | The keen rule |
+| Rule | Where |
+|---|---|
+| A wait is late at twice the time that all but a twentieth of the last 64 took. So going round is rare wherever slow answers are common | `flow/patience` |
+| A second call is hedged only after a prompt answer | `Hedges::take` |
+| A follower that lags behind the quorum twice running is benched whatever the patience, and one that answers slowly twice stays so | `Bench::review_round`, `on_answer` |
+
+### What each step gains
+
+All are simulated, on one seed. Times are in ms. "Slow link" is `Admission.ASlowNodeThatCarriesItsLoad…`, by the calls of 75,234 that fail, and a short scene lasts 3 or 4 s.
+
+| Change | Measure | Before | After |
 |---|---|---|---|
-| A silent node | 57; 11 | 57; 11 | 68; 11 |
-| A silent chassis | 97; 25 | 97; 25 | 190; 27 |
-| Freezes | 118; 27; no view | 118; 27; no view | 386; 31; 37 views |
-| A third of the speed | 182; 41 | **292**; 48 | 346; 57 |
-| A sixth of the speed | 258; 31 | **1,003**; 31 | 1,270; 132 |
-| `BadLinks.AMachineThatCannotCarry…` (three seeds), `SlowGets.ALargeGetWorksTwo…` | Fail | Pass | Not run |
-| `Admission.AHotRange…`, `StarvedMachine.IsOutWithin…` 2 | Not run | Fail | Pass |
+| The patience, at 1.5 times the slow wait, in place of the five limits | A sixth of the speed: stall. Overload: stall | 1,003; 208 | 196; 103 |
+| An overtaken attempt that is answered soon counts, and calls teach the rounds' patience | Stolen time: messages a call, against 7.87 without benches | 8.65 | 8.41 |
+| Twice the slow wait | The same | 8.41 | 8.06 |
+| Count such an answer only within 100 ms. It is now four patiences | Freezes: stall | 267 | 145 |
+| No hedge for a heavy write. The limit is now 4 KiB | A hot range: share of unknown writes | 0.5 | Under 0.01 |
+| Slow followers stay benched, and lagging twice is enough | A third of the speed, short: p99 | 83 | 40 |
+| Probes of the slow back off, and only prompt answers allow more hedges | Slow link | 561 | 162 |
+| Remember a deputy for 3 s, and hedge at most three or four times without an answer | Slow link | 162 | 51, 82 |
+| A benched primary sends origins on, and does not relay | Slow link | 82 | 29 |
+| A hedged call keeps its place in the window | Slow link | 29 | 12 |
+| A second call only after a prompt answer | Slow link. A silent chassis: stall | 12; 87 | 0; 119 |
+| No hedge in a range that can bench nobody | The storm, short: failed calls | 224 | 23 |
+| A chain that was given up early does not pause the next | Freezes: messages a call | 8.41 | 8.37 |
+| No bench leaves a list in two domains with one player in either | `LastingCutAfterLosses.TheEnd…` | Fails | Passes |
+| A follower keeps its staged values for the next term's tail | `Transfer.APutDoesNotFail…`: values sent again | 3 | 0 |
 
-The rule mends four tests and costs pauses nothing, but it gives back most of the gain in stalls beside a slow node. It judges a whole rank, so one slow partner ends all going round. The budgets are all still there: nothing has been measured without them.
+The last but one has a price: a range with two copies in each of two domains benches nobody. Without it, a cut link got one end benched, the other domain died, and the range was left on the one node that a dispute then had to keep.
 
-Patience could also be dropped, or be granted only on a leader's word that it has benched the rank. The first brings back 39 views in the freezes. The second would make a freeze cost views just where nobody waits.
+### What failed
+
+- **It is the hedges that harm a slow node, and not the benches.** At a third of the speed the p99 was 56 with neither, 59 with benches alone, and 478 with hedges alone. In the short storm it was 466 with neither, 369 with benches alone and 1,023 with both.
+  Such a node copes only because chains and walks share its packets. Each hedge, doubt and probe is a packet of its own.
+- **No origin can protect a slow node by its own patience.** In a large job that node has a tiny share of each origin's calls, so all of them are hedged. The way round must itself be cheap for it.
+- **Letting a slow follower play again soon,** so that chains resume: the p99 rose from 83 to 145, as each return began the burst anew.
+- **A longer least patience** (25 and 30 ms): 95.
+- **A patience that jumps at one far later answer.** It helped the slow link, but the freezes then had a stall of 376 and 6 views.
+- **Hedging again as soon as no hedged call is open.** A lone caller would gain, but the slow link lost 7 calls.
+- **A seat that passes over a chair in a domain that is falling silent.** It gained nothing where the chair that took over was itself on the weak machine.
 
 ## The second reading
 
