@@ -55,17 +55,22 @@ A new key takes about 19 µs of processor time over its five copies, so the inde
 | Tree of 30 groups | 5.0 to 5.7 s | 44.5 s | 5.8 s | Not run | 2.8 s |
 | Putting those keys, in the ranks' core-seconds | | 18.8 | 18.8 | 256 | 280 |
 | Overwriting them | | 21.0 | 21.9 | | |
+| Putting them, in a second run | | 17.1 | 17.4 | | |
+| Scanning all | | 0.23 | 0.27 | | |
+| `erase_prefix` of a ninth, then of the rest | | 0.41, 1.29 | **0.87, 2.79** | | |
 
-The last two rows are single runs, which were not alternated, and the machine's load varied by a factor of two. They rule out a large cost, and no more.
+The rows in core-seconds are single runs, and the machine's load varied by a factor of two. For puts they rule out a large cost, and no more.
 
 Three ranks with 16 MiB each took 411,331 small keys before the change until they were `Full`, and 411,209 after it. Both restored whole into the same budget.
 In the full store, a scan of 10 keys took 23 ms before, and 1 ms after.
 
 ## Still weak
 
+- **Erasing most of a store's small keys takes twice the processor time that it did**: 3.1 µs a key instead of 1.5. The likely cause, which was not profiled, is that
+  each key leaves the index by itself, in the order of hashes. Sorting each list first, or dropping the index during a large erase, has not been tried.
 - A scan asks every range, so in a job of 10,000 ranks it makes 10,000 calls, however few keys it finds.
 - A new primary indexes 512 keys every 4 ms, and until it is through, listings walk its table. That is 8 s for a million keys in one range.
 - The index shares the caches' room, which is half of what is free, or 16 MiB. Long random keys with tiny values can outgrow that in a nearly full store.
 - Dropping an index frees it in one step, of one `free` for every 200 to 400 bytes.
 - A snapshot of one prefix still reads every row.
-- Keys may arrive faster than an unfinished index is built, as in a restore. Just after that one, the scan took 40 ms.
+- Keys may arrive faster than an unfinished index is built, as in a restore. Just after that one the scan took 40 ms, and 4 s later 1 ms.

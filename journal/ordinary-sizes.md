@@ -39,6 +39,9 @@ Dask's default chunk has 128 MiB, and a value at most 64.
 
 So [a write still replaces only the version that it began with](zarr-versions.md). Chunks of up to 64 MiB are stored and read as before, with no further call.
 
+A dataset of 256 MiB in Dask's default chunks is written in 1.7 s and read in 0.7 s, and one of 1,280 MiB in 8.7 and 4.5 s. One of 2,560 MiB ended `Full`
+on these 6 ranks of 2 GiB each.
+
 My first reader asked for 129 bytes near either end of a value, to tell an array's head from a short chunk. That was needless: `get_range` already refuses a head.
 
 Still weak: `get_array` gives Python no version, so a large chunk is read between two `stat`s, and read again if they differ. A reader can be
