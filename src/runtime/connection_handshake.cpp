@@ -96,7 +96,10 @@ bool Connection::hear(T& message) {
 template <class T>
 bool Connection::tell(const T& message, int flags) {
   const ssize_t result = ::send(socket_.get(), &message, sizeof message, MSG_NOSIGNAL | flags);
-  if (result == sizeof message) return true;
+  if (result == sizeof message) {
+    delay_acks(socket_);  // Each message of the handshake has an answer.
+    return true;
+  }
   if (result >= 0 || errno != EAGAIN) end(result < 0 ? ending_of(errno) : Ending::kBroken);
   return false;
 }

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "runtime/connection.h"
+#include "runtime/socket.h"
 
 namespace holdfast::core {
 namespace {
@@ -88,7 +89,8 @@ size_t Connection::write_some() {
   last_moved_ = reactor_.now();
   written_ += out.sent;
   writer_.consume(out.sent);
-  if (!is_bulk()) acks_.on_sent();
+  // On the bulk lane an offer, a pull or a piece follows nearly every message.
+  is_bulk() ? delay_acks(socket_) : acks_.on_sent();
   // The end of the stream tells the peer that all of its packets have been read.
   if (has_parted()) shutdown(socket_.get(), SHUT_WR);
   if (writable_ && !writer_.empty()) plan_work();

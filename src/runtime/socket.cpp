@@ -100,6 +100,7 @@ Descriptor dial_socket(const Address& target, const Address& source) {
     set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     if (!bind_to(socket, {source.ip, 0})) return {};
   }
+  delay_acks(socket);  // The hello then ends TCP's own handshake.
   SocketAddress system(target);
   if (connect(socket.get(), system.get(), system.length) != 0 && errno != EINPROGRESS) return {};
   return socket;

@@ -7,13 +7,13 @@
 namespace holdfast::core {
 namespace {
 
-// The bare acknowledgements that have left this process's sockets at `port`.
-uint32_t bare_acks_from(uint16_t port) {
+// The segments without data that have left this process's sockets with `port` at that `end`.
+uint32_t bare_segments(decltype(getsockname)* end, uint16_t port) {
   uint32_t count = 0;
   for (int number = 0; number < 256; ++number) {
-    SocketAddress own;
-    if (getsockname(number, own.get(), &own.length) != 0) continue;
-    if (address_of(own.get()).port != port) continue;
+    SocketAddress address;
+    if (end(number, address.get(), &address.length) != 0) continue;
+    if (address_of(address.get()).port != port) continue;
     tcp_info info{};
     socklen_t length = sizeof info;
     getsockopt(number, IPPROTO_TCP, TCP_INFO, &info, &length);
@@ -21,6 +21,7 @@ uint32_t bare_acks_from(uint16_t port) {
   }
   return count;
 }
+uint32_t bare_acks_from(uint16_t port) { return bare_segments(getsockname, port); }
 
 // Each exchange ends with b hearing an answer, so its next request finds an idle connection whose
 // last acknowledgement went alone. A slow machine may miss the kernel's 40 ms, but not every time.
@@ -94,6 +95,38 @@ TEST_F(LinkPair, MessagesThatGetNoAnswerAreStillAcknowledged) {
   const uint32_t before = bare_acks_from(b.address.port);
   for (int message = 0; message < 8; ++message) ASSERT_TRUE(arrives(++number));
   EXPECT_GT(bare_acks_from(b.address.port), before);
+}
+
+// The kernel acknowledges the hello before its listener can run. Each later step answers the last.
+TEST_F(LinkPair, ADialerSendsNoBareAcknowledgement) {
+  uint32_t rank = 1;
+  EXPECT_TRUE(eventually([&] {
+    LinkEnd dialer(member(++rank), secret);
+    dialer.send(b, 1);
+    core::run({&dialer, &b}, [&] { return !b.received[dialer.self()].empty(); });
+    return bare_segments(getpeername, b.address.port) == 1;  // Its SYN.
+  }));
+}
+
+// A fragment is offered on a link that has been idle, and its pull is answered at once.
+TEST_F(LinkPair, APieceCarriesTheAcknowledgementOfItsPull) {
+  const auto tell = [&](LinkEnd& from, LinkEnd& to) {
+    const std::vector<uint64_t>& heard = to.received[from.self()];
+    const size_t count = heard.size();
+    from.net.reactor.tick();
+    from.links->send(to.self(), to.address, {{}, TransferMessage(Pull{})});
+    run([&] { return heard.size() > count; });
+  };
+  EXPECT_TRUE(eventually([&] {
+    tell(a, b);
+    tell(b, a);
+    run_for({&a, &b}, 500ms);
+    const uint32_t before = bare_segments(getpeername, b.address.port);
+    tell(a, b);
+    tell(b, a);
+    tell(a, b);
+    return bare_segments(getpeername, b.address.port) == before;
+  }));
 }
 
 }  // namespace
