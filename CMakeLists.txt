@@ -34,6 +34,7 @@ endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/LibraryPaths.cmake)
+include(cmake/Profile.cmake)
 include(cmake/Units.cmake)
 
 # The whole library with its internals visible, for our own tools and tests.
