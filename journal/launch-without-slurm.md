@@ -5,7 +5,7 @@ This builds on [launch.md](launch.md).
 ## The problem
 
 Three of the five large machines that we compare with run PBS. There a user had to write the whole supervisor. A model trying OpenPBS 23.06 and flux-core 0.92 with
-scripts of its own, before this work, saw the following. The stand-ins in `tests/cases/support` take their times from it.
+scripts of its own, before this work, saw the following. The stand-ins in `tests/cases/support` take their times from it, and their signals from the runs [below](#what-real-pbs-and-flux-showed).
 
 | Set-up | Fault | Result |
 |---|---|---|
@@ -30,37 +30,54 @@ The options below were weighed by reading, not by measuring.
 | Whether the last run is over | Its nodes have not reported for three periods, and its store does not answer. It is then fenced by a flag | Taking a later run for proof, as under Slurm. Here anybody can start one beside a job whose script has died |
 | Ending a member's old processes | Each host kills those that bear an older attempt's mark | Trusting `mpiexec`, which may have gone with its host. A remote `kill` needs the launcher that may be broken |
 | Whether the supervisor is cut off | It starts `true` on a host that still reports, where it would ask `squeue`. Flux has `flux ping`, as a job would wait for a core | The store's silence alone. With a dead store, supervisors would take turns every 12 s, and none would count 30 s of a node's silence |
-| What SIGTERM means | That this host ends. It posts no exit codes, so it is lost like any other | That the job ends. One host's clean shutdown would end all. And a handler's exit with 0 would pass for finished work |
+| What SIGTERM means | That this host ends. It posts no exit codes, so it is lost like any other. But see the emergency save | That the job always ends. One host's clean shutdown would end all. And a handler's exit with 0 would pass for finished work |
 | The remote commands | They are kept until the end | Killing them, as `srun` is. That would kill the agent behind a command that only execs |
 | Requeues | Save, `--resubmit`, end, exit with 75 | `qrerun`, which usually needs an operator. Flux has nothing like it |
 
-The presets' options and the form of `qstat -f` and `flux job timeleft` are written from memory of those programs. The stand-ins accept what `launch` sends, so they prove nothing about that.
+## What real PBS and Flux showed
 
-## What has been run
+OpenPBS (`cd7ab5e`, which calls itself 23.06.06) and flux-core 0.92.0 were built from their public sources, outside the project. A server and up to eight hosts ran in namespaces, on three cores of a busy machine.
+The cases of `tests/cases/hosts` ran with `qsub` or `flux batch` in place of the stand-ins. [The manual](../docs/hosts.md#what-has-been-run) lists them.
 
-Each case of `tests/cases/hosts` ran on four shared cores, beside the others. All are with the stand-ins.
+The presets had been written from memory. Their options and the forms of `qstat -f` and `flux job timeleft` were right. The stand-ins had hidden these:
 
-| Case | Result |
-|---|---|
-| Text through ssh and `mpiexec`; a member that always fails | Passed |
-| The guide under ssh, losing the first host | Passed, with the bytes of a calm run. The other hosts were not lost in turn |
-| The guide under PBS, at the time limit, resubmitted | Passed, with the same bytes |
-| A second launch, exit with 75, resuming, `--cancel`, a removed folder | Passed |
-| The first host cut off, and another dead at the start | Passed |
-| The guide under Flux, with a stopped member and a lost host | The first form failed: its `kill` found no process. The member now stops itself. **That run failed too:** restarted members exited with 1. The stand-in was edited while it ran, and raised KeyError. The stopped member had been named and restarted. It has not been run again |
-| Flux loses its first node | Saved, and the next run was refused without consent. Resuming failed, as the stand-in looked for its scheduler on the dead host. With that mended: **it failed in another way.** The stand-in took the dead host's closed connection for the script's end, and killed the job before any takeover. With that mended too: it passed |
-| An MPICH member of two hosts loses one | **Does not pass.** It restarted from cycle 3 and printed the calm member's sum. Then neither member ended. One process was looked at, and spun in `MPI_Finalize`, in UCX, as in [launch.md](launch.md) |
+| Fault | Why the stand-in hid it | Now |
+|---|---|---|
+| Under PBS, no member of two hosts could start, as `mpiexec` tried ssh | The tests set `HYDRA_LAUNCHER` | `launch` sets it |
+| With `HYDRA_LAUNCHER_EXEC=pbs_tmrsh` it failed too, in MPICH 4.0.2 and 5.0.2, as `rsh`, `lsf` and `sge`. MPICH quotes its proxy's path for a shell, and `pbs_tmrsh` has none | It took the quotes off | `holdfast` itself stands for rsh, and adds the shell. So it works with any `--remote` |
+| A member that began on the first host failed: "cannot find PBS_NODEFILE". Only the other hosts' tasks get that | All had it | The script's is passed on where it is missing |
+| Flux's default tree has routers above 33 hosts, whose loss ends the job (read, not run) | It has no tree | `launch` asks for the depth, and refuses spares. That ran with `kary:1` |
 
-Of Slurm's tests, only the control of `stopped_member_idles_the_guide` ran, on the last commit, and passed.
-Not run: `tests/batch` (`hosts_test.cpp` has never been compiled), the lint, the PBS control of the first node's case, and a build of the first commit by itself or after the formatting.
+A program that logs its signals, on each of three hosts, showed how they kill. We had guessed SIGTERM everywhere, and 5 or 10 s.
+
+| Event | First host | The others |
+|---|---|---|
+| `qdel`, or PBS's time limit | SIGTERM, and SIGKILL 9 or 10 s later | Only that SIGKILL |
+| PBS loses the first host | | Alive 200 s later, when the run ended |
+| `flux cancel` | The script gets SIGHUP and SIGTERM, and SIGKILL 5 s later | Killed within 0.4 s, with no signal |
+| Flux's time limit | SIGALRM and SIGHUP | SIGALRM, and killed 1 to 1.5 s later |
+| Flux loses the first host | | Killed after 22.6 s, with no signal |
+
+Two traps. PBS does not count root's processes, so it ended a root job at once on `qdel`, which first looked like no delay at all.
+And in one run the cut let the first host's closed connection through. Flux then ended the job within 7 s, unsaved. A broker that crashes will do the same.
+
+## The emergency save
+
+The plan was to tell a job's end from one host's by counting the hosts that had SIGTERM. Under real PBS that would never have fired. The rule is simpler: the job cannot outlive the script's host there, so SIGTERM to the script is the end.
+The script asks the agents to signal their tasks, waits until all hold their ranks, and only then seals and saves. A seal before the hold would fail the programs' writes, and they would exit with the data.
+Under real PBS the save had ended 1.7 s after the signal, and four ranks resumed with every acknowledged write. Under Flux there is no time for it.
+
+## MPICH's hang in `MPI_Finalize`
+
+It has nothing to do with the store. A C program of two processes that only exchanges integers hung in 3 of 5, 1 of 5 and 1 of 12 runs, with MPICH 4.0.2 over UCX 1.13's TCP.
+One process waits in `ucp_disconnect_nb` for another that has gone on to the launcher's barrier, and no longer answers. [MPICH has since removed that barrier](https://github.com/pmodels/mpich/pull/6596).
+
+`UCX_TCP_PUT_ENABLE=n` did not help (5 hangs in 10). UCX's shared memory did not start between hosts with their own process IDs. So the case links its member with an empty `ucp_disconnect_nb`, and is otherwise as it was.
 
 ## What is left
 
-0. Run the two Flux cases again. Run what is listed as not run. Find why MPICH hangs in `MPI_Finalize` (try another UCX transport, and a program without the store); until then `mpi_member_hangs_without_its_host` fails, and has no mark or bug file.
-   Check that the guide's members are still at work when cycle 2 is reported, or the faults of those cases come too late to prove much.
-1. Run real OpenPBS and Flux once, and correct the presets and docs/hosts.md. Look first at: `--requires=host:`, `-o pmi=off` and `flux ping HOST`; whether a member that
-   `flux run` has lost holds its cores for 23 s; whether `pbs_tmrsh` works from a sister node; whether `stime` is there as the script starts; how `mpiexec` starts its daemons under PBS.
-2. Run all Slurm tests on the first commit, and have another reader check the promises under load.
-3. An emergency save on SIGTERM, so that a job which PBS kills loses no write. The hold and the seal exist. What is missing is a way to tell a job's end from one host's.
-4. Messages of a refused run still speak of a requeue, with one sentence added. `task_ending.cpp` still calls Slurm directly, behind `has_controller`.
+1. No emergency save follows the first host's loss, as both systems give no notice. The next run needs consent, unless the job was handed on and saved itself as it ended.
+2. The agents look at the board once a period, so at 2,000 hosts the emergency save begins after PBS's default `kill_delay`.
+3. Messages of a refused run still speak of a requeue, and of a step manager. `task_ending.cpp` still calls Slurm directly, behind `has_controller`.
+4. Under Flux, a member that needs every core of its hosts waits for ever, as the agent has one. Under PBS, an agent's own errors go to the job's output, not to the file that `launch` quotes.
 5. At thousands of hosts, the script has a process for each. A tree of agents would spare that. Nothing above eight hosts has run.
