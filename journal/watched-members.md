@@ -31,7 +31,7 @@ A member is hung if for S seconds it has neither made progress nor waited in the
 | Each process must progress or wait | One process waits for the analysis, and the others sit in `MPI_Bcast` |
 | Any process that waits excuses the member | One is stopped, and the others wait for a key that needs its work |
 | Any that waits excuses it, unless another sends no pulses | It misses a process that loops for ever while another of its member waits, as that looks just like the broadcast |
-| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. It [still misses](bugs/4191-looping-process-hides-before-the-save.md) that process if the others wait before they save |
+| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. Alone, it [missed](bugs/4191-looping-process-hides-before-the-save.md) that process if the others wait before they save; see [below](#waits-in-a-circle) |
 
 A wait is noted whenever a blocking call has passed a slice of 0.1 s or has timed out. So logs, ledgers and failovers need no code of their own, and a loop of short waits counts too.
 A wait sets the clock back, and does not just stop it. Otherwise a program that sleeps between its waits would be restarted in the end.
@@ -98,3 +98,21 @@ A resume counts as a process's place, or a loop that recurs in the first step af
 
 Seven members, four of which put, checked and saved 2 MiB about six times a second, went through a suspension of 15 s, stopped servers, the first node's loss and a requeue with `--hung-after 10`.
 No value was wrong, and `members()` followed each change. That run found the slow `scancel`. A requeue after a member was given up resumed from that save with `launch --requeue`, and without it failed and named the snapshot.
+
+## Waits in a circle
+
+A process that loops before it writes its forecast looks like one in a broadcast. What differs is that the wait of the other can never end. These ways were reasoned, and the last was built:
+
+| Way | Fault |
+|---|---|
+| Restart once for each step if all only wait | An ensemble that waits for observations loses a step in each cycle |
+| Compare a process's writes with those that it had made, in earlier steps, when the other's wait ended | It needs the nodes' clocks to agree within a message's delay |
+| Accuse a member that waits for a key such as its idle process writes | It misses the usual form, in which a filter stands between them |
+| **Follow the waits from member to member, and accuse only if they close, with no way out** | It must guess who will write a key |
+
+Each process keeps up to eight *families* of the keys that it writes (`policy/key_families`), and sends them with its pulse. The supervisor keeps them for each member through its restarts, so a loop that recurs is found again.
+The guess is not made, and so nobody is accused, if a key has no writer or two, if its family has had only one key, or if the process that waits writes that family itself. The last two are how a program asks something outside for an answer.
+Members that are only held up by the circle keep their excuse, and so do those of the circle in which every process waits.
+
+What is left: a loop in the first two steps is missed, and so is one whose keys are rewritten in place. A filter of several processes that is on the circle is restarted along with the culprit, as nothing tells them apart.
+A sound member is accused if two keys of a family came from it, and a later one comes from outside the launch, after more than S seconds. Each write of a member now takes a lock and up to eight comparisons of its key, which was not measured.

@@ -22,6 +22,10 @@ std::shared_ptr<Session::Work> work_of(Session& session, SessionClient::Caller c
                                                 : std::make_shared<Session::Work>(session);
 }
 
+bool leaves_value(Op op) {
+  return is_write(op) && op != Op::kErase && op != Op::kEraseIf && op != Op::kSettle;
+}
+
 class SessionFlight final : public Client::Flight {
  public:
   using Caller = SessionClient::Caller;
@@ -50,6 +54,8 @@ class SessionFlight final : public Client::Flight {
     for (Call& call : calls) {
       call.retry_for = retry_for_;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
+      if (session_.pulse() != nullptr && leaves_value(call.op))
+        session_.pulse()->note_write(call.key);
     }
     uncollected_ += calls.size();
     const ReserveAccess access(Need::kVital);
