@@ -61,6 +61,7 @@ class NodeTask {
   [[nodiscard]] Launch launch_of(const Child& child) const;
   [[nodiscard]] Descriptor output_of(const Child& child) const;
   void start(Child& child);
+  void post_end(Ending ending, int code);
   void reap();
   void restart(Child& child, int code);
   void end_latecomers();

@@ -134,6 +134,15 @@ void NodeTask::start(Child& child) {
   }
 }
 
+void NodeTask::post_end(Ending ending, int code) {
+  if (code == 0 && !is_terminated_ && !ending.is_member) {
+    board_.post_success(ending, own_.inbox().stores());
+  } else if (!is_terminated_ || (!ending.is_member && scheduler_->has_controller())) {
+    // With no controller, a supervisor that runs on would take that for the end of its work.
+    board_.post(ending, code);
+  }
+}
+
 void NodeTask::reap() {
   for (auto child = children_.begin(); child != children_.end();) {
     if (child->held_until) {
@@ -154,12 +163,7 @@ void NodeTask::reap() {
           fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
       restart(*child++, *code);
     } else {
-      if (*code == 0 && !is_terminated_ && !child->ending.is_member) {
-        board_.post_success(child->ending, own_.inbox().stores());
-      } else if (!is_terminated_ || (!child->ending.is_member && scheduler_->has_controller())) {
-        // With no controller, a supervisor that runs on would take that for the end of its work.
-        board_.post(child->ending, *code);
-      }
+      post_end(child->ending, *code);
       if (!child->ending.is_member) {
         highest_code_ = std::max<uint32_t>(highest_code_, *code);
         ended_.push_back(std::move(*child));
