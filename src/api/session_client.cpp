@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "api/failure.h"
+#include "api/member_writes.h"
 #include "api/scanner.h"
 #include "api/scope.h"
 #include "api/session.h"
@@ -20,10 +21,6 @@ constexpr Duration kGuestCrewLife = std::chrono::seconds(1);
 std::shared_ptr<Session::Work> work_of(Session& session, SessionClient::Caller caller) {
   return caller == SessionClient::Caller::kTask ? nullptr
                                                 : std::make_shared<Session::Work>(session);
-}
-
-bool leaves_value(Op op) {
-  return is_write(op) && op != Op::kErase && op != Op::kEraseIf && op != Op::kSettle;
 }
 
 class SessionFlight final : public Client::Flight {
@@ -54,8 +51,7 @@ class SessionFlight final : public Client::Flight {
     for (Call& call : calls) {
       call.retry_for = retry_for_;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
-      if (session_.pulse() != nullptr && leaves_value(call.op))
-        session_.pulse()->note_write(call.key);
+      note_if_write(session_, call);
     }
     uncollected_ += calls.size();
     const ReserveAccess access(Need::kVital);
