@@ -178,10 +178,7 @@ PageSpan Ledger::open_pages() {
 
 std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t losses,
                                                 std::optional<FailedEnd>& failed_end) {
-  LedgerPages::Extent extent;
-  PageSpan part;
-  std::optional<PageSpan> finished_part;
-  for (uint32_t pauses = 0;; ++pauses) {
+  for (Vigil vigil;; ++vigil.pauses) {
     const std::optional<LedgerSeat> end = watch.advance();
     std::unique_lock lock(mutex_);
     if (losses != losses_ || losses != pages_.losses()) return std::nullopt;
@@ -189,23 +186,31 @@ std::optional<TaskClaim> Ledger::watch_for_task(LedgerWatch& watch, uint64_t los
       failed_end = take_news(*end);
       return std::nullopt;
     }
-    if (const auto found = follow_lead(watch.take_lead())) return found;
-    // Only the winners follow the ledger's growth. The others hear of it by their leads.
-    const bool follows = pages_.grows() && watch.has_won();
-    if (follows) {
-      const Version before = std::exchange(extent, pages_.read_extent()).version;
-      if (extent.version != before) pauses = 0;
-      if (const auto found = search_newest()) return found;
-    }
-    const PageSpan all = follows ? open_pages() : PageSpan{first_open_, pages_.count()};
-    if (std::exchange(part, watch.part(all)) != watch.part(all)) pauses = 0;
-    if (const auto found = search_watched(part, finished_part)) return found;
-    if (pages_.grows() ? follows : part == all) failed_end = look_for_end(finished_part == all);
+    if (const auto found = look_round(watch, vigil, failed_end)) return found;
     if (is_over_ || failed_end) return std::nullopt;
     lock.unlock();
-    const Duration pause = doubled(kFirstClaimPause, pauses, kLongestClaimPause);
-    watch.wait(part == finished_part && !follows ? kNever : client_.now() + pause, extent);
+    const Duration pause = doubled(kFirstClaimPause, vigil.pauses, kLongestClaimPause);
+    const bool is_done = vigil.part == vigil.finished_part && !vigil.follows_growth;
+    watch.wait(is_done ? kNever : client_.now() + pause, vigil.extent);
   }
+}
+
+std::optional<TaskClaim> Ledger::look_round(LedgerWatch& watch, Vigil& vigil,
+                                            std::optional<FailedEnd>& failed_end) {
+  auto& [pauses, follows, extent, part, finished_part] = vigil;
+  if (const auto found = follow_lead(watch.take_lead())) return found;
+  // Only the winners follow the ledger's growth. The others hear of it by their leads.
+  follows = pages_.grows() && watch.has_won();
+  if (follows) {
+    const Version before = std::exchange(extent, pages_.read_extent()).version;
+    if (extent.version != before) pauses = 0;
+    if (const auto found = search_newest()) return found;
+  }
+  const PageSpan all = follows ? open_pages() : PageSpan{first_open_, pages_.count()};
+  if (std::exchange(part, watch.part(all)) != watch.part(all)) pauses = 0;
+  if (const auto found = search_watched(part, finished_part)) return found;
+  if (pages_.grows() ? follows : part == all) failed_end = look_for_end(finished_part == all);
+  return std::nullopt;
 }
 
 // It comes back to the page that it was on, or its round of the others might never end.
@@ -494,7 +499,12 @@ bool Ledger::decide_finish(TaskClaim claim, Yield yield, FinishTurns::Record& re
   }
   if (record.first_try == kElsewhere && !pages_.note_passed_on(claim.id)) return false;
   LedgerGrowth::Birth birth(growth_, claim.id, yield.more);
-  const TaskSlot slot = store_result(claim, yield.result, birth, record, has_tried);
+  TaskSlot slot;
+  try {
+    slot = store_result(claim, yield.result, birth, record, has_tried);
+  } catch (const LedgerRetired&) {
+    return false;  // Its children could get no index, and the task was still open.
+  }
   // The page cannot tell, once the ledger is retired.
   if (!slot.has_had(claim.id)) return record.first_try == kWon && !pages_.was_passed_on(claim.id);
   if (!slot.is_finished() || slot.claim != claim.id) return false;
@@ -502,9 +512,12 @@ bool Ledger::decide_finish(TaskClaim claim, Yield yield, FinishTurns::Record& re
                           : record.fate.status == Status::kOk;
 }
 
-// The task is finished, and others do this if it fails here.
-void Ledger::deliver(int64_t parent, const Brood& brood) {
+// If the delivery fails, the task is still finished, and others deliver the brood.
+void Ledger::end_birth(int64_t parent, LedgerGrowth::Birth& birth, const Brood& brood,
+                       bool has_won) {
   if (brood.count == 0) return;
+  if (!has_won) return birth.drop();
+  birth.keep();
   try {
     if (!growth_.deliver(brood)) return;
     on_page_of(parent, [&](LedgerPages::Page& page) { LedgerGrowth::remove(page, brood); });
@@ -528,12 +541,7 @@ TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, LedgerGr
   };
   // If an earlier call with this claim has won, its result must not be overwritten.
   const bool is_prepared = (is_apart || birth.has_tasks()) && is_open(read_slot(claim.task));
-  Brood brood;
-  try {
-    if (is_prepared) brood = birth.prepare();
-  } catch (const LedgerRetired&) {
-    return {};
-  }
+  const Brood brood = is_prepared ? birth.prepare() : Brood{};
   if (is_prepared && is_apart) client_.run({Op::kPut, apart, Value::copy_of(result)});
   bool has_finished = false;  // By the last write that was tried.
   const auto finish_slot = [&](TaskSlot& slot, TaskPage& page) {
@@ -554,12 +562,7 @@ TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, LedgerGr
       (after.stage != finished.stage || after.result_name() != finished.result_name())) {
     client_.run({Op::kErase, apart});
   }
-  if (has_finished && record.fate.status == Status::kOk) {
-    birth.keep();
-    deliver(claim.task, brood);
-  } else {
-    birth.drop();
-  }
+  end_birth(claim.task, birth, brood, has_finished && record.fate.status == Status::kOk);
   return after;
 }
 

@@ -39,6 +39,15 @@ class Ledger {
     Payloads more;
   };
 
+  // What an idle process remembers from one look to the next.
+  struct Vigil {
+    uint32_t pauses = 0;
+    bool follows_growth = false;
+    LedgerPages::Extent extent;
+    PageSpan part;
+    std::optional<PageSpan> finished_part;
+  };
+
   struct BroodSighting {
     Time since;
     uint64_t delivered = 0;
@@ -53,6 +62,8 @@ class Ledger {
   std::optional<TaskClaim> search_watched(PageSpan part, std::optional<PageSpan>& finished_part);
   std::optional<TaskClaim> watch_for_task(LedgerWatch& watch, uint64_t losses,
                                           std::optional<FailedEnd>& failed_end);
+  std::optional<TaskClaim> look_round(LedgerWatch& watch, Vigil& vigil,
+                                      std::optional<FailedEnd>& failed_end);
   std::optional<FailedEnd> take_news(const LedgerSeat& end);
   std::optional<FailedEnd> look_for_end(bool are_all_marked);
   std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
@@ -69,7 +80,7 @@ class Ledger {
   bool decide_finish(TaskClaim claim, Yield yield, FinishTurns::Record& record, bool& has_tried);
   TaskSlot store_result(TaskClaim claim, std::string_view result, LedgerGrowth::Birth& birth,
                         FinishTurns::Record& record, bool& has_tried);
-  void deliver(int64_t parent, const Brood& brood);
+  void end_birth(int64_t parent, LedgerGrowth::Birth& birth, const Brood& brood, bool has_won);
   void on_page_of(int64_t task, absl::FunctionRef<void(LedgerPages::Page&)> use);
   TaskSlot read_slot(int64_t task);
   TaskSlot change(int64_t task, absl::FunctionRef<bool(TaskSlot&, TaskPage&)> edit,
