@@ -58,7 +58,7 @@ bool follow_parent(pid_t parent, pid_t group) {
 }
 
 // Runs between fork and exec, so it may not allocate. Returns only on failure.
-void become(const Launch& launch, pid_t parent, char** arguments, char** environment) {
+void turn_into(const Launch& launch, pid_t parent, char** arguments, char** environment) {
   sigset_t none;
   sigemptyset(&none);
   if (pthread_sigmask(SIG_SETMASK, &none, nullptr) != 0 || !follow_parent(parent, launch.group))
@@ -92,7 +92,7 @@ Process::Process(const Launch& launch)
   const pid_t parent = getpid();
   id_ = checked_fork();
   if (id_ == 0) {
-    become(launch, parent, arguments.data(), variables.data());
+    turn_into(launch, parent, arguments.data(), variables.data());
     const int error = errno;
     _exit(write(writer.get(), &error, sizeof error) < 0 ? 126 : 127);
   }
