@@ -74,7 +74,7 @@ class Repair {
   void start_copies();
   [[nodiscard]] Time doubt_ends() const;  // Until then no urgent copy begins.
   Time review_pause();
-  [[nodiscard]] Time turn_at() const;
+  [[nodiscard]] Time turn_at();
   [[nodiscard]] bool put_on_record();
   bool leaver_awaits_slow_ranks();
   void avoid_if_on_detour(Member learner);
@@ -97,6 +97,7 @@ class Repair {
   Step next_;
   Time urgent_seen_at_ = kNever;
   Time begin_at_ = kNever;
+  bool is_one_of_many_ = false;  // Or was, so that the last of them do not all begin at once.
   // Once the council is asked, it may list the learners at any time. So they stay followers until
   // the generation rises, whatever happens to them.
   bool asked_ = false;

@@ -25,6 +25,19 @@ bool too_many_are_silent(const View& view) {
   return silent > std::ranges::max(in_domain) + nodes * layout.size() / layout.node_count();
 }
 
+// More than two nodes hold. The ranks that are out say nothing of that: all of a domain may be back
+// before any has a copy.
+bool many_copies_are_missing(const View& view, uint32_t ranks_per_node) {
+  const size_t copies = view.layout().copies();
+  size_t missing = 0;
+  for (RangeId id; id.value < view.layout().size(); id = id.next()) {
+    const RangeState& range = view.range(id);
+    missing += copies - std::min(copies, range.holders.size() + range.fillers.size());
+    if (missing > 2 * copies * ranks_per_node) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Repair::start_copies() {
@@ -90,17 +103,18 @@ Time Repair::review_pause() {
 // For a copy that is not urgent. One that a leaver waits for is no background work. Those that
 // replace a node or two are too few for a storm, and a slow node may be the very cause of the
 // queue.
-Time Repair::turn_at() const {
+Time Repair::turn_at() {
   const Context& context = services_.context;
   const View& view = *context.view;
   const Members list = state().list();
-  const bool are_many = view.suspended().size() > size_t{2} * context.ranks_per_node();
-  if ((!are_many && list.size() < view.layout().copies()) ||
-      std::ranges::any_of(list, [&](Member who) { return view.is_leaving(who.rank); })) {
+  if (std::ranges::any_of(list, [&](Member who) { return view.is_leaving(who.rank); })) {
     return context.now;
   }
-  return context.background_turn_at(are_many ? begin_at_ : Time::min(),
-                                    BackgroundBudget::Work::kBlocks);
+  if (list.size() < view.layout().copies() && !is_one_of_many_) {
+    is_one_of_many_ = many_copies_are_missing(view, context.ranks_per_node());
+    if (!is_one_of_many_) return context.now;
+  }
+  return context.background_turn_at(begin_at_, BackgroundBudget::Work::kBlocks);
 }
 
 }  // namespace holdfast::core
