@@ -42,16 +42,19 @@ void LastingLinks::on_view() {
     return_by_ = paced_until_ = Time::min();
 }
 
+void LastingLinks::pace_return() {
+  if (!is_hurried()) return;
+  context_.count("return_paced");
+  const Duration half = kLongestPacedReturn / 2;
+  paced_until_ = context_.now + half + Duration(context_.random() % half.count());
+}
+
 bool LastingLinks::on_probe_answer(Member from) {
   const auto dial = std::ranges::find(dials_, from, &Dial::peer);
   if (dial == dials_.end()) return false;
   // A slow dial has met a queue, in which calls wait too. They go first.
   const Duration queued = context_.now - dial->began - kPromptDial;
-  if (is_hurried() && !dial->was_open && queued > 2 * kMostQueueDelay) {
-    context_.count("return_paced");
-    const Duration half = kLongestPacedReturn / 2;
-    paced_until_ = context_.now + half + Duration(context_.random() % half.count());
-  }
+  if (!dial->was_open && queued > 2 * kMostQueueDelay) pace_return();
   if (queued > Duration::zero() && !is_hurried()) {
     rest_until_ = context_.now + kRestPerDelay * queued;
   }
@@ -124,6 +127,9 @@ Time LastingLinks::tick() {
     left_ = !view.is_dead(context_.self) ? wanted() : std::vector<Rank>{};
   }
   const auto is_lost = [&](const Dial& dial) { return now >= dial.began + kConnectTimeout; };
+  // In the longest queues no dial is answered in time.
+  const auto is_stuck = [&](const Dial& dial) { return is_lost(dial) && !dial.was_open; };
+  if (context_.congestion.is_heavy(now) && std::ranges::any_of(dials_, is_stuck)) pace_return();
   if (std::erase_if(dials_, is_lost) > 0) rest_until_ = now + kRestPerDelay * kConnectTimeout;
   const Time next = std::min({review_at_, now < return_by_ ? return_by_ : kNever,
                               now < paced_until_ ? paced_until_ : kNever});

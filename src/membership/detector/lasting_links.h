@@ -38,6 +38,7 @@ class LastingLinks {
   };
 
   [[nodiscard]] std::vector<Rank> wanted() const;
+  void pace_return();
   [[nodiscard]] bool is_hurried() const {
     return context_.now < return_by_ && context_.now >= paced_until_;
   }
