@@ -61,6 +61,9 @@ void Keeper::on(Member from, Keep&& keep) {
       keep.size > kMaxValueBytes || keep.kept > keep.size || keep.name.row >= kMostRows) {
     return;
   }
+  if (keep.terms.is_rewrite && from != context.self) {
+    context.background.on_rewrite_of_other(context.now);
+  }
   const FragmentName name = keep.name;
   if (find(name) != nullptr) return parts_.send(from, Kept{name});
   if (fragments_.contains(name.stripe)) return;  // It has been renounced.

@@ -4,11 +4,12 @@ namespace holdfast::core {
 
 // One block can fill a shared link, so such work gives way to half the queue that messages do.
 Time Context::background_turn_at(Time since, BackgroundBudget::Work work) const {
-  constexpr int kLegsOfCall = 4;  // Each may cross the network, and wait for a processor.
-  const Duration queue = congestion.peak(now) - kLegsOfCall * least_round_trip;
   const Duration most =
-      work == BackgroundBudget::Work::kBlocks ? kMostQueueDelay : 2 * kMostQueueDelay;
-  const bool sees_queue = queue > most || kLegsOfCall * lateness.usual() > kMostQueueDelay;
+      work == BackgroundBudget::Work::kMessages ? 2 * kMostQueueDelay : kMostQueueDelay;
+  // A block in danger does not wait for idle processors.
+  const bool is_busy = work != BackgroundBudget::Work::kBlocksInDanger &&
+                       kLegsOfCall * lateness.usual() > kMostQueueDelay;
+  const bool sees_queue = queue() > most || is_busy;
   return background.turn_at({self.rank, layout().size(), sees_queue}, work, since, now);
 }
 

@@ -72,6 +72,11 @@ struct Context {
   [[nodiscard]] Duration backstop() const {
     return kResendBackstop + std::min(slack(), kResendBackstop);
   }
+  static constexpr int kLegsOfCall = 4;  // Each may cross the network, and wait for a processor.
+  // How long round trips have lately queued.
+  [[nodiscard]] Duration queue() const {
+    return congestion.peak(now) - kLegsOfCall * least_round_trip;
+  }
   // As BackgroundBudget::turn_at. Work that no view makes due at all ranks needs no `since`.
   [[nodiscard]] Time background_turn_at(
       Time since = Time::min(),

@@ -32,8 +32,8 @@ class Rewrites {
   }
 
  private:
-  // By the margin that a block has left. The first three need no turn of the background budget, and
-  // the first two keep to no rate. A block with a wider margin than these is left as it is.
+  // By the margin that a block has left. The first two keep to no budget and no rate. A block with
+  // a wider margin than these is left as it is.
   enum class Urgency : uint8_t {
     kAwaited,
     kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
@@ -108,7 +108,9 @@ class Rewrites {
   uint64_t last_number_ = 0;
   uint32_t failures_ = 0;  // In a row.
   Time paused_until_ = Time::min();
-  Time due_since_;  // The line has not been empty since.
+  Time rests_until_ = Time::min();  // Unless the block is critical.
+  Time due_since_;                  // The line has not been empty since.
+  Time unsafe_since_;               // It has had an unsafe block since.
 };
 
 }  // namespace holdfast::core

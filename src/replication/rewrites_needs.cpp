@@ -16,6 +16,8 @@ constexpr uint32_t kMissingKeepersWorthARewrite = 2;
 constexpr Duration kOneFault = seconds(1);
 // A keeper that was only frozen has shown that it runs by then.
 constexpr Duration kLongestFreeze = seconds(1);
+// Beyond the repair delay. The budget then takes up to 8 s to open.
+constexpr Duration kLongestDoubtOfCut = kExpectedBack / 2;
 // A keeper that runs but stays out for so many repair delays is replaced all the same.
 constexpr int kDelaysForPresentKeeper = 4;
 
@@ -100,7 +102,7 @@ std::optional<Rewrites::Urgency> Rewrites::danger_to(const Head& head, RowSet pr
   };
   if (!is_below_floor({}) && !is_unsafe({})) return std::nullopt;
   if (is_below_floor(rows_lately_silent(head, kLongestFreeze))) return Urgency::kCritical;
-  return is_unsafe(rows_lately_silent(head, context.settings.repair_delay + kExpectedBack))
+  return is_unsafe(rows_lately_silent(head, context.settings.repair_delay + kLongestDoubtOfCut))
              ? Urgency::kUnsafe
              : Urgency::kInDoubt;
 }

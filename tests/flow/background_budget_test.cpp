@@ -48,5 +48,19 @@ TEST_F(BackgroundTurns, ComeToEveryRankThoughAQueueNeverEnds) {
   EXPECT_EQ(all.size(), kRanks);
 }
 
+TEST_F(BackgroundTurns, GoToBlocksInDangerWhileTheirCrewRepairsNoOther) {
+  now += seconds(8);
+  EXPECT_EQ(admitted(kBlocksInDanger, true).size(), kRanks);
+  for (BackgroundBudget& budget : budgets) budget.on_rewrite_of_other(now);
+  EXPECT_NEAR(admitted(kBlocksInDanger, true).size(), kRanks / 128.0, 2);
+  // The ranges of a crew that has fallen idle do not all begin at once.
+  now += seconds(4);
+  EXPECT_NEAR(admitted(kBlocksInDanger, true).size(), kRanks / 128.0, 2);
+  now += seconds(4);
+  EXPECT_NEAR(admitted(kBlocksInDanger, true).size(), kRanks / 16.0, 3);
+  now += seconds(4);
+  EXPECT_EQ(admitted(kBlocksInDanger, true).size(), kRanks);
+}
+
 }  // namespace
 }  // namespace holdfast::core

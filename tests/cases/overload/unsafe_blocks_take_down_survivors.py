@@ -1,7 +1,7 @@
 """A minute after one of three chassis fell silent, rewrites leave the others none of their calls.
 
 This is one_of_three_chassis_returns_in_a_storm with a cut of 80 s. The blocks are unsafe, so after
-60 s their rewrites wait for no turn, and they overflow uplinks that the load keeps 80% full.
+45 s all ranges must rewrite them, through uplinks that the load keeps 80% full.
 --control cuts nothing.
 """
 
