@@ -43,4 +43,4 @@ Those leads were followed with `HOLDFAST_SCRIPT_SEED` from 2 to 31, in simulatio
 | `SlowPair.LeavesAPlaceForAHealthyWriter` | 6 | In the one that was traced, the put had its place at once and its scatter took 0.7 s. The test allows 0.4 s, and the manual 2 |
 | `SlowPair.GivesUpMemoryToAHealthyWriterAndStillEnds` | 1 | The healthy writer's first try ends `Unavailable`. Not traced |
 
-With three chassis the return is still a storm: see [bug 2113](bugs/2113-returning-chassis-takes-down-survivors.md).
+With three chassis the return was still a storm: see [return-storms.md](return-storms.md).

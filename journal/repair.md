@@ -62,6 +62,7 @@ Two things changed. Keepers that fall silent more than a second apart are not aw
 |---|---|---|
 | 3 | 66% | 43%, on an earlier form: **missed** |
 | 5 | Not run | 8% |
+| 6 | Not run | 0.7% |
 | 7, 10 | Not run | None |
 
 The arithmetic: 525 MB of blocks are gathered, and scattered as 10+4 or 9+4, which is about 1,200 MB. A link carries 11.9 MB/s.
@@ -73,7 +74,7 @@ The arithmetic: 525 MB of blocks are gathered, and scattered as 10+4 or 9+4, whi
 | The third, as before | 840 MB | Impossible |
 
 That assumes even work. But a primary that inherits a range has 66 MB to rewrite. It sends 90 MB of its own fragments and 37 MB for the others' gathers, which takes 10.7 s of the 8.7 that the second death leaves.
-So with primaries doing the work, 3 s is impossible from the second death, and about 3.7 s is the bound. We reach 7, or something between 5 and 7.
+So with primaries doing the work, 3 s is impossible from the second death, and about 3.7 s is the bound. We reach 7.
 One reason is that a range gathers and scatters in turn, one block at a time. Beginning at the first death would rewrite the whole store for every node that pauses.
 A fifth parity row would outlive this case with no repair, for 9% more memory, and fail at six deaths. Neither was tried.
 
@@ -103,7 +104,7 @@ The plan was tokens from a crew's first rank. Turns by the clock need no giver, 
 ## What is left
 
 - Rewrites do not stand in the node's line, and the pages of a copy that has begun keep to their own window. A copy's floor of 30 s a table, and its random start, remain.
-- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th. Unsafe blocks leave the budget, and can then fill the uplinks ([bug 4220](bugs/4220-unsafe-blocks-take-down-survivors.md)).
+- Under a queue that never ends, a job of 128 ranks or more rewrites on a 128th of its ranks, where it did on a 25th.
 - A suspended keeper that says it is out of turn counts as present for 20 s, not 4. If it dies then, repair is that much later.
 - Critical rewrites keep to no pace.
 - A block that one fault has left at the promise's floor stays there until a restart or an overwrite.
@@ -134,6 +135,6 @@ No fault was found in these:
 
 Seed 3000000000001322 failed before this work too. Its primary has no memory at all, and gave up each cut, as the cut held a tail. A real saver then asks for patience, which the trial never did. Now it does.
 
-## The return is not cured
+## The return was not cured
 
-The case with three chassis failed in the first whole test run after all of the above, with 7% served. See [bug 2113](bugs/2113-returning-chassis-takes-down-survivors.md).
+The case with three chassis failed in the first whole test run after all of the above, with 7% served. [return-storms.md](return-storms.md) has the causes, and the rule that replaced the first one of the second reading.
