@@ -34,8 +34,10 @@ TEST(ReturningDomain, TakesItsTimeThroughAQueueInWhichNoDialIsAnsweredInTime) {
   const Ranks outside = job.faults.all_but(inside);
   job.faults.apply(FaultKind::kPartition, inside, 10s);
   job.pass(9s);
+  job.faults.break_connections(inside);
   job.faults.obstruct(inside, outside, 200ms, kForGood);
-  job.pass(10s);
+  job.faults.obstruct(outside, inside, 200ms, kForGood);
+  job.pass(8s);
   EXPECT_EQ(job.view().suspended().size(), inside.size());
   job.faults.heal();
   job.pass(20s);
