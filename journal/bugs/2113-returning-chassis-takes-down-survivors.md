@@ -1,6 +1,6 @@
 # When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s
 
-Rank: 2. Status: partly fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`.
+Rank: 2. Status: fixed. Tests: `cases.overload.returning_chassis_takes_down_survivors`, `cases.overload.one_of_three_chassis_returns_in_a_storm`, `sim.ReturningDomain.TakesItsTimeThroughAQueueInWhichNoDialIsAnsweredInTime`, `sim.ReturningDomain.IsSentItsCopiesWithinTheBudgetThoughNoRankIsOutAnyMore`.
 
 **Found by** a model testing delays and storms, at 1a94ae0c.
 
@@ -18,4 +18,5 @@ Then the chassis dialed at full speed, and returned after 2 s with most links st
 **With three chassis** the return still left the others none of their calls. Copies, polls of needs and link checks added up. They now share [one budget](../repair.md#the-return), which also replaces the pacing of rewrites above.
 Three runs of three passed, and a fourth after the fix of bug 4043. Critical rewrites still keep to no pace.
 
-**It still shows.** In a whole test run of 40235624, 7% of the others' calls were served in the worst 5 s, and two healthy nodes were suspended about 5 s after the return. That run was not traced or repeated, and the case has its mark again.
+**It still showed.** In a whole test run of 40235624, 7% of the others' calls were served in the worst 5 s, and two healthy nodes were suspended about 5 s after the return.
+Ranks whose dials were too slow to be answered in time were not paced, and the last returns let all copies skip the budget. [return-storms.md](../return-storms.md) has the trace and the fixes.

@@ -24,3 +24,5 @@ Before, one put succeeded and another had no success for 30.5 s. In two runs of 
 **Open.** Among the other tests, on a crowded machine, the case failed again: the weak node's puts stalled for 30 s, and a get for 34 s.
 
 **Since then,** [uploads and the node's line](../uploads.md) have replaced that fix. The case passed two runs of two, as did the code before them.
+
+On cores that compilers shared it then passed two runs of three. In the third a repeated get had no success for 43 s, and in another for 27 s. The weak node's puts took at most 13 s in those two, so what is left is the gets' wait. It was not traced.

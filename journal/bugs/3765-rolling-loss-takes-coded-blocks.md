@@ -12,4 +12,4 @@ The rewrites then need several times the lost bytes ([bug 3764](3764-lost-chassi
 
 The [scoreboard](../scoreboard.md) measures it in `rolling-loss`.
 
-**Now** repair begins at the second death, and deaths 7 s apart lose nothing. At 3 s the primaries' links cannot carry the rewrites: see [repair.md](../repair.md#the-rolling-loss).
+**Now** repair begins at the second death, and deaths 7 s apart lose nothing. At 6 s, 3 of 420 blocks were lost. At 3 s the primaries' links cannot carry the rewrites: see [repair.md](../repair.md#the-rolling-loss).

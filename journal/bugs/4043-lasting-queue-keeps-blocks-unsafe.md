@@ -7,3 +7,4 @@ Rank: 2. Status: fixed. Tests: `sim.LastingQueue.DoesNotPutOffTheRewriteOfAnUnsa
 **Cause.** While a rank saw a queue, its rewrites got one second in 128, whatever their blocks lacked.
 
 **Fix.** An unsafe block waits for no turn. If its keepers are only silent, it keeps to the budget until they have been so for 60 s. [The second reading](../repair.md#a-second-reading) says why, and [bug 4220](4220-unsafe-blocks-take-down-survivors.md) is the price.
+[Since then](../return-storms.md) it gives way to a queue only while another range of its crew is being repaired.

@@ -1,6 +1,6 @@
 # On nearly full uplinks, the rewrites of unsafe blocks leave the survivors none of their calls
 
-Rank: 2. Status: open. Tests: `cases.overload.unsafe_blocks_take_down_survivors`.
+Rank: 2. Status: fixed. Tests: `cases.overload.unsafe_blocks_take_down_survivors`, `flow.BackgroundTurns.GoToBlocksInDangerWhileTheirCrewRepairsNoOther`.
 
 **Found by** a model testing repair. It is the price of the fix of [bug 4043](4043-lasting-queue-keeps-blocks-unsafe.md).
 
@@ -9,4 +9,5 @@ Before [the budget](../repair.md) the case failed too, but mostly after the retu
 
 **Cause.** Every block is unsafe, and after 60 s of silence all primaries rewrite at once. Once an uplink overflows, TCP's repeats keep it full. A chassis that is killed should do the same at once; that was not run.
 
-**To try.** A budget that passes unused turns to the ranks that have work. Turns by the clock cannot: a share that these uplinks bear starves a lone range, and a share that does not is a storm when all ranges have work.
+**Fix.** Unsafe blocks keep to the budget while another range of their crew is being repaired, and take the turns that nobody uses. See [return-storms.md](../return-storms.md).
+All calls are served while the cut lasts. Blocks that two more crashes could lose still keep to no budget.

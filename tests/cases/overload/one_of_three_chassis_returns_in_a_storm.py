@@ -6,7 +6,6 @@ This is returning_chassis_takes_down_survivors with 33 nodes in three chassis, o
 
 # Needs: root.
 # Needs: quiet cores.
-# Expected to fail in some runs: bug 2113.
 
 import runpy
 import sys
