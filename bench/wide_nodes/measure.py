@@ -19,7 +19,7 @@ HERE = Path(__file__).resolve().parent
 
 def compile_rank(build: Path, folder: Path) -> Path:
     program, library = folder / "rank", build.resolve() / "lib"
-    command = ["gcc", "-O2", f"-I{HERE}/../../include", HERE / "rank.c", "-o", program]
+    command = ["gcc", "-O2", f"-I{HERE}/../../include", f"{HERE}/rank.c", f"-o{program}"]
     subprocess.run([*command, f"-L{library}", f"-Wl,-rpath,{library}", "-lholdfast"], check=True)
     return program
 

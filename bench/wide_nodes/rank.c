@@ -49,7 +49,10 @@ int main(void) {
   if (opened.status != HOLDFAST_OK) return 1;
   srand48(holdfast_rank(store));
   long written[KEYS] = {0};
-  for (double rate = 0, seconds = 0; scanf("%lf %lf", &rate, &seconds) == 2;) {
+  for (char line[64]; fgets(line, sizeof line, stdin) != NULL;) {
+    char* rest = NULL;
+    const double rate = strtod(line, &rest);
+    const double seconds = strtod(rest, NULL);
     const int calls = (int)(rate * seconds);
     double* times = calloc((size_t)calls, sizeof *times);
     const double first = now() + 0.2 + drand48() / rate;

@@ -151,14 +151,4 @@ std::unique_ptr<LocalRank> start_beside_thin_ranks(
   return rank;
 }
 
-// It takes the ranks that it has seen end for the store's, and declares them dead.
-void refuse_thin_ranks_under_launch(const RankOptions& options) {
-  const bool is_under_launch = options.owner && !options.owner->stage.empty();
-  const bool has_any = options.config.numbering.has_thin_ranks() || options.storers_to_place > 0;
-  if (!has_any || !is_under_launch) return;
-  throw StartError(
-      "`holdfast launch` cannot look after thin ranks; unset HOLDFAST_STORERS, or start the job "
-      "with srun, mpiexec or `holdfast run`");
-}
-
 }  // namespace holdfast::core

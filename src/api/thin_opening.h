@@ -22,6 +22,4 @@ std::unique_ptr<LocalRank> start_beside_thin_ranks(
     const RankConfig& config,
     absl::FunctionRef<std::unique_ptr<LocalRank>(const RankConfig&)> start);
 
-void refuse_thin_ranks_under_launch(const RankOptions& options);  // Throws StartError.
-
 }  // namespace holdfast::core

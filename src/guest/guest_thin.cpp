@@ -16,9 +16,11 @@ constexpr Duration kRecordInterval = 2s;
 constexpr Duration kLongestLateEcho = 500ms;
 constexpr Duration kRestBeforeSearch = 10ms;
 
-// The thin ranks of a node beat together, so that a storer wakes once for several.
-Duration time_to_next_beat(Time now) {
-  return kThinBeatPeriod - now.time_since_epoch() % kThinBeatPeriod;
+// A storer's thin ranks beat together, so that it wakes once for several. Storers take turns, or
+// the calls of that moment would wait for the whole node's beats.
+Duration time_to_next_beat(Time now, Rank gateway) {
+  const Duration phase = kThinBeatPeriod * (uint64_t{gateway.value} * 618 % 1000) / 1000;
+  return kThinBeatPeriod - (now.time_since_epoch() + phase) % kThinBeatPeriod;
 }
 
 }  // namespace
@@ -64,7 +66,8 @@ void Guest::beat() {
   if (now > thin.beat_at + kReviewInterval) thin.asked_at = kNever;
   const bool awaits_view = thin.join || thin.leaves_at != kNever;
   thin.awaiting_for = std::min(thin.awaiting_for * 5 / 4, kThinBeatPeriod);
-  beat_after(awaits_view ? thin.awaiting_for : time_to_next_beat(now));
+  beat_after(awaits_view ? thin.awaiting_for
+                         : time_to_next_beat(now, gateway_ ? gateway_->peer().rank : Rank{}));
   // With calls under way, watch_gateway judges better.
   if (gateway_ && pending_.empty() && thin.asked_at != kNever) {
     const Duration silence = now - std::max(thin.asked_at, gateway_->last_heard());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/view/thin_ranks.h"
 #include "tools/launcher/job_view.h"
 
 namespace holdfast::tools {
@@ -19,8 +20,30 @@ bool is_evicted(const Roster& roster, const OldRanks& old) {
   return std::ranges::count(roster.evicted, old.node) > 0;
 }
 
+core::Member in_store(const core::View& view, core::Member launched) {
+  return {view.numbering().in_store(launched.rank.value), launched.incarnation};
+}
+
+bool is_current(const core::View& view, core::Member who) {
+  return view.numbering().is_thin(who.rank) ? core::reported_state(view, who.rank).member == who
+                                            : view.is_current(who);
+}
+
 bool is_back(const core::View& view, const OldRanks& old) {
-  return std::ranges::any_of(old.members, [&](core::Member who) { return view.is_up(who); });
+  return std::ranges::any_of(old.members, [&](core::Member launched) {
+    const core::Member who = in_store(view, launched);
+    return view.numbering().is_thin(who.rank) ? !core::present_state(view, who.rank).is_down()
+                                              : view.is_up(who);
+  });
+}
+
+std::vector<core::Member> storers_of(const core::View& view, const OldRanks& old) {
+  std::vector<core::Member> storers;
+  for (const core::Member launched : old.members) {
+    const core::Member who = in_store(view, launched);
+    if (!view.numbering().is_thin(who.rank)) storers.push_back(who);
+  }
+  return storers;
 }
 
 // As when its `open` has timed out, or its spare is lost. Only the old rank can then do the work.
@@ -49,11 +72,16 @@ bool may_evict(const Roster& roster, core::Endpoint& store, const core::ViewPtr&
   if (!is_back(*view, next) || std::ranges::any_of(roster.old_ranks, is_going)) return false;
   // It has been evicted before, and recalled.
   if (std::ranges::count(roster.slots, next.node, &Slot::node) > 0) return false;
+  const std::vector<core::Member> storers = storers_of(*view, next);
+  if (view->numbering().has_thin_ranks() &&
+      std::ranges::all_of(storers, [&](core::Member who) { return view->is_gone(who); })) {
+    return true;  // Only thin ranks are left there.
+  }
   const core::Safety safety = core::read_safety(store, view);
-  if (!safety.can_lose(next.members)) return false;
+  if (!safety.can_lose(storers)) return false;
   if (safety.is_repaired()) return true;
   // In a full store no wait brings the missing copies.
-  return safety.has_copy_to_spare_without(next.members) &&
+  return safety.has_copy_to_spare_without(storers) &&
          safety.is_repaired(core::ranges_without_room(core::read_job(store, view)));
 }
 
@@ -85,7 +113,7 @@ void review_old_ranks(Roster& roster, const Evidence& evidence, core::Endpoint* 
   if (!view) return;
   for (OldRanks& old : roster.old_ranks) {
     std::erase_if(old.members, [&](core::Member who) {
-      return old.launch != view->plan().lineage.launch || !view->is_current(who);
+      return old.launch != view->plan().lineage.launch || !is_current(*view, in_store(*view, who));
     });
   }
   for (OldRanks& old : roster.old_ranks) {

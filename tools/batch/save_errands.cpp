@@ -38,14 +38,16 @@ void replace_lost_council(const Noticeboard& board, const Orders& orders, const 
   const core::ViewPtr view = view_of_job(board.job_directory());
   if (!view || own.whose(view->plan().lineage.launch) != OwnStores::Whose::kOwn) return;
   std::set<uint32_t> dead;
-  for (const core::Rank rank : view->suspended()) dead.insert(rank.value);
+  for (const core::Rank rank : view->suspended()) dead.insert(view->number_of(rank));
   for (const Slot& slot : roster.slots) {
     if (slot.node == orders.batch_node) dead.insert(slot.ranks.begin(), slot.ranks.end());
   }
-  const auto lives = [&](core::Member seat) { return !dead.contains(seat.rank.value); };
+  const auto lives = [&](core::Member seat) { return !dead.contains(view->number_of(seat.rank)); };
   const auto seats = static_cast<size_t>(std::ranges::count_if(view->council(), lives));
   if (seats >= core::majority_of(view->council().size())) return;
-  dead.erase(dead.lower_bound(view->layout().size()), dead.end());
+  std::erase_if(dead, [&](uint32_t rank) {
+    return view->numbering().in_store(rank).value >= view->layout().size();
+  });
   Errand({{own_program(), "recover", "--dir", board.job_directory(), "--dead-ranks",
            fmt::format("{}", fmt::join(dead, ","))}})
       .await();

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "directory/directory.h"
 #include "guest/attach.h"
+#include "membership/view/thin_ranks.h"
 #include "policy/ensemble_report.h"
 #include "tools/batch/evictions.h"
 #include "tools/batch/member_rules.h"
@@ -23,17 +24,45 @@ constexpr core::Duration kEmptyStepInterval = 8s;
 // Without an answer from either the store or Slurm, which is asked twice meanwhile.
 constexpr core::Duration kCutOffAfter = 12s;
 
-void add_standings(StoreNews& news, const core::ViewImage& view) {
-  for (uint32_t rank = 0; rank < view.ranks.size(); ++rank) {
-    const core::RankState& state = view.ranks[rank];
+void add_standing(StoreNews& news, uint32_t rank, const auto& state) {
+  if (!state.is_down()) return;
+  news.down.insert(rank);
+  if (state.standing == core::Standing::kDead) news.dead.insert(rank);
+  if (state.standing == core::Standing::kSilent) news.silent.insert(rank);
+  if (!state.finished) news.absent.insert(rank);
+}
+
+// By the program's numbers, as all else here.
+void add_standings(StoreNews& news, const core::View& view) {
+  const core::Numbering& numbering = view.numbering();
+  for (uint32_t rank = 0; rank < view.layout().size() + numbering.thin_ranks(); ++rank) {
+    const core::Rank own = numbering.in_store(rank);
+    if (numbering.is_thin(own)) {
+      const core::ThinState state = core::present_state(view, own);
+      news.members.push_back({{rank}, state.member.incarnation});
+      add_standing(news, rank, state);
+      // It holds nothing, so it may go as soon as its storer may.
+      if (view.state(numbering.home_of(own)).is_drained_out()) news.drained.insert(rank);
+      continue;
+    }
+    const core::RankState& state = view.state(own);
     news.members.push_back({{rank}, state.incarnation});
-    if (!state.is_down()) continue;
-    news.down.insert(rank);
-    if (state.standing == core::Standing::kDead) news.dead.insert(rank);
-    if (state.standing == core::Standing::kSilent) news.silent.insert(rank);
-    if (!state.finished) news.absent.insert(rank);
-    if (state.is_drained_out()) news.drained.insert(rank);
+    add_standing(news, rank, state);
+    if (state.is_down() && state.is_drained_out()) news.drained.insert(rank);
   }
+}
+
+// One thin rank is enough to keep the job open, and each costs a view an entry.
+std::vector<core::Member> members_to_await(const Roster& roster, const StoreNews& news,
+                                           const core::Numbering& numbering) {
+  std::vector<core::Member> awaited;
+  bool has_thin = false;
+  for (const uint32_t rank : roster.awaited) {
+    const core::Rank own = numbering.in_store(rank);
+    if (numbering.is_thin(own) && std::exchange(has_thin, true)) continue;
+    awaited.push_back({own, news.members.at(rank).incarnation});
+  }
+  return awaited;
 }
 
 std::set<uint32_t> rejoined(const Roster& roster, const JobNotes& notes) {
@@ -164,11 +193,9 @@ bool Supervisor::is_cut_off_spare(const Slot& slot, const StoreNews& store) {
 
 // A survey costs every rank a message, so it is made only when a decision may rest on it: that to
 // requeue without a snapshot. Otherwise that is not allowed.
-void Supervisor::add_safety(StoreNews& news, const core::ViewImage& image) {
+void Supervisor::add_safety(StoreNews& news, const core::ViewPtr& view) {
   news.is_sound = true;
   if (!saves_.is_to_requeue()) return;
-  const core::ViewPtr view = core::View::from_image(image, layout_);
-  layout_ = view->shared_layout();
   news.is_sound = core::read_safety(*store_, view).is_readable();
 }
 
@@ -205,16 +232,15 @@ StoreNews Supervisor::ask_store() {
   StoreNews news{
       .is_running = !view->closing, .is_loading = !view->restore.shares.empty(), .launch = launch};
   news.saves_itself = view->plan.series.saves_itself();
-  add_standings(news, *view);
-  add_safety(news, *view);
+  const core::ViewPtr whole = core::View::from_image(std::move(*view), layout_);
+  layout_ = whole->shared_layout();
+  add_standings(news, *whole);
+  add_safety(news, whole);
   if (!news.absent.empty()) news.restarted = rejoined(roster_, JobNotes(directory));
-  std::vector<core::Member> awaited;
-  for (const uint32_t rank : roster_.awaited) {
-    awaited.push_back({{rank}, view->ranks.at(rank).incarnation});
-  }
+  const std::vector<core::Member> awaited = members_to_await(roster_, news, whole->numbering());
   if (!awaited.empty()) store_->run({.op = core::Op::kAwait, .value = core::encode_value(awaited)});
   // A rank that is cut off with this process still gives its view, but cannot confirm a read.
-  const auto range = static_cast<uint32_t>(roster_.round % view->ranks.size());
+  const auto range = static_cast<uint32_t>(roster_.round % layout_->size());
   news.is_unreachable =
       store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms})
           .status == core::Status::kUnavailable;
@@ -256,9 +282,20 @@ void Supervisor::add_members(Evidence& evidence) {
   }
 }
 
+void Supervisor::tell_of_thin_exits(const Evidence& evidence) {
+  for (const Slot& slot : roster_.slots) {
+    if (slot.moves > 0) continue;
+    for (const uint32_t rank : slot.ranks) {
+      if (evidence.exit_codes.contains({false, rank, 0})) thin_exits_.note({rank});
+    }
+  }
+  thin_exits_.review(board_.job_directory());
+}
+
 Evidence Supervisor::gather() {
   Evidence evidence{.exit_codes = board_.exit_codes()};
   evidence.store = ask_store();
+  tell_of_thin_exits(evidence);
   std::set<uint32_t> drained;
   if (evidence.store.launch != 0) drained = JobNotes(board_.job_directory()).drained_ranks();
   if (!evidence.store.is_unreachable) store_answered_ = Clock::now();

@@ -11,6 +11,7 @@
 #include "tools/batch/save_errands.h"
 #include "tools/launcher/dead_store.h"
 #include "tools/launcher/own_stores.h"
+#include "tools/launcher/thin_exits.h"
 
 namespace holdfast::tools {
 
@@ -35,12 +36,13 @@ class Supervisor {
   };
 
   NodeHealth examine(const std::string& node);
+  void tell_of_thin_exits(const Evidence& evidence);
   Evidence gather();
   void add_members(Evidence& evidence);
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
-  void add_safety(StoreNews& news, const core::ViewImage& image);
+  void add_safety(StoreNews& news, const core::ViewPtr& view);
   StoreNews ask_store();
   [[nodiscard]] bool is_cut_off() const;
   void check_reach_at_end();
@@ -60,6 +62,7 @@ class Supervisor {
   Roster roster_;
   OwnStores own_;
   DeadStoreWatch dead_store_;
+  ThinExits thin_exits_;
   std::map<std::string, Pulse> pulses_;
   std::map<std::string, uint32_t> silent_rounds_;   // By node, once its ranks have been up.
   std::map<std::string, uint32_t> cut_off_rounds_;  // Of the nodes that report that they are.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/launch_variables.h"
+#include "config/storers.h"
 #include "tools/batch/node_task.h"
 
 namespace holdfast::tools {
@@ -93,6 +94,8 @@ Launch NodeTask::launch_of(const Child& child) const {
                                                : orders_.command,
                 .environment = {{"HOLDFAST_RANK", number},
                                 {"HOLDFAST_SIZE", size},
+                                {core::kRanksPerNodeVariable,
+                                 std::to_string(roster_->slots.front().ranks.size())},
                                 {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                                 {core::kLaunchTaskVariable, std::to_string(getpid())},
                                 {core::kLaunchParentVariable, std::to_string(getppid())},

@@ -97,11 +97,13 @@ void JobNotes::note_moved(core::Member last) const {
 }
 
 void JobNotes::note_given_up(uint64_t launch, const std::vector<core::Member>& moved) const {
+  const core::Numbering numbering = marks_.numbering();
   core::Directory(directory_)
       .revise_job([&](std::optional<core::JobRecord> job) -> std::optional<core::JobRecord> {
         if (!job || job->launch().value != launch) return std::nullopt;
         for (core::Contact& contact : job->contacts) {
-          if (std::ranges::count(moved, contact.rank, &core::Member::rank) > 0) contact.up = false;
+          const core::Rank rank{numbering.in_program(contact.rank)};
+          if (std::ranges::count(moved, rank, &core::Member::rank) > 0) contact.up = false;
         }
         return job;
       });

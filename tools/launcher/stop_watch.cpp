@@ -59,7 +59,8 @@ void StopWatch::follow(const core::View& view) {
   if (have_answered) {
     changed_ = asked_;
     if (!std::exchange(has_said_why_, true)) {
-      say("holdfast: the last snapshot waits for rank {} to close\n", ranks.front().value);
+      say("holdfast: the last snapshot waits for rank {} to close\n",
+          view.number_of(ranks.front()));
     }
   }
   if (now < changed_ + kTimeToSuspend) return;

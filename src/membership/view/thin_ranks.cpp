@@ -106,6 +106,13 @@ std::vector<ThinState> exit_before_open(const View& view, Rank thin) {
   return {state};
 }
 
+std::vector<ThinState> await_restart(const View& view, Rank thin) {
+  ThinState state = present_state(view, thin);
+  if (!state.is_down() || state.finished || state.has_exited) return {};
+  state.standing = Standing::kSilent;
+  return {state};
+}
+
 bool has_stranded_thin_ranks(const View& view) {
   return std::ranges::any_of(thin_exceptions(view), [&](const ThinState& state) {
     return state.standing == Standing::kDead && !state.finished && !state.has_exited;

@@ -30,6 +30,9 @@ std::vector<ThinEnds> take_plain_ends(std::vector<ThinState>& reports, const Vie
 // process which never opened the store.
 std::vector<ThinState> exit_before_open(const View& view, Rank thin);
 
+// A report that makes the job expect a rank back that is down, as if it had just fallen silent.
+std::vector<ThinState> await_restart(const View& view, Rank thin);
+
 // Whether one that has yet to finish is down only because its node's storers are dead.
 bool has_stranded_thin_ranks(const View& view);
 size_t working_thin_ranks(const View& view);
