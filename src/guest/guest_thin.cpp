@@ -150,11 +150,18 @@ void Guest::on_thin_answer(ThinAnswer&& answer) {
   trust_gateway();
   thin.end.saving = std::move(answer.saving);
   thin.mates = std::move(answer.mates);
-  if (answer.verdict == kJobEnded || answer.verdict == kReplaced) {
-    thin.end.cause =
-        answer.verdict == kJobEnded ? ThinEnd::Cause::kClosed : ThinEnd::Cause::kReplaced;
-    // The gateway may yet answer the calls that it has, and its end will end the rest.
-    return answer.verdict == kJobEnded ? end_thin_calls() : end_all_calls();
+  // The gateway may yet answer the calls that it has. Only it can say what became of a write.
+  if (answer.verdict == kJobEnded) {
+    thin.end.cause = ThinEnd::Cause::kClosed;
+    return end_thin_calls();
+  }
+  if (answer.verdict == kReplaced) {
+    thin.end.cause = ThinEnd::Cause::kReplaced;
+    job_ended_ = true;
+    for (const CallId id : pending_ids()) {
+      if (!may_have_happened(id)) give_up(id);
+    }
+    return end_thin_calls();
   }
   if (answer.should_move) is_asked_to_move_ = true;
   if (answer.has_left) end_thin_calls();
