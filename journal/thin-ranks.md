@@ -78,6 +78,8 @@ Small calls stalled for at most 326 ms, and blocks for 3.2 s, with 23 errors on 
 
 P1 to P3 were kept, all data was audited, and the job closed. P4 and P5 were broken: from the first burst, before any fault, most calls failed for about a minute, until a quarter of the ranks were killed.
 The cores were full even while calm. So it may be only overload, but thin ranks may also keep one going: each that waits sends five echoes a second, dials a mate if they are late, and has a window of its own. The cause was not found.
+A burst alone does it too, in under a minute: without `--tidewater`, and with `--seconds 25 --blocks 50MB --burst 4.5 --ledger 5`, 88% of reads failed until the load ended.
+Two profiles of that state were flat. The callers' own threads had 79% of the cores, mostly in user time, turning their loops (`Queue::wait_for`, `Loop::follow`, `Guest::flush`). Dials did not show. So look first for a `Guest::flush` that is due again at once.
 
 **Simulated,** 320,000 ranks on 2,500 nodes lost a killed cabinet of 256 with a stall of 51 ms, no error and no entry in the view. They then closed in 6.1 s and 6 views, which added 57 KB to an image of 422 KB.
 Only 2 ranks a node stored, as that took 4 GB and 8 would take about 16. The command was:
