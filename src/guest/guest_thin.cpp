@@ -16,9 +16,11 @@ constexpr Duration kRecordInterval = 2s;
 constexpr Duration kLongestLateEcho = 500ms;
 constexpr Duration kRestBeforeSearch = 10ms;
 
-// The thin ranks of a node beat together, so that a storer wakes once for several.
-Duration time_to_next_beat(Time now) {
-  return kThinBeatPeriod - now.time_since_epoch() % kThinBeatPeriod;
+// A storer's thin ranks beat together, so that it wakes once for several. Storers take turns, or
+// the calls of that moment would wait for the whole node's beats.
+Duration time_to_next_beat(Time now, Rank gateway) {
+  const Duration phase = kThinBeatPeriod * (uint64_t{gateway.value} * 618 % 1000) / 1000;
+  return kThinBeatPeriod - (now.time_since_epoch() + phase) % kThinBeatPeriod;
 }
 
 }  // namespace
@@ -64,7 +66,8 @@ void Guest::beat() {
   if (now > thin.beat_at + kReviewInterval) thin.asked_at = kNever;
   const bool awaits_view = thin.join || thin.leaves_at != kNever;
   thin.awaiting_for = std::min(thin.awaiting_for * 5 / 4, kThinBeatPeriod);
-  beat_after(awaits_view ? thin.awaiting_for : time_to_next_beat(now));
+  beat_after(awaits_view ? thin.awaiting_for
+                         : time_to_next_beat(now, gateway_ ? gateway_->peer().rank : Rank{}));
   // With calls under way, watch_gateway judges better.
   if (gateway_ && pending_.empty() && thin.asked_at != kNever) {
     const Duration silence = now - std::max(thin.asked_at, gateway_->last_heard());
@@ -147,11 +150,18 @@ void Guest::on_thin_answer(ThinAnswer&& answer) {
   trust_gateway();
   thin.end.saving = std::move(answer.saving);
   thin.mates = std::move(answer.mates);
-  if (answer.verdict == kJobEnded || answer.verdict == kReplaced) {
-    thin.end.cause =
-        answer.verdict == kJobEnded ? ThinEnd::Cause::kClosed : ThinEnd::Cause::kReplaced;
-    // The gateway may yet answer the calls that it has, and its end will end the rest.
-    return answer.verdict == kJobEnded ? end_thin_calls() : end_all_calls();
+  // The gateway may yet answer the calls that it has. Only it can say what became of a write.
+  if (answer.verdict == kJobEnded) {
+    thin.end.cause = ThinEnd::Cause::kClosed;
+    return end_thin_calls();
+  }
+  if (answer.verdict == kReplaced) {
+    thin.end.cause = ThinEnd::Cause::kReplaced;
+    job_ended_ = true;
+    for (const CallId id : pending_ids()) {
+      if (!may_have_happened(id)) give_up(id);
+    }
+    return end_thin_calls();
   }
   if (answer.should_move) is_asked_to_move_ = true;
   if (answer.has_left) end_thin_calls();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "config/launch_variables.h"
+#include "config/storers.h"
 #include "tools/batch/node_task.h"
 
 namespace holdfast::tools {
@@ -93,6 +94,8 @@ Launch NodeTask::launch_of(const Child& child) const {
                                                : orders_.command,
                 .environment = {{"HOLDFAST_RANK", number},
                                 {"HOLDFAST_SIZE", size},
+                                {core::kRanksPerNodeVariable,
+                                 std::to_string(roster_->slots.front().ranks.size())},
                                 {"HOLDFAST_RESTARTS", std::to_string(child.restarts)},
                                 {core::kLaunchTaskVariable, std::to_string(getpid())},
                                 {core::kLaunchParentVariable, std::to_string(getppid())},
@@ -134,6 +137,15 @@ void NodeTask::start(Child& child) {
   }
 }
 
+void NodeTask::post_end(Ending ending, int code) {
+  if (code == 0 && !is_terminated_ && !ending.is_member) {
+    board_.post_success(ending, own_.inbox().stores());
+  } else if (!is_terminated_ || (!ending.is_member && scheduler_->has_controller())) {
+    // With no controller, a supervisor that runs on would take that for the end of its work.
+    board_.post(ending, code);
+  }
+}
+
 void NodeTask::reap() {
   for (auto child = children_.begin(); child != children_.end();) {
     if (child->held_until) {
@@ -154,12 +166,7 @@ void NodeTask::reap() {
           fmt::format("rank {} ended with code {}; restarting it", child->ending.number, *code));
       restart(*child++, *code);
     } else {
-      if (*code == 0 && !is_terminated_ && !child->ending.is_member) {
-        board_.post_success(child->ending, own_.inbox().stores());
-      } else if (!is_terminated_ || (!child->ending.is_member && scheduler_->has_controller())) {
-        // With no controller, a supervisor that runs on would take that for the end of its work.
-        board_.post(child->ending, *code);
-      }
+      post_end(child->ending, *code);
       if (!child->ending.is_member) {
         highest_code_ = std::max<uint32_t>(highest_code_, *code);
         ended_.push_back(std::move(*child));
