@@ -80,8 +80,10 @@ void Origin::report_stall(uint64_t number, Pending& pending) {
 // A window that one pause has closed must not hold a rank's only calls.
 void Origin::pass_window(uint64_t number, Pending& pending) {
   const CallGate::Demand demand = demand_of(number, pending);
-  if (unsent_.size() > kMostPassingWindow || gate_.is_asked_to_rest(demand) || !hedges_.are_rare())
+  if (unsent_.size() > kMostPassingWindow || gate_.is_asked_to_rest(demand) ||
+      !hedges_.are_rare() || pending.call.op == Op::kSettle) {
     return;
+  }
   context_.count("call_passed_its_window");
   pending.passed_after = context_.call_patience.limit();
   gate_.withdraw(demand);
@@ -93,7 +95,7 @@ bool Origin::suits_hedge(const Pending& pending) {
   const bool is_costly = pending.was_held || pending.is_heavy();
   return pending.hedges < kMostHedges && pending.call.value.size() <= kMostHedgedBytes &&
          can_bench(*context_.view, pending.range) && !gate_.is_cut_off() &&
-         (!is_costly || (hedges_.are_rare() && unsent_.empty()));
+         !context_.meets_queues() && (!is_costly || (hedges_.are_rare() && unsent_.empty()));
 }
 
 void Origin::on_late(uint64_t number, Pending& pending) {
