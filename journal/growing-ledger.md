@@ -48,3 +48,14 @@ A parent pays three writes more than a leaf: the counter, its children's page, a
 - The first check for the end read all open pages twice, lest a child move to a page that had been read. Its test could not be written: a child's index is always the higher.
 - A brood was left to its maker for 250 ms, and then everybody helped. With 30,000 children of one task, all 16 workers then copied the same pages, and none ran a task: 25.5 s in all, in one run.
   Now a process helps only if no child has come for that long, which it finds by bisection: 18.8 and 19.7 s. The maker copies one page after another, so its finish took 17 to 18 s of that, while the others worked.
+
+## A second reading
+
+A model testing the ledger went through the invariant call by call, and found no way to a second child or an early end. Six guests then worked off a tree of 1,051 tasks while two ranks and a guest were killed and three processes paused.
+Each child was there once, and each task was won once, in that one run. It found three other faults:
+
+- **A gap is as large as the finish that left it**, not "a page or so". One of 20,000 indices stopped four idle workers for over a minute: [bug 4480](bugs/4480-unused-indices-stall-a-growing-ledger.md).
+- A repeat with other children got the same indices, where a late put of the first try could replace a payload: [bug 4481](bugs/4481-late-put-changes-a-childs-payload.md).
+- A finish that ended `Full` kept the payloads that it had stored, and so kept the store full until the ledger was retired. It now erases them.
+
+Left as it is: a repeat with another *result* of over 64 bytes uses the first try's key, as in a fixed ledger. A late put can then replace it.

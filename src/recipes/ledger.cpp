@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kLooksForOwnPage = 3;
 // With nothing to claim, a process reads so many pages between pauses.
 constexpr uint32_t kPagesPerSearch = 8;
+// A watcher passes so many more that have no task, as one finish that fails may leave thousands.
+constexpr uint64_t kEmptyPagesPerSearch = 8192;
 // Without a seat, it looks as far ahead as the shares of so many ranks. If all looked further, they
 // would all come to the last unfinished pages, and to the root of the tree.
 constexpr uint64_t kSharesInReach = 8;
@@ -228,7 +230,9 @@ std::optional<TaskClaim> Ledger::search_newest() {
 std::optional<TaskClaim> Ledger::search_watched(PageSpan part,
                                                 std::optional<PageSpan>& finished_part) {
   if (is_over_ || part == finished_part) return std::nullopt;
-  if (const uint64_t last = here_; move_on_in(part)) return search_part(part, last);
+  if (const uint64_t last = here_; move_on_in(part)) {
+    return search_part(part, last, std::min(part.end - part.begin, kEmptyPagesPerSearch));
+  }
   finished_part = part;
   return std::nullopt;
 }
@@ -260,15 +264,20 @@ std::optional<TaskClaim> Ledger::follow_lead(std::optional<uint64_t> lead) {
 }
 
 // Goes round the part's unfinished pages, from the one that this process is on to `last`.
-std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last) {
+std::optional<TaskClaim> Ledger::search_part(PageSpan part, uint64_t last, uint64_t most_empty) {
   busy_pages_met_ = std::max(busy_pages_met_, kLooksForOwnPage);  // Any page will do by now.
   const uint64_t first = here_;
-  for (uint32_t fruitless = 1;; ++fruitless) {
+  uint32_t fruitless = 0;
+  do {
+    // The first is always tried, as all pages of a retired ledger are empty.
+    if (fruitless > 0 && most_empty > 0 && !pages_.has_any_task(here_, *page_)) {
+      --most_empty;
+      continue;
+    }
     if (const auto found = claim_here(); found || is_over_) return found;
     mark_if_finished();
-    if (is_over_ || fruitless == kPagesPerSearch || here_ == last) break;
-    if (!move_on_in(part) || here_ == first) break;
-  }
+    if (is_over_ || ++fruitless == kPagesPerSearch) break;
+  } while (here_ != last && move_on_in(part) && here_ != first);
   return std::nullopt;
 }
 

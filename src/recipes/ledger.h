@@ -67,7 +67,7 @@ class Ledger {
   std::optional<FailedEnd> take_news(const LedgerSeat& end);
   std::optional<FailedEnd> look_for_end(bool are_all_marked);
   std::optional<TaskClaim> follow_lead(std::optional<uint64_t> lead);
-  std::optional<TaskClaim> search_part(PageSpan part, uint64_t last);
+  std::optional<TaskClaim> search_part(PageSpan part, uint64_t last, uint64_t most_empty = 0);
   void deliver_stale_broods();
   bool mark_if_finished();
   std::optional<TaskClaim> claim_here();
@@ -102,7 +102,7 @@ class Ledger {
   LedgerPages::Page page_;       // as it last saw it.
   bool has_claimed_here_ = false;
   uint32_t busy_pages_met_ = 0;  // Since the last that nobody else worked on.
-  uint64_t first_open_ = 0;      // If it grows, all pages before this one are finished.
+  uint64_t first_open_ = 0;      // If it grows, no page before this one will have work.
   std::map<uint64_t, BroodSighting> broods_seen_;  // By their first task.
   Takeovers takeovers_{client_, self_};
 };

@@ -34,9 +34,13 @@ LedgerGrowth::Birth::~Birth() {
   }
 }
 
+// A repeat with other payloads gets other indices, as the failed call's puts may yet happen.
 SecretHash LedgerGrowth::Birth::hash() const {
-  const std::string call = fmt::format("{:x}/{}", claim_, payloads_.size());
-  return secret_hash_of({growth_.pages_.extent_key(), call, claim_ == 0 ? payloads_[0] : ""});
+  SecretHash hash = secret_hash_of({growth_.pages_.extent_key(), std::to_string(claim_)});
+  for (const std::string_view payload : payloads_) {
+    hash = secret_hash_of({{reinterpret_cast<const char*>(hash.data()), hash.size()}, payload});
+  }
+  return hash;
 }
 
 void LedgerGrowth::Birth::leave_to_repeat(uint64_t first) {
@@ -70,7 +74,14 @@ Brood LedgerGrowth::Birth::prepare() {
   if (!has_tasks()) return {};
   const std::optional<WriteFate> earlier = growth_.client_.untold_appends().take(hash());
   first_ = earlier ? earlier->number : growth_.reserve(payloads_.size(), claim_ == 0);
-  on_large_payloads(Op::kPut, *first_);
+  try {
+    on_large_payloads(Op::kPut, *first_);
+  } catch (const CallFailed& failed) {
+    // A finish has settled its earlier tries, so no page names these. An add has not.
+    if (claim_ != 0 && failed.outcome.status == Status::kFull)
+      on_large_payloads(Op::kErase, *first_);
+    throw;
+  }
   Brood brood{*first_, payloads_.size()};
   for (size_t index = 0; index < std::min(payloads_.size(), kMostPayloadsInBrood); ++index) {
     brood.payloads.push_back(is_small(index) ? SmallPayload(payloads_[index]) : std::nullopt);
@@ -276,7 +287,7 @@ bool LedgerGrowth::is_at_rest(uint64_t number, LedgerPages::Page& page, uint64_t
 }
 
 // The order matters: a child's index is above its parent's.
-std::optional<FailedEnd> LedgerGrowth::find_end(uint64_t losses, uint64_t first_open) {
+std::optional<FailedEnd> LedgerGrowth::find_end(uint64_t losses, uint64_t& first_open) {
   const LedgerPages::Extent extent = pages_.read_extent();
   if (!extent.is_sealed) {
     pages_.check_not_erased();  // An erasure ends no wait.
@@ -294,6 +305,8 @@ std::optional<FailedEnd> LedgerGrowth::find_end(uint64_t losses, uint64_t first_
       end = {*number * pages_.page_tasks() + std::countr_zero(failed), 0, page.version()};
     }
     end.count += std::popcount(failed);
+    // Only a task on this page or an earlier one could still fill its unused places.
+    if (end.count == 0 && *number < extent.tasks / pages_.page_tasks()) first_open = *number + 1;
   }
   // A task that was finished meanwhile may have children beyond those pages.
   const bool is_unchanged = pages_.read_extent().tasks == extent.tasks;

@@ -62,7 +62,8 @@ class LedgerGrowth {
   uint64_t count_delivered(const Brood& brood, uint64_t known);
   static void remove(LedgerPages::Page& page, const Brood& delivered);
   // Nothing while a task may still be added or finished. Its count is 0 if none has failed.
-  std::optional<FailedEnd> find_end(uint64_t losses, uint64_t first_open);
+  // Moves `first_open` past the pages that can never have work again.
+  std::optional<FailedEnd> find_end(uint64_t losses, uint64_t& first_open);
 
  private:
   void check_grows(std::string_view verb) const;

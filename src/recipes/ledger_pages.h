@@ -52,6 +52,9 @@ class LedgerPages {
   [[nodiscard]] bool has_task(uint64_t number, const TaskPage& page, size_t place) const {
     return number * page_tasks() + place < shape_.tasks || page.has_added(place);
   }
+  [[nodiscard]] bool has_any_task(uint64_t number, const TaskPage& page) const {
+    return has_task(number, page, 0) || (page.growth && !page.growth->added.empty());
+  }
   // Throws if the ledger grows, and a reset may have taken tasks. Nothing could name them again.
   void check_no_task_lost() const;
   [[noreturn]] void throw_retired() const;

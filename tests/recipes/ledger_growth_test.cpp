@@ -48,10 +48,14 @@ class Worker : public ModelProcess {
     Ledger reader(process, "l", ledger_first_tasks(), seconds(1), true);
     std::multiset<std::string> named(roots.begin(), roots.end());
     std::multiset<std::string> finished;
-    for (const auto& [task, result] : reader.pages().results(0, INT64_MAX).records) {
-      finished.emplace(reader.payload(task).value().bytes());
-      std::istringstream lines{std::string(result.bytes())};
-      for (std::string line; std::getline(lines, line);) named.insert(line);
+    for (int64_t first = 0; std::cmp_less(first, reader.pages().read_extent().tasks);) {
+      const RecordBatch batch = reader.pages().results(first, INT64_MAX);
+      first = batch.next;
+      for (const auto& [task, result] : batch.records) {
+        finished.emplace(reader.payload(task).value().bytes());
+        std::istringstream lines{std::string(result.bytes())};
+        for (std::string line; std::getline(lines, line);) named.insert(line);
+      }
     }
     EXPECT_EQ(finished, named);
     EXPECT_EQ(reader.pages().progress(), finished.size());
@@ -142,7 +146,8 @@ TEST(GrowingLedger, NoLoopEndsWhileAChildIsBornBeyondTheLastPage) {
     owner.ledger.growth().seal();
     while (owner.ledger.pages().progress() < 7) owner.ledger.finish(*owner.ledger.claim(), "");
     each.pause(watcher, [&] { EXPECT_TRUE(owner.ledger.finish(root, "", nullptr, child)); });
-    EXPECT_FALSE(watcher.ledger.growth().find_end(0, 0));
+    uint64_t first_open = 0;
+    EXPECT_FALSE(watcher.ledger.growth().find_end(0, first_open));
   });
 }
 
@@ -277,6 +282,62 @@ TEST(GrowingLedger, AFinishThatEndsFullIsRepeatedWithTheSameIndices) {
   job.room = SIZE_MAX;
   worker.work_off();
   EXPECT_EQ(worker.ledger.pages().read_extent().tasks, kTreeTasks);
+}
+
+TEST(GrowingLedger, AFinishThatEndsFullGivesItsRoomBack) {
+  FakeJob job;
+  Worker worker(job);
+  const TaskClaim root = worker.ledger.claim().value();
+  const std::string payload(1000, 'p');
+  const std::vector<std::string_view> more(20, payload);
+  job.room = job.bytes() + 10'000;
+  EXPECT_EQ(status_of([&] { worker.ledger.finish(root, "", nullptr, more); }), Status::kFull);
+  EXPECT_THAT(job.keys_with("payload/"), IsEmpty());
+}
+
+TEST(GrowingLedger, ALateWriteOfAFailedFinishChangesNoChildOfItsRepeat) {
+  FakeJob job;
+  Worker worker(job);
+  const TaskClaim root = worker.ledger.claim().value();
+  const auto finish = [&](const std::string& payload) {
+    const std::array<std::string_view, 1> more{payload};
+    return worker.ledger.finish(root, "", nullptr, more);
+  };
+  Call late;
+  worker.process.at([&](const Call& call) { return (late = call).op == Op::kPut; },
+                    [] { return Fault::kUnknownAndNotDone; });
+  EXPECT_THROW(finish(std::string(100, 'a')), CallFailed);
+  worker.process.before_call = nullptr;
+  EXPECT_TRUE(finish(std::string(100, 'b')));
+  worker.process.run(std::move(late));
+  const TaskClaim child = worker.ledger.claim().value();
+  EXPECT_EQ(worker.ledger.payload(child.task).value().bytes(), std::string(100, 'b'));
+}
+
+// The victim dies in its finish, when it has reserved 2,000 pages.
+TEST(GrowingLedger, ManyUnusedIndicesHoldNoTaskUp) {
+  for (const bool is_sealed : {false, true}) {
+    FakeJob job;
+    Worker victim(job);
+    Worker worker(job);
+    if (is_sealed) worker.ledger.growth().seal();
+    const TaskClaim root = victim.ledger.claim().value();
+    victim.process.before_call = [](const Call& call) {
+      return call.op == Op::kPut ? Fault::kUnavailable : Fault::kNone;
+    };
+    const std::vector<std::string_view> more(16'000);
+    EXPECT_THROW(victim.ledger.finish(root, "", nullptr, more), CallFailed);
+    victim.process.die();
+    const Time began = job.time;
+    EXPECT_TRUE(worker.finish(worker.ledger.claim().value()));
+    EXPECT_LT(job.time - began, seconds(5));
+
+    worker.ledger.growth().seal();
+    int calls = 0;
+    worker.process.before_call = [&](const Call&) { return ++calls, Fault::kNone; };
+    worker.work_off();
+    EXPECT_LT(calls, 20 * 2000);
+  }
 }
 
 TEST(GrowingLedger, ALedgerOfTheLastReleaseWithoutGrowthCarriesOn) {
