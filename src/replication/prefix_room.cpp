@@ -6,15 +6,32 @@
 namespace holdfast::core {
 namespace {
 
-// A job has as many ranges as ranks, so a range's share is what the limit allows of one rank.
-int64_t bytes_allowed_by(const PrefixLimit& limit, const Context& context) {
+// No range exceeds its share by more than this part of a rank's room, so others still find theirs.
+constexpr int64_t kRoomsPerExcess = 8;
+
+int64_t room_of_rank(const Context& context) {
   const Layout& layout = context.layout().at_launch();
   uint64_t room = for_user_data(context.settings.memory_budget);
   if (const uint64_t capacity = context.view->capacity(); capacity > 0) {
     room = std::min(room, capacity / layout.size() * layout.copies());
   }
+  return static_cast<int64_t>(room);
+}
+
+// A job has as many ranges as ranks, so a range's share is what the limit allows of one rank.
+int64_t bytes_allowed_by(const PrefixLimit& limit, const Context& context) {
   return static_cast<int64_t>(limit.bytes) +
-         static_cast<int64_t>(static_cast<double>(room) * limit.ppm / 1e6);
+         static_cast<int64_t>(static_cast<double>(room_of_rank(context)) * limit.ppm / 1e6);
+}
+
+// With that value, the range would take `wanted`. One that is dear beside the share would hardly
+// ever fit, however much the job has left. So a range that is half empty takes it.
+bool fits(int64_t value_cost, int64_t wanted, const PrefixLimit& limit, const Context& context) {
+  const int64_t share = bytes_allowed_by(limit, context);
+  if (wanted <= share) return true;
+  const auto ranges = static_cast<int64_t>(context.layout().at_launch().size());
+  return wanted - value_cost < share / 2 && wanted / ranges <= share &&
+         wanted <= share + room_of_rank(context) / kRoomsPerExcess;
 }
 
 }  // namespace
@@ -60,9 +77,10 @@ std::optional<WriteResult> PrefixRoom::refusal_of(const Write& write) const {
   const auto [change, is_of_data] = growth_by(write);
   if (!write.is_users || !is_of_data) return std::nullopt;
   const std::vector<PrefixLimit>& limits = context_.settings.limits;
+  const int64_t cost = tail_.cost_of(write.key, write.entry.value);
   for (size_t index = limits.size(); index-- > 0;) {
     const int64_t wanted = replica_.table.tallied(index) + tail_.bytes(index) + change.bytes;
-    if (!change.concerns(index) || wanted <= bytes_allowed_by(limits[index], context_)) continue;
+    if (!change.concerns(index) || fits(cost, wanted, limits[index], context_)) continue;
     context_.count("write_over_limit");
     return WriteResult{.status = Status::kFull,
                        .number = kFirstLimit + static_cast<int64_t>(index)};

@@ -56,6 +56,12 @@ TEST(Options, LimitsAreSharesOrSizes) {
                                               {"a=-1%", "0% to 100%"},
                                               {"a=nan%", "0% to 100%"},
                                               {"a=1X", "its unit"},
+                                              {"a=1% b=2%", "commas"},
+                                              {"a=1MiB;b=2%", "commas"},
+                                              {"a=1 MiB:b=2%", "commas"},
+                                              {"a/==1%", "PREFIX=LIMIT"},
+                                              {"a<=1%", "PREFIX=LIMIT"},
+                                              {"'a'=1%", "quotes"},
                                               {"a/*=1%", "no pattern"},
                                               {"a=1%,a=2%", "only one limit"},
                                               {std::string(256, 'a') + "=1%", "255 bytes"}}) {

@@ -52,6 +52,22 @@ TEST_F(LimitedPrefix, WritesUnderWayCountOnceAlsoForTheNextPrimary) {
   EXPECT_EQ(order("other", 10'000), 0);
 }
 
+TEST_F(LimitedPrefix, ARangeTakesOneValueThatIsDearerThanItsShare) {
+  EXPECT_EQ(order("a/c/01"), 0);
+  EXPECT_EQ(order("a/c/02", 1500), 1);  // More than the shares of all three ranges.
+  EXPECT_EQ(order("a/c/02", 600), 0);
+  EXPECT_EQ(order("a/c/03", 600), 1);
+  commit_all();
+  EXPECT_EQ(order("a/c/02", 700), 0);
+  EXPECT_EQ(order("a/c/03"), 1);
+}
+
+TEST_F(LimitedPrefix, DearValuesCannotFillTheStore) {
+  context.settings.memory_budget = 10'000;
+  EXPECT_EQ(order("a/c/01", 900), 1);
+  EXPECT_EQ(order("a/c/01", 700), 0);
+}
+
 TEST_F(LimitedPrefix, BeyondItsLimitItCanBeOverwrittenAndErased) {
   for (const char* key : {"a/b/01", "a/b/02", "a/b/03"}) {
     replica.table.store(key, 1, Value::copy_of(std::string(62, 'v')));

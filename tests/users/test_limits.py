@@ -54,6 +54,12 @@ class Limits(JobTest):
             self.store.put(f"{name}/{number}", bytes(1 << 20))
         self.assertEqual(sum(task.finish() for task in self.store.ledger(name, 100)), 100)
 
+    def test_a_block_that_is_dearer_than_a_ranges_share_fits(self):
+        self.store.put("diag/block", bytes(8 << 20))
+        self.assertGreater(self.status()["limits"][0]["used_bytes"], ALLOWED // self.size)
+        self.assertLess(len(self.fill(self.store, 8 << 20)), self.size)
+        self.assert_others_go_on("other")
+
     def test_it_holds_for_blocks_and_small_values_through_repair_and_a_restore(self):
         guest = holdfast.attach(self.scratch, retry_for=60)
         self.addCleanup(guest.close)
