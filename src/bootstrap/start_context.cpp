@@ -15,7 +15,7 @@ constexpr Duration kQuietWait = 10s;
 constexpr size_t kMinSecretBytes = 16;
 constexpr size_t kMaxHostAddresses = 64;
 
-std::optional<Meeting> rendezvous_of(const RankConfig& config) {
+std::optional<Meeting> meeting_of(const RankConfig& config) {
   if (config.rendezvous.empty()) return std::nullopt;
   if (config.secret.size() < kMinSecretBytes) {
     throw StartError(fmt::format(
@@ -81,7 +81,7 @@ ViewPtr view_in(const std::optional<Outcome>& outcome) {
 StartContext::StartContext(const RankConfig& config, Networking& net)
     : config(config),
       net(net),
-      rendezvous(rendezvous_of(config)),
+      rendezvous(meeting_of(config)),
       deadline_(after(net.reactor.tick(), config.open_timeout)),
       report_at_(after(net.reactor.now(), kQuietWait)) {
   net.identity.source = resolve_setting(config.address);

@@ -11,7 +11,7 @@ constexpr char kAnyNumber = '\0';
 
 enum class Kinship : uint8_t { kNone, kOtherNumbers, kCovered };
 
-std::string_view take_number(std::string_view& text) {
+std::string_view take_digits(std::string_view& text) {
   const auto is_numeral = [](char each) {
     return each == kAnyNumber || (each >= '0' && each <= '9');
   };
@@ -24,8 +24,8 @@ std::string_view take_number(std::string_view& text) {
 Kinship compare(std::string_view pattern, std::string_view key, std::string* widened = nullptr) {
   constexpr std::string_view kAny(&kAnyNumber, 1);
   for (Kinship found = Kinship::kCovered;; pattern.remove_prefix(1), key.remove_prefix(1)) {
-    const std::string_view known = take_number(pattern);
-    const std::string_view given = take_number(key);
+    const std::string_view known = take_digits(pattern);
+    const std::string_view given = take_digits(key);
     if (known.empty() != given.empty()) return Kinship::kNone;
     if (known != given && known != kAny) found = Kinship::kOtherNumbers;
     if (widened != nullptr) *widened += known == given ? known : kAny;

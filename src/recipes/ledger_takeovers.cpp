@@ -20,7 +20,9 @@ constexpr Duration kWaitForSpareRank = seconds(2);
 constexpr Duration kWaitForOtherRank = seconds(5);
 
 // Only then does its crash risk a copy.
-bool stores(const Crew& crew, const Owner& owner) { return owner.is_rank && !crew.is_thin(owner); }
+bool is_storer(const Crew& crew, const Owner& owner) {
+  return owner.is_rank && !crew.is_thin(owner);
+}
 
 bool share_domain(const Crew& crew, const Owner& one, const Owner& other) {
   const std::optional<DomainId> domain = crew.domain_of(one);
@@ -144,7 +146,7 @@ std::vector<TaskTry> Takeovers::review_tries(const Crew& crew, const TaskPage& p
 std::vector<Member> Takeovers::fellows_in(const Crew& crew, std::span<const TaskTry> tries) const {
   std::vector<Member> fellows;
   for (const TaskTry& each : tries) {
-    if (stores(crew, each.owner) && !is_self(each.owner) && !crew.has_stopped(each.owner)) {
+    if (is_storer(crew, each.owner) && !is_self(each.owner) && !crew.has_stopped(each.owner)) {
       fellows.push_back(each.owner.member);
     }
   }
@@ -187,7 +189,7 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   };
   const size_t silences = count_apart(crew, tries, is_silent);
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
-  if (!stores(crew, self_)) return kTake;
+  if (!is_storer(crew, self_)) return kTake;
   if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries, waited);
 
   // A silence never fails a task. After a crash, a silence is most likely the next one.
@@ -239,7 +241,7 @@ void Takeovers::add_own_try(const Crew& crew, std::vector<TaskTry>& tries, size_
                 [&](const TaskTry& each) { return each.owner.fields() == own.owner.fields(); });
   // Storers are all remembered, as their number is what limits further tries.
   const auto is_live = [&](const TaskTry& each) {
-    return !each.has_crashed && !stores(crew, each.owner);
+    return !each.has_crashed && !is_storer(crew, each.owner);
   };
   // The oldest stay, as they would be the first to crash.
   if (std::cmp_greater_equal(std::ranges::count_if(tries, is_live), kMostLiveTries)) {

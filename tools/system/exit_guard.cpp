@@ -31,7 +31,7 @@ constexpr int kWakesTracer = SIGTRAP;
 constexpr int kStopAtSystemCall = SIGTRAP | 0x80;
 constexpr int kOwnTracees = __WALL | __WNOTHREAD;
 constexpr std::chrono::milliseconds kTracerPause{1};
-constexpr std::chrono::seconds kTimeToEnd{1};  // A thread that execs does not end.
+constexpr std::chrono::seconds kTimeForThreads{1};  // A thread that execs does not end.
 
 bool is_job_control(int signal) {
   return signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
@@ -121,7 +121,7 @@ class Tracer {
       if (!first_of.emplace(process_of(thread), thread).second) continue;
       ptrace(PTRACE_DETACH, thread, nullptr, signal);
     }
-    const auto deadline = std::chrono::steady_clock::now() + kTimeToEnd;
+    const auto deadline = std::chrono::steady_clock::now() + kTimeForThreads;
     for (const auto& [process, thread] : first_of) {
       while (!thread_has_ended(thread) && std::chrono::steady_clock::now() < deadline) {
         std::this_thread::sleep_for(kTracerPause);
