@@ -26,7 +26,7 @@ All of it is in the store, so a snapshot, which is one instant, keeps it.
 | **`add` on a counter, and the brood in the parent's write** | Chosen. The counter has no conflicts. A loser or a crash leaves unused indices |
 
 Claims, leases, takeovers, failed tasks, seats and retiring are the fixed ledger's own code. A page has 8 tasks instead of up to 32, as idle workers all come to the last one.
-A page with an unused index is never marked as done, so each fault leaves a page or so that idle workers keep reading. Nobody may fill the gap, as its owner may only be paused.
+A page with an unused index is never marked as done, so each fault leaves pages that idle workers keep reading. Nobody may fill the gap, as its owner may only be paused.
 
 A reset can take a page, and with it the only record of its tasks. An empty place then looks like an unused index. So the ledger is `Lost` after any reset, rather than end early.
 
@@ -54,7 +54,7 @@ A parent pays three writes more than a leaf: the counter, its children's page, a
 A model testing the ledger went through the invariant call by call, and found no way to a second child or an early end. Six guests then worked off a tree of 1,051 tasks while two ranks and a guest were killed and three processes paused.
 Each child was there once, and each task was won once, in that one run. It found three other faults:
 
-- **A gap is as large as the finish that left it**, not "a page or so". One of 20,000 indices stopped four idle workers for over a minute: [bug 4480](bugs/4480-unused-indices-stall-a-growing-ledger.md).
+- **A gap is as large as the finish that left it**. One of 20,000 indices stopped four idle workers until the run was stopped, after 50 s: [bug 4480](bugs/4480-unused-indices-stall-a-growing-ledger.md).
 - A repeat with other children got the same indices, where a late put of the first try could replace a payload: [bug 4481](bugs/4481-late-put-changes-a-childs-payload.md).
 - A finish that ended `Full` kept the payloads that it had stored, and so kept the store full until the ledger was retired. It now erases them.
 
