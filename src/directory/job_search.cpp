@@ -23,7 +23,8 @@ JobSearch::JobSearch(Reactor& reactor, JobRecord job, const Address& source,
     : reactor_(reactor),
       job_(std::move(job)),
       guest_{.secret = job_.secret, .source = source},
-      found_(std::move(found)), pace_(pace) {
+      found_(std::move(found)),
+      pace_(pace) {
   for (const Contact& contact : job_.contacts) attempts_.push_back({contact});
   std::shuffle(attempts_.begin(), attempts_.end(), std::minstd_rand(random_number()));
   std::stable_partition(attempts_.begin(), attempts_.end(),
