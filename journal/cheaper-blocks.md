@@ -1,6 +1,6 @@
 # Cheaper blocks
 
-The work is not finished: [what is left](#what-is-left) is at the end.
+A block now takes about an eighth fewer packets where they are dear. No target for its processor time was met by that: [what stands in the way](#what-stands-in-the-way) is at the end.
 
 ## The problem
 
@@ -46,36 +46,82 @@ Each is one commit.
 | Pieces | On busy processors a piece is half of the window, not a quarter | The window bounds the same bytes |
 | Dials | Links do not count as full while processors are short | It only chooses between two ways that exist |
 | Parity | Up to nine rows in one pass, with GFNI where it exists | A test compares each kernel with ISA-L's products |
+| Acks | A dialer, and a bulk link that has just sent, ask TCP to delay acknowledgements | The kernel still acknowledges every second full segment, and all within 40 ms |
 
 ## Measured
 
-**No gain has been shown on real processes.** The runs had two cores of a machine with a load average of 140 to 230, and runs of one build differ by up to 1.5 times.
-They are core-seconds for a GB, from the scoreboard. "Before" is 40235624. "Now" has all five changes, but with the first form of Push, and was built with switches to turn each off.
+All figures are three runs on a quiet machine of 32 cores, with eight jobs side by side. "Before" is f23f3dda. Earlier runs on crowded cores differed by 1.5 times among themselves, and showed nothing.
 
-| Scene | | Put | Overwrite | Get |
+### Where packets are dear
+
+Loopback hides what the real machines showed. So each job had four cores and a network namespace, whose one queue charges every packet 12 KB more than its size.
+Callers then spend 20 to 40% of their time in failed tries, as they did there. The queue is the limit, so times follow packets and bytes. Packets include heartbeats and acknowledgements.
+
+```sh
+ip link set lo up mtu 60000 && tc qdisc add dev lo root tbf rate 8gbit burst 1m limit 500m overhead 12000
+holdfast chaos --loopback --nodes 20 --ranks-per-node 8 --nodes-per-domain 2 --links 160 --blocks 1500MB --storing-rate 100GB \
+  --ledger 10 --rate 3 --probe-rate 1 --seconds 7 --burst 0.5 --burst-blocks 3
+```
+
+| For a mean block of 1.7 MB | Storing: packets | Seconds | Burst: packets | Audit: packets | Kept |
+|---|---|---|---|---|---|
+| Before | 371, 379, 393 | 6.6, 6.7, 6.9 | 408, 408, 430 | 249, 235, 237 | |
+| Push, Report, Pieces and Dials | 361, 348, 365 | 6.7, 6.7, 6.8 | 387, 392, 393 | 211, 220, 212 | Yes |
+| Those, and Acks for dials | 345, 342, 341 | 6.8, 6.6, 6.5 | 396, 391, 401 | 209, 211, 203 | Yes |
+| **Those, and all Acks** | 337, 339, 334 | 6.8, 6.6, 6.5 | 391, 377, 399 | 205, 205, 196 | Yes |
+| The four, and pieces of at least 128 KiB on busy processors | 358, 359, 366 | 6.7, 6.8, 6.8 | 404, 397, 398 | 209, 211, 216 | No gain |
+| The four, and pushes to any keeper on busy processors | 351, 350, 348 | 6.6, 6.6, 6.6 | 401, 393, 387 | 220, 214, 212 | No: it would flood a weak machine for 3% |
+| The four, and promptness by a piece's own time | 358, 355, 355 | 6.9, 6.7, 6.7 | 390, 391, 393 | 212, 220, 213 | No gain |
+| The four, Acks and those pieces | 336, 335, 325 | 6.5, 6.5, 6.3 | 392, 383, 395 | 215, 203, 206 | |
+| That, with no lending of pages | 338, 333, 335 | 6.9, 6.3, 6.6 | 381, 370, 378 | 203, 199, 200 | No gain |
+| That, with dials from 96 KiB | 337, 340, 337 | 6.3, 6.1, 6.1 | 365, 374, 360 | 231, 206, 215 | No: here a link is used again, and among 16,000 ranks hardly ever |
+
+One run of the eighth row ended as failed, and its report was not kept, so the cause is unknown. The other 47 of these runs passed, and so did 57 others like them.
+
+With 24 nodes of 4 ranks and a queue of 4 Gbit/s:
+
+| | Storing: seconds | Core-seconds a GB | Packets | Small calls' p99 in a burst, ms |
 |---|---|---|---|---|
-| `cost`, 8 MiB | Before | 3.70, 3.01, 3.69, 3.90 | 2.63, 2.03, 2.55, 2.64 | 0.79, 0.58, 0.83, 0.92 |
-| | Now | 3.63, 3.71 | 2.46, 2.41 | 0.86, 0.82 |
-| `cost-1m` | Before | 4.28, 3.67, 4.64, 4.97 | 2.97, 2.43, 3.48, 3.43 | 1.40, 1.28, 1.93, 1.64 |
-| | Now | 3.76, 4.54, 5.19 | 2.62, 3.61, 3.28 | 1.51, 1.96, 1.28 |
-| `cost-256k` | Before | 7.52, 8.60, 11.75, 8.68 | 7.45, 7.88, 8.80, 8.03 | 3.79, 4.14, 4.07, 4.12 |
-| | Now | 9.00, 10.34, 8.84 | 6.81, 8.04, 7.58 | 3.73, 4.31, 3.63 |
-| `cost-busy` | Before | 10.72 | 7.96 | 5.28 |
-| | Now | 9.68 | 7.35 | 4.43 |
+| Before | 14.3, 14.3, 14.3 | 30.1, 30.3, 30.6 | 432, 435, 428 | 331, 266, 310 |
+| Push, Report and Dials | 14.2, 14.6, 14.8 | 31.2, 31.0, 32.4 | 422, 433, 436 | 281, 306, 298 |
+| Those and Pieces | 13.9, 13.8, 13.9 | 29.3, 28.4, 28.2 | 405, 406, 407 | 193, 187, 203 |
 
-The target of 3 for a put of 8 MiB is **missed**. That of 1 for a get was met before. Only `cost-busy` has the busy processors that most of the changes are for, and it ran once.
-Two earlier runs of each old scene, beside more compilers, cost 6.6 to 8.4 for a put of 1 or 8 MiB.
-In one pair of `burst-mixed`, the burst took 24.3 s before and 22.7 now, at 29.5 and 28.0 core-seconds a GB, and 52 and 9 small calls failed. Over plain TCP its time rose from 3.95 to 4.62, as that ran faster.
+So Pieces has that gain. Dials halves a burst's dials there, from 6 a block to 3. Push and Report show only in counts of messages: simulated, a put of 300 KB after a rest takes 30 for its fragments instead of 63.
 
-Simulated, a put of 300 KB after a rest takes 30 messages for its fragments instead of 63.
+**My wrong guess** was that pieces of 32 KiB were the main cost. Counted by kind, they average about 130 KB here. A stored block of the first job, before Acks, had 132 writes to sockets for its 375 packets, and 9 dials.
+Even with every fragment pushed whole, which halved the bulk lane's writes, a job of the second shape went only from 331 packets to 310. Of 331, about 150 were acknowledgements, and the bytes alone need 50 and their 25.
 
-With the final form of Push, 213 simulated tests of blocks passed, and so did the coded seeds, the tests of overload and over 250 others. None failed. The rest of that suite did not run.
-These builds still had the switches, and the advice for fresh pages.
+Parity for 13+7 in the cache costs 0.53 core-seconds a GB a row at a time, 0.18 in one pass, and 0.07 with GFNI.
+
+### On loopback
+
+Core-seconds a GB, from the scoreboard, with eight of its jobs at once. That makes fresh pages dearer than in a lone run, where a put of 8 MiB cost 3.0 to 3.9.
+
+| | 3d83c52e | Before | Now | Target |
+|---|---|---|---|---|
+| 8 MiB: put | 4.7, 4.5, 4.9 | 4.1, 4.2, 4.7 | **4.1, 4.6, 5.3** | 3 |
+| Overwrite | 3.6, 3.2, 4.0 | 3.1, 3.3, 3.5 | 3.0, 3.3, 3.9 | |
+| Get | 1.07, 1.02, 1.18 | 1.37, 1.05, 1.11 | **1.01, 1.08**, 0.97 | 1 |
+| 1 MiB: put | 5.7, 5.9, 6.3 | 6.5, 6.9, 6.3 | 6.6, 4.7, 6.6 | |
+| Get | 1.84, 1.81, 1.82 | 1.57, 1.73, 1.89 | 1.56, 1.84, 1.73 | |
+
+No gain shows, not even the parity's. In three other runs a put of 1 MiB cost 6.2 to 7.1, against 5.2 to 6.2 for 3d83c52e. So uploads seem to have made it a tenth dearer.
+
+Times Valkey 9.1, with `bench/compare.py`'s cases: 64 clients on 32 cores, 8 nodes of 8, 3 copies, runs of 1.2 s. Each system had its best set-up of `bench/results/64-clients`, with no new sweep. Small calls had 200,000 keys.
+
+| | 3d83c52e | Now | Target | Core-µs a call: ours; Valkey's |
+|---|---|---|---|---|
+| Put 1 MiB | 1.52, 1.47, 1.53 | **1.45, 1.49, 1.51** | 2.5 | 6,200; 8,100 |
+| Put 8 MiB | 3.27, 2.86, 2.54 | **3.26, 2.73, 2.58** | 5 | 43,000; scattered |
+| Get 64 KiB | 0.85, 0.82, 0.82 | **0.83, 0.90, 0.82** | 1.2 | 115; 82 |
+| Get 1 MiB | 1.10, 1.08, 1.08 | **1.04, 1.08, 1.11** | 1.5 | 1,460; 1,320 |
+| Small, one at a time | 1.12, 1.16, 1.09 | **1.11, 1.13, 1.10** | 2 | 141; 116 |
+| Small, 32 in flight | 1.07, 1.07, 1.06 | **1.06, 1.07, 1.03** | 1.3 | 34; 23 |
 
 ## What failed
 
 - **Pushes that always wait for the window.** A simulated overload of puts of 1 MB on full links then served 649 a second, where its test asks for 750. So on full links a fragment is offered, as before.
-- **Fresh pages by `MADV_POPULATE_WRITE`,** for each value of 16 KiB to 1 MiB. In a loop on 128 KiB, fresh pages cost 0.42 to 0.44 s/GB instead of 0.58 to 0.61, but used ones 0.17 to 0.20 instead of 0.05. It was removed. It needs a pool that knows which pages are fresh.
+- **Fresh pages by `MADV_POPULATE_WRITE`,** for each value of 16 KiB to 1 MiB. In a loop on 128 KiB, fresh pages cost 0.42 to 0.44 s/GB instead of 0.58 to 0.61, but used ones 0.17 to 0.20 instead of 0.05. With a pool that populates only fresh pages, a put of 8 MiB cost 4.5, 3.5 and 4.9 against 4.1, 4.6 and 5.3, and one of 1 MiB 6.3, 5.6 and 6.6 against 6.6, 4.7 and 6.6. That is within the noise, so it was not kept. Huge pages gained nothing behind the queue.
 - **No `Release` for fragments.** I counted it as a third of a get's packets, and took it out. Its test passed on the old build too: `RankTransferHost` drops those already.
 
 ## Weighed, and not built
@@ -88,12 +134,22 @@ These builds still had the switches, and the advice for fresh pages.
 | Less work in each turn | `NodeLine::read`, `View::serves`, `Window::review`, `Ranges::memory_bytes` and `must_hurry` had 0.55, 0.30, 0.20, 0.18 and 0.16% of the cores in a burst. That is 1.4% if all vanished. Fewer wake-ups cut them too |
 | Reused pages | `BlockPool` reuses them already. A new key's pages must be fresh |
 
+## What stands in the way
+
+| Miss | Roofline | Measured cause |
+|---|---|---|
+| A put's processor time | 1.6 core-seconds a GB | Fresh pages take 1.1 to 1.4, which is a put less an overwrite. The rest was not profiled again |
+| The rows against Valkey | 32 cores over the cost of a call | Ranks use 27 to 32 of the cores in all but the puts of 8 MiB, which use 24. So only a cheaper call helps: to meet its target a small one would have to cost 79 and 28 µs, and a get of 64 KiB 84. [cold-turns.md](cold-turns.md) has what a profile-guided build gains, which these runs did not use |
+| Blocks on real machines | About 75 packets for the mean block | It takes 335. No one kind of message has a tenth of those, and each of 20 fragments needs its own exchange |
+
+So the next large step is fewer fragments for small blocks, not fewer messages for each.
+
 ## What is left
 
-1. Build the last commit, which was only checked for syntax. Run the lint, the whole suite, the seeds and the scoreboard's `blocks` group, above all its floods. Then measure each change by itself on an idle machine, and drop any that gains nothing. Report, Pieces and Dials have no test of their own.
-2. Measure the dials' rule on real machines. It assumes that ranks there see themselves as short of processors, which that run did not record.
+1. Run the scoreboard's floods and bursts on slow links. Report, Pieces and Dials have no test of their own.
+2. Measure the dials' rule on real machines. It assumes that ranks there see themselves as short of processors, which that run did not record. A dial for 96 KiB may pay.
 3. Inventories cost a pushed fragment as many packets as its push. The primary could confirm its committed stripes on messages that it sends anyway, so that only rows that were left out are listed.
 4. The commit with the report. Let the commit carry the head, as `Scattered` and the commit are on different lanes. `Primary::take_commit` must take the head out first, pass it to `CodedWrites::on` as a report, and then claim as now. Send `Scattered` only if no call waits.
 5. Narrower codes up to 512 KiB. `plan`, `Services::share_of`, `Rewrites::gain_from` and the odds must all know of two codes, and the narrow one needs a fixed part of each crew.
-6. A reader sends nothing after a fragment's last piece, so pages that were lent for it often get no receipt, and are not used again. Try lending only from 128 KiB, pieces of 1 MiB, and populating only fresh pages.
-7. A thread for bulk at nice 5, and the comparison with Valkey.
+6. A reader sends nothing after a fragment's last piece, so pages that were lent for it often get no receipt, and are not used again. Without lending, the jobs behind the queue were no cheaper.
+7. A thread for bulk at nice 5.
