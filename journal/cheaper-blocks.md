@@ -1,6 +1,6 @@
 # Cheaper blocks
 
-A block now takes about an eighth fewer packets where they are dear. No target for its processor time was met by that: [what stands in the way](#what-stands-in-the-way) is at the end.
+Where packets are dear, these cuts took an eighth off a block's packets. One of them, Pieces, was then [taken out again](#what-failed), and the rest has not been timed without it. No target was met: [what stands in the way](#what-stands-in-the-way) is at the end.
 
 ## The problem
 
@@ -43,14 +43,14 @@ Each is one commit.
 |---|---|---|
 | Push | A small fragment for a prompt keeper waits for the coder's window, and is not offered, unless that window's delay shows full links | The same window and the same test of promptness hold. It is offered after all if its keeper has become slow or stuck, or the window silent |
 | Report | A keeper says that a fragment waits only after 25 ms | The coder waits at least 100 ms for a silent keeper |
-| Pieces | On busy processors a piece is half of the window, not a quarter | The window bounds the same bytes |
+| Pieces (removed) | On busy processors a piece is half of the window, not a quarter | The window bounds the same bytes |
 | Dials | Links do not count as full while processors are short | It only chooses between two ways that exist |
 | Parity | Up to nine rows in one pass, with GFNI where it exists | A test compares each kernel with ISA-L's products |
 | Acks | A dialer, and a bulk link that has just sent, ask TCP to delay acknowledgements | The kernel still acknowledges every second full segment, and all within 40 ms |
 
 ## Measured
 
-All figures are three runs on a quiet machine of 32 cores, with eight jobs side by side. "Before" is f23f3dda. Earlier runs on crowded cores differed by 1.5 times among themselves, and showed nothing.
+All figures are three runs on a quiet machine of 32 cores, with eight jobs side by side. "Before" is f23f3dda, and "Now" still has Pieces. Earlier runs on crowded cores differed by 1.5 times among themselves, and showed nothing.
 
 ### Where packets are dear
 
@@ -83,7 +83,7 @@ With 24 nodes of 4 ranks and a queue of 4 Gbit/s:
 | | Storing: seconds | Core-seconds a GB | Packets | Small calls' p99 in a burst, ms |
 |---|---|---|---|---|
 | Before | 14.3, 14.3, 14.3 | 30.1, 30.3, 30.6 | 432, 435, 428 | 331, 266, 310 |
-| Push, Report and Dials | 14.2, 14.6, 14.8 | 31.2, 31.0, 32.4 | 422, 433, 436 | 281, 306, 298 |
+| Push, Report and Dials, with an eighth of a window for large fragments | 14.2, 14.6, 14.8 | 31.2, 31.0, 32.4 | 422, 433, 436 | 281, 306, 298 |
 | Those and Pieces | 13.9, 13.8, 13.9 | 29.3, 28.4, 28.2 | 405, 406, 407 | 193, 187, 203 |
 
 So Pieces has that gain. Dials halves a burst's dials there, from 6 a block to 3. Push and Report show only in counts of messages: simulated, a put of 300 KB after a rest takes 30 for its fragments instead of 63.
@@ -120,6 +120,16 @@ Times Valkey 9.1, with `bench/compare.py`'s cases: 64 clients on 32 cores, 8 nod
 
 ## What failed
 
+- **Pieces.** Links that are full also make ranks seem late now and then, and there larger pieces cost far more than they gained above. The scoreboard, with the host taking half of the processors' time in the second and third runs:
+
+  | | `flood-192`, over plain TCP's goodput | `burst-links`, over its time |
+  |---|---|---|
+  | Before | 0.71, 0.15, 0.22 | 1.20, 1.84, 1.79 |
+  | With Pieces | 0.61, 0.10, 0.11 | 1.26, 2.25, 1.85 |
+  | With Pieces and Acks | 0.67, 0.06, 0.19 | 1.25, 2.01, 1.90 |
+  | Without either, and an eighth of a window for large fragments even on busy processors | 0.71, 0.16, 0.27 | 1.16, 1.70, 1.48 |
+
+  The last row's small pieces cost 2% behind the queue, so the rule is again what it was before.
 - **Pushes that always wait for the window.** A simulated overload of puts of 1 MB on full links then served 649 a second, where its test asks for 750. So on full links a fragment is offered, as before.
 - **Fresh pages by `MADV_POPULATE_WRITE`,** for each value of 16 KiB to 1 MiB. In a loop on 128 KiB, fresh pages cost 0.42 to 0.44 s/GB instead of 0.58 to 0.61, but used ones 0.17 to 0.20 instead of 0.05. With a pool that populates only fresh pages, a put of 8 MiB cost 4.5, 3.5 and 4.9 against 4.1, 4.6 and 5.3, and one of 1 MiB 6.3, 5.6 and 6.6 against 6.6, 4.7 and 6.6. That is within the noise, so it was not kept. Huge pages gained nothing behind the queue.
 - **No `Release` for fragments.** I counted it as a third of a get's packets, and took it out. Its test passed on the old build too: `RankTransferHost` drops those already.
@@ -146,7 +156,7 @@ So the next large step is fewer fragments for small blocks, not fewer messages f
 
 ## What is left
 
-1. Run the scoreboard's floods and bursts on slow links. Report, Pieces and Dials have no test of their own.
+1. Run the scoreboard's whole `blocks` group on what has landed. Report and Dials have no test of their own.
 2. Measure the dials' rule on real machines. It assumes that ranks there see themselves as short of processors, which that run did not record. A dial for 96 KiB may pay.
 3. Inventories cost a pushed fragment as many packets as its push. The primary could confirm its committed stripes on messages that it sends anyway, so that only rows that were left out are listed.
 4. The commit with the report. Let the commit carry the head, as `Scattered` and the commit are on different lanes. `Primary::take_commit` must take the head out first, pass it to `CodedWrites::on` as a report, and then claim as now. Send `Scattered` only if no call waits.

@@ -8,8 +8,6 @@ namespace {
 
 // Several pieces are on their way at once, so the link does not idle between them.
 constexpr uint64_t kPiecesPerWindow = 4;
-// Where processors are the limit, each piece costs up to three wake-ups, and an idle link nothing.
-constexpr uint64_t kPiecesPerBusyWindow = 2;
 // A larger piece would be out of the cache by the time that it is hashed.
 constexpr uint64_t kMostPieceBytes = kCacheStepBytes;
 // Two pieces keep a fast path busy for a round trip, and take 0.4 s of one of 10 Mbit/s.
@@ -96,10 +94,9 @@ uint64_t BlockReceiver::piece_bytes(const Block& block) const {
   const Window& window = window_for(block);
   const bool spreads = block.claims.front().is_scattered &&
                        block.handle.size > 2 * kMostPieceBytes &&
-                       window.delay() > 2 * kLeastQueueDelay;
-  const uint64_t pieces =
-      windows_.waits_for_processor() ? kPiecesPerBusyWindow : kPiecesPerWindow * (spreads ? 2 : 1);
-  return std::clamp<uint64_t>(window.size() / pieces, kLargeValueBytes, kMostPieceBytes);
+                       window.delay() > 2 * kLeastQueueDelay && !windows_.waits_for_processor();
+  return std::clamp<uint64_t>(window.size() / kPiecesPerWindow / (spreads ? 2 : 1),
+                              kLargeValueBytes, kMostPieceBytes);
 }
 
 PathLimits::Pull BlockReceiver::next_pull(const Block& block) const {
