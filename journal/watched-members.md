@@ -31,7 +31,7 @@ A member is hung if for S seconds it has neither made progress nor waited in the
 | Each process must progress or wait | One process waits for the analysis, and the others sit in `MPI_Bcast` |
 | Any process that waits excuses the member | One is stopped, and the others wait for a key that needs its work |
 | Any that waits excuses it, unless another sends no pulses | It misses a process that loops for ever while another of its member waits, as that looks just like the broadcast |
-| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. Alone, it [missed](bugs/4191-looping-process-hides-before-the-save.md) that process if the others wait before they save; see [below](#waits-in-a-circle) |
+| **The same, unless all that wait have put their parts of a step that another has not begun** | Chosen. It [still misses](bugs/4191-looping-process-hides-before-the-save.md) that process if the others wait before they save; see [below](#waits-in-a-circle) |
 
 A wait is noted whenever a blocking call has passed a slice of 0.1 s or has timed out. So logs, ledgers and failovers need no code of their own, and a loop of short waits counts too.
 A wait sets the clock back, and does not just stop it. Otherwise a program that sleeps between its waits would be restarted in the end.
@@ -101,7 +101,7 @@ No value was wrong, and `members()` followed each change. That run found the slo
 
 ## Waits in a circle
 
-A process that loops before it writes its forecast looks like one in a broadcast. What differs is that the wait of the other can never end. These ways were reasoned, and the last was built:
+A process that loops before it writes its forecast looks like one in a broadcast. What differs is that the wait of the other can never end. These ways were reasoned, and the last was built (`5e44b5b4`) and removed again:
 
 | Way | Fault |
 |---|---|
@@ -110,9 +110,10 @@ A process that loops before it writes its forecast looks like one in a broadcast
 | Accuse a member that waits for a key such as its idle process writes | It misses the usual form, in which a filter stands between them |
 | **Follow the waits from member to member, and accuse only if they close, with no way out** | It must guess who will write a key |
 
-Each process keeps up to eight *families* of the keys that it writes (`policy/key_families`), and sends them with its pulse. The supervisor keeps them for each member through its restarts, so a loop that recurs is found again.
-The guess is not made, and so nobody is accused, if a key has no writer or two, if its family has had only one key, or if the process that waits writes that family itself. The last two are how a program asks something outside for an answer.
-Members that are only held up by the circle keep their excuse, and so do those of the circle in which every process waits.
+Each process sent up to eight *families* of the keys that it had written with its pulse, and a key was expected from the only member that had written its family. That found both loops of bug 4191.
 
-What is left: a loop in the first two steps is missed, and so is one whose keys are rewritten in place. A filter of several processes that is on the circle is restarted along with the culprit, as nothing tells them apart.
-A sound member is accused if two keys of a family came from it, and a later one comes from outside the launch, after more than S seconds. Each write of a member now takes a lock and up to eight comparisons of its key, which was not measured.
+A model testing it had a sound member restarted twice in 15 s (`cases.members.late_filter_gets_a_sound_member_restarted`). The member had no forecast for one step, and the filter waited out its timeout before it went on without.
+A longer timeout would have used up the restarts. By reading, so would a key whose family has moved to another member or to a program outside the launch, and a filter of several processes was restarted along with the culprit.
+
+Leaving out waits with a timeout would not do, as a program may loop over short waits or cancel a long one, and nothing mends the guess of the writer. A missed loop costs time, while a false charge recurs after each restart and ends the job.
+So the rule went, and with it a lock and up to eight comparisons in each write of a member. A safe one needs the program to say who will write a key.

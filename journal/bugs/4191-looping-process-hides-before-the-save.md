@@ -1,6 +1,6 @@
 # A member is not restarted if one process loops while another waits, before either has saved the step
 
-Rank: 3. Status: fixed. Tests: `cases.members.spinning_process_hides_before_the_save`, `cases.members.spinning_process_hides_behind_the_filter`.
+Rank: 3. Status: open. Tests: `cases.members.spinning_process_hides_before_the_save`, `cases.members.spinning_process_hides_behind_the_filter`.
 
 **Found by** a model testing [watched members](../watched-members.md).
 
@@ -9,4 +9,6 @@ It needs a process that loops after the step's last exchange of messages, as the
 
 **Cause.** To the store, that process looks like one that sits in a broadcast while another waits for it.
 
-**Fix.** `launch` learns which member writes which keys, and no longer excuses [waits that go round in a circle](../watched-members.md#waits-in-a-circle). That entry lists the loops that it still cannot see.
+**Why it is open.** Each rule that was thought of accuses some sound model, again after each restart, until it is given up.
+The nearest compares the keys that each process has waited for. It fails if all read the same inputs, and then one waits for the rest.
+A rule that followed [waits in a circle](../watched-members.md#waits-in-a-circle) was built, and removed for the same reason.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "api/failure.h"
-#include "api/member_writes.h"
 #include "api/queue.h"
 #include "api/translate.h"
 #include "base/memory_reserve.h"
@@ -81,7 +80,6 @@ holdfast_result run_one(const std::shared_ptr<Session>& session, const Scope& sc
   const Session::Work work(*session);
   Call own = translate(call, scope);
   own.is_alone = true;
-  note_if_write(*session, own);
   return translate(Shape(call), session->endpoint().run(std::move(own)), options.knows_lost);
 }
 

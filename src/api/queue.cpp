@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "api/failure.h"
-#include "api/member_writes.h"
 #include "api/translate.h"
 #include "base/memory_reserve.h"
 
@@ -300,7 +299,6 @@ void Queue::submit(std::span<const holdfast_call> calls, holdfast_conversion con
     Call call = translate(calls[group->valid[turn]], scope_, recalled.take(turn));
     call.retry_for = retry_for;
     call.is_alone = is_alone;
-    note_if_write(*session_, call);
     group->members[group->valid[turn]].started = true;
     --group->unstarted;
     group->running += call.op != Op::kWait ? 1 : 0;

@@ -3,7 +3,6 @@
 #include <sodium.h>
 
 #include "api/failure.h"
-#include "api/member_writes.h"
 #include "api/scanner.h"
 #include "api/scope.h"
 #include "api/session.h"
@@ -51,7 +50,6 @@ class SessionFlight final : public Client::Flight {
     for (Call& call : calls) {
       call.retry_for = retry_for_;
       has_writes_ |= is_write(call.op) && call.op != Op::kSettle;
-      note_if_write(session_, call);
     }
     uncollected_ += calls.size();
     const ReserveAccess access(Need::kVital);

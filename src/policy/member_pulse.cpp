@@ -63,14 +63,6 @@ void MemberPulse::note_stored(std::optional<int64_t> whole_step) noexcept {
   if (whole_step && std::exchange(next_.step, whole_step) != whole_step) send();
 }
 
-void MemberPulse::note_write(std::string_view key) noexcept {
-  const std::scoped_lock lock(mutex_);
-  try {
-    next_.written.add(user_name_of(key));
-  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next may be noted.
-  }
-}
-
 void MemberPulse::note_waiting(std::string_view key) noexcept {
   const std::scoped_lock lock(mutex_);
   next_.has_waited = true;
@@ -107,8 +99,7 @@ void MemberPulse::send() noexcept {
     if (!link_) return;
     next_.awaited.clear();
     for (const auto& [key, wait] : waits_) {
-      next_.awaited.push_back(
-          {key, std::chrono::duration_cast<Duration>(now - wait.began), next_.written.has(key)});
+      next_.awaited.push_back({key, std::chrono::duration_cast<Duration>(now - wait.began)});
     }
     const auto size = static_cast<PulseSize>(encoded_size(next_));
     const std::string bytes =

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "base/types.h"
-#include "policy/key_families.h"
 #include "runtime/exposed_socket.h"
 #include "runtime/thread.h"
 
@@ -22,8 +21,7 @@ namespace holdfast::core {
 struct AwaitedKey {
   std::string key;
   Duration for_time{};
-  bool is_own = false;  // The process that waits writes such keys too, as if to ask for an answer.
-  HOLDFAST_FIELDS(key, for_time, is_own)
+  HOLDFAST_FIELDS(key, for_time)
 };
 
 inline constexpr size_t kMostAwaitedKeys = 4;  // Of one process, and of a member on one node.
@@ -46,8 +44,7 @@ struct Pulse {
   std::optional<int64_t> step;  // The last that the process has resumed from, or seen whole.
   std::vector<AwaitedKey> awaited;
   std::optional<SavePoint> point;
-  KeyFamilies written;  // Since it attached.
-  HOLDFAST_FIELDS(life, has_progressed, has_waited, step, awaited, point, written)
+  HOLDFAST_FIELDS(life, has_progressed, has_waited, step, awaited, point)
 };
 using PulseSize = uint16_t;
 
@@ -64,7 +61,6 @@ class MemberPulse {
   void note_progress() noexcept;
   void note_checkpoint(std::string_view series, std::optional<int64_t> step) noexcept;  // Begun.
   void note_stored(std::optional<int64_t> whole_step) noexcept;  // That has succeeded.
-  void note_write(std::string_view key) noexcept;
   // Call it again and again while the wait lasts. `key` may be empty.
   void note_waiting(std::string_view key = {}) noexcept;
   // Progress, unless it is one more look at what had arrived before.

@@ -43,7 +43,7 @@ struct MemberNews {
   std::optional<int64_t> step;
   std::string stopped;  // Names one of them, if any does not run.
   std::vector<core::AwaitedKey> awaited;
-  std::string behind;  // Likewise, if those that wait are held up by it, and not it by them.
+  std::string behind;  // Likewise, if all that wait have saved a step that it has yet to reach.
 
   // One process may wait on behalf of the others, but not for one that is stopped or behind.
   [[nodiscard]] bool is_excused() const { return has_waited && stopped.empty() && behind.empty(); }

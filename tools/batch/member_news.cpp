@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include "policy/ensemble_report.h"
-#include "tools/batch/wait_circles.h"
-#include "tools/system/shown.h"
 
 namespace holdfast::tools {
 namespace {
@@ -82,18 +80,8 @@ std::string process_behind(const std::vector<std::pair<std::string, ProcessSigns
 }  // namespace
 
 std::map<uint32_t, MemberNews> MemberReader::end_round() {
-  const std::set<uint32_t> circle = members_waiting_in_circle(news_, written_);
   for (const auto& [member, processes] : std::exchange(processes_, {})) {
-    MemberNews& news = news_[member];
-    news.behind = process_behind(processes, news.step);
-    // The key can only come from one that does not wait.
-    const auto idle =
-        std::ranges::find_if(processes, [](const auto& each) { return !each.second.is_waiting; });
-    if (news.behind.empty() && circle.contains(member) && idle != processes.end()) {
-      news.behind = fmt::format(
-          "process {} on {} is idle, while {} can come only after a write of this member's",
-          idle->second.process, idle->first, shown(news.awaited.front().key));
-    }
+    news_[member].behind = process_behind(processes, news_[member].step);
   }
   return std::exchange(news_, {});
 }
@@ -114,7 +102,6 @@ void MemberReader::read(const Roster& roster, const std::string& node, const Nod
       news.stopped = fmt::format("process {} on {}", *signs.stopped_process, node);
     }
     for (const core::AwaitedKey& key : signs.awaited) add_awaited(news.awaited, key);
-    for (const std::string& pattern : signs.written.patterns) written_[signs.member].add(pattern);
     for (const ProcessSigns& each : signs.processes)
       processes_[signs.member].emplace_back(node, each);
   }

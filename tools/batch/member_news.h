@@ -16,7 +16,6 @@ class MemberReader {
  private:
   std::map<std::pair<std::string, uint32_t>, MemberSigns> last_;  // By node and member.
   std::map<uint32_t, MemberNews> news_;
-  std::map<uint32_t, core::KeyFamilies> written_;  // On all nodes that it has run on.
   std::map<uint32_t, std::vector<std::pair<std::string, ProcessSigns>>> processes_;  // With nodes.
 };
 

@@ -27,11 +27,10 @@ void PulseInbox::count(const core::Pulse& pulse) {
   const uint32_t attempt = attempt_of(pulse.life);
   MemberSigns& sum = sums_[pulse.life.member];
   if (attempt < sum.attempt) return;
-  if (attempt > sum.attempt) sum = {.attempt = attempt, .written = std::move(sum.written)};
+  if (attempt > sum.attempt) sum = {.attempt = attempt};
   sum.member = pulse.life.member;
   sum.progress += pulse.has_progressed ? 1 : 0;
   sum.waits += pulse.has_waited ? 1 : 0;
-  for (const std::string& pattern : pulse.written.patterns) sum.written.add(pattern);
   sum.step = std::max(sum.step, pulse.step);
 }
 

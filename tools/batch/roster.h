@@ -148,7 +148,6 @@ inline void add_awaited(std::vector<core::AwaitedKey>& keys, core::AwaitedKey ad
   if (const auto same = std::ranges::find(keys, added.key, &core::AwaitedKey::key);
       same != keys.end()) {
     added.for_time = std::max(added.for_time, same->for_time);
-    added.is_own |= same->is_own;
     keys.erase(same);
   }
   const auto place =
@@ -175,9 +174,7 @@ struct MemberSigns {
   std::optional<uint32_t> stopped_process;  // It is attached, and sends none.
   std::vector<core::AwaitedKey> awaited;
   std::vector<ProcessSigns> processes;
-  core::KeyFamilies written;  // By earlier attempts too.
-  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited, processes,
-                  written)
+  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited, processes)
 };
 
 // The processes on a node whose ranks have moved to a spare.

@@ -4,6 +4,7 @@ In the control that process is stopped instead.
 """
 
 # Needs: slurm.
+# Expected to fail: bug 4191.
 
 from guide_under_slurm import members_in
 from slurm import CONTROL, give_up, play, verdict

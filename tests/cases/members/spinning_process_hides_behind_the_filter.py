@@ -5,6 +5,7 @@ In the control nothing loops, but the filter waits long for observations.
 """
 
 # Needs: slurm.
+# Expected to fail: bug 4191.
 
 from guide_under_slurm import members_in
 from slurm import CONTROL, give_up, play, verdict
