@@ -74,6 +74,27 @@ One process waits in `ucp_disconnect_nb` for another that has gone on to the lau
 
 `UCX_TCP_PUT_ENABLE=n` did not help (5 hangs in 10). UCX's shared memory did not start between hosts with their own process IDs. So the case links its member with an empty `ucp_disconnect_nb`, and is otherwise as it was.
 
+A model testing this saw the same with a program of its own on one host: 1 of 16 runs printed nothing after `MPI_Finalize` and had to be killed, and none of 16 with the empty function. Later releases were not run for it.
+
+## What a second reading found
+
+A model testing the launcher found these, on the stand-ins.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A job exited with 0 with a member's work undone ([4460](bugs/4460-member-that-obeys-sigterm-passes-for-done.md)) | Only the task that had started the member doubted its exit code, and only for its own SIGTERM | An agent raises a flag before it signals members, and no code counts from a member with such a host |
+| The save failed when hosts heard of it 4.5 s late ([4461](bugs/4461-emergency-save-relies-on-timing.md)) | The seal followed a fixed 1.7 s | Each task confirms its ranks' hold. Ranks that are down in the store are not awaited |
+| It failed when the script ran 4.5 s late | The first host's ranks ended after 2 s | They are held for up to 20 s |
+| A rank that started after its host's SIGTERM was neither held nor ended | A task took the signal only in the tick after its first roster | It starts none |
+| A host file with a byte order mark was refused | | It is read |
+
+The wait for confirmations ends 4 s after the agents were due to look, as a save without one host may succeed and one after PBS's kill cannot.
+Slow syncs did not show the second fault, as an emergency save is published before it is synced. Slow writes did.
+
+Five hosts with three writing threads in each rank were then killed 12 times, six of them within 1.5 s of the submission and one just after a host's loss. The programs aborted on a failed write, or had handlers that wrote and exited with 0, or closed the store.
+No run was refused or exited with 0. After each resume that got so far, each rank that still had a host read back its last 1,500 acknowledged writes and every twentieth before them, and found all.
+A store that is signalled before it has opened makes the script wait for the save until it is killed, which loses nothing.
+
 ## What is left
 
 1. No emergency save follows the first host's loss, as both systems give no notice. The next run needs consent, unless the job was handed on and saved itself as it ended.

@@ -1,8 +1,12 @@
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "config/options.h"
 #include "tools/batch/hosts/commands.h"
 #include "tools/batch/hosts/presets.h"
+#include "tools/system/files.h"
 #include "tools/system/shell_words.h"
 
 namespace holdfast::tools {
@@ -27,6 +31,14 @@ TEST(HostCommands, TakeTheProgramAsWordsOrQuoted) {
 TEST(HostOptions, CountEachHostAsOftenAsItIsListed) {
   const HostOrders made = read_host_options({.via = "ssh", .hosts = "b,a[1-2],b"}, {});
   EXPECT_EQ(made.hosts, (decltype(made.hosts){{"b", 2}, {"a1", 1}, {"a2", 1}}));
+}
+
+TEST(HostOptions, TakeAFileAsWindowsSavesIt) {
+  const std::string file = fmt::format("{}hosts-{}", testing::TempDir(), getpid());
+  write_file(file, "\uFEFFn0\r\n\r\n n1 # spare");
+  const absl::Cleanup tidy = [&] { unlink(file.c_str()); };
+  const HostOrders made = read_host_options({.via = "ssh", .host_file = file}, {});
+  EXPECT_EQ(made.hosts, (decltype(made.hosts){{"n0", 1}, {"n1", 1}}));
 }
 
 TEST(HostOptions, RefuseWhatACommandCouldMistake) {

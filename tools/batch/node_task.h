@@ -61,6 +61,7 @@ class NodeTask {
   [[nodiscard]] Launch launch_of(const Child& child) const;
   [[nodiscard]] Descriptor output_of(const Child& child) const;
   void start(Child& child);
+  [[nodiscard]] bool is_host_ending(Ending process) const;
   void post_end(Ending ending, int code);
   void reap();
   void restart(Child& child, int code);
@@ -75,6 +76,8 @@ class NodeTask {
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
   std::optional<JobStatus> ask_slurm_in_hold();
   void look_for_end();
+  void confirm_hold();
+  [[nodiscard]] bool may_script_yet_save() const;
   bool has_supervisor_outlived_signal();
   bool await_loss_of_batch_node();
   bool stays_for_cut_off_script();
@@ -103,6 +106,7 @@ class NodeTask {
   std::vector<uint32_t> nodes_ranks_;  // Of the slot that this node took last.
   std::set<uint32_t> seen_seats_;
   std::set<Ending> adopted_;
+  std::set<uint32_t> confirmed_;  // The ranks whose Noticeboard::held_flag it has raised.
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
   std::list<Child> children_;

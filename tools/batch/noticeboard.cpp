@@ -29,7 +29,7 @@ bool Noticeboard::create(const Orders& orders) const {
   if (!fs::create_directory(path_)) return false;
   // It says what the tasks run, so no other user may write here.
   fs::permissions(path_, fs::perms::owner_all);
-  for (const char* folder : {"nodes", "exits"}) fs::create_directory(path_ / folder);
+  for (const char* folder : {"nodes", "exits", "endings"}) fs::create_directory(path_ / folder);
   replace("orders", core::encode(orders));
   return true;
 }

@@ -44,6 +44,11 @@ struct HostOrders {
   std::vector<std::pair<std::string, std::string>> added;
   HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit,
                   ends_at, working_directory, inherited, added)
+
+  // Whether a SIGTERM to the script means that the whole job is about to be killed.
+  [[nodiscard]] bool saves_on_sigterm() const {
+    return ends_with_first_host || time_limit > core::Duration{};
+  }
 };
 
 // What the user asked for. It does not change.

@@ -172,6 +172,8 @@ void NodeTask::run_round() {
                         roster_->round == roster->round && roster_->term == roster->term;
   stale_rounds_ = is_stale ? stale_rounds_ + 1 : 0;
   roster_ = std::move(roster);
+  // Ranks that started after their host's SIGTERM would be neither held nor ended.
+  if (!scheduler_->has_controller()) take_sigterm();
   if (roster_->exit_code || is_terminated_) return;
   if (!has_slot_) take_slot();
   if (!is_lead()) return;
@@ -193,8 +195,10 @@ void NodeTask::run_round() {
       roster_->term + (stale_rounds_ + kRoundsToSucceed - kRoundsToTakeOver) / kRoundsToSucceed;
   // A node that was cut off is the last to try.
   const uint32_t least = roster_->term + (roster_->cut_off == node_ ? 2 : 1);
-  // In a hold, its rounds would tell the other tasks that the script still runs.
-  if (!supervisor_ && term >= least && !signals_.is_holding() && board_.claim_term(term)) {
+  // In a hold, its rounds would tell the other tasks that the script still runs. A script that has
+  // cancelled the job is silent while it saves it.
+  if (!supervisor_ && term >= least && !signals_.is_holding() &&
+      !board_.is_raised(Noticeboard::kCancelled) && board_.claim_term(term)) {
     // The terms that it skips are closed too, so that their supervisors stand down.
     for (uint32_t skipped = roster_->term + 1; skipped < term; ++skipped) {
       static_cast<void>(board_.claim_term(skipped));

@@ -137,11 +137,21 @@ void NodeTask::start(Child& child) {
   }
 }
 
+// A handler of SIGTERM on any of a member's hosts may end all of it, and quicker than a task hears.
+bool NodeTask::is_host_ending(Ending process) const {
+  if (is_terminated_ || signals_.is_holding()) return true;
+  return process.is_member &&
+         std::ranges::any_of(roster_->slots_of(process.number), [&](const Slot& slot) {
+           return board_.is_raised(Noticeboard::ending_flag(slot.node));
+         });
+}
+
 void NodeTask::post_end(Ending ending, int code) {
+  // A supervisor that runs on would take that for the end of the work. It finds the host lost.
+  if (!scheduler_->has_controller() && is_host_ending(ending)) return;
   if (code == 0 && !is_terminated_ && !ending.is_member) {
     board_.post_success(ending, own_.inbox().stores());
-  } else if (!is_terminated_ || (!ending.is_member && scheduler_->has_controller())) {
-    // With no controller, a supervisor that runs on would take that for the end of its work.
+  } else if (!is_terminated_ || !ending.is_member) {
     board_.post(ending, code);
   }
 }

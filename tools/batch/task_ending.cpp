@@ -92,6 +92,21 @@ bool NodeTask::has_supervisor_outlived_signal() {
   return touched != roster_in_hold_.second;
 }
 
+// It may have had the same signal, and be busy. The hold then lasts as long as one in doubt can.
+bool NodeTask::may_script_yet_save() const {
+  return node_ == orders_.batch_node && orders_.on_hosts.saves_on_sigterm() &&
+         !board_.is_raised(Noticeboard::kScriptEnded);
+}
+
+void NodeTask::confirm_hold() {
+  // Until then, the ranks may not be guarded yet.
+  if (!is_terminated_) return;
+  for (const Child& child : children_) {
+    if (!child.ending.is_member && confirmed_.insert(child.ending.number).second)
+      std::ignore = board_.raise(Noticeboard::held_flag(child.ending.number));
+  }
+}
+
 // A hold ends only by what a look finds, however slow the file system or rare the looks.
 void NodeTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
@@ -114,9 +129,9 @@ void NodeTask::look_for_end() {
       !scheduler_->has_controller() && board_.is_raised(Noticeboard::kCancelled);
   if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
     signals_.prolong_hold();
+    if (!scheduler_->has_controller()) confirm_hold();
   } else if (!scheduler_->has_controller()) {
-    // The script may have had the same signal, and have yet to ask for the save.
-    if (now >= flags_due || is_cancelled) signals_.end_hold();
+    if (is_cancelled || (now >= flags_due && !may_script_yet_save())) signals_.end_hold();
   } else if (is_terminated_ || (!is_asking && needs_no_save)) {
     signals_.end_hold();
   }

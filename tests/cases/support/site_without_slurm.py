@@ -107,12 +107,12 @@ class Site(Place):
     def cancel(self):
         self.ends_at = 0
 
-    def kill_job(self):
+    def kill_job(self, delay=PBS_KILL_DELAY):
         """Only PBS gives notice, and only on the first host."""
         if self.system == "pbs" and self.first in self.daemons and not self.has_script_ended():
             site_commands.ask(self.machines.ip(self.first), number=signal.SIGTERM)
             with contextlib.suppress(subprocess.TimeoutExpired):
-                self.script.wait(PBS_KILL_DELAY)
+                self.script.wait(delay)
         for host in self.daemons:
             site_commands.ask(self.machines.ip(host), number=signal.SIGKILL)
 

@@ -38,7 +38,7 @@ Variables variables_for_processes(const HostOrders& orders) {
 class Agent {
  public:
   Agent(Noticeboard board, const Orders& orders, const std::string& host)
-      : board_(std::move(board)), period_(orders.period) {
+      : board_(std::move(board)), host_(host), period_(orders.period) {
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
     // The remote command's own output would block once its other end has gone silent.
     const std::filesystem::path log = board_.job_directory() / "launch.out";
@@ -89,6 +89,7 @@ class Agent {
     if (kill_at_ != Clock::time_point::max()) return;
     kill_at_ = Clock::now() + kTimeToEnd;
     for (const Process& task : tasks_) task.signal(SIGTERM);
+    std::ignore = board_.raise(Noticeboard::ending_flag(host_));
     signal_members(board_, SIGTERM, is_any);
   }
 
@@ -103,6 +104,7 @@ class Agent {
   }
 
   const Noticeboard board_;
+  const std::string host_;
   const core::Duration period_;
   const sigset_t signals_ = relayed_signals();
   const Clock::time_point began_ = Clock::now();

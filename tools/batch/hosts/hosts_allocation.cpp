@@ -14,6 +14,7 @@
 #include "tools/batch/hosts/hosts.h"
 #include "tools/batch/hosts/runs.h"
 #include "tools/batch/save_errands.h"
+#include "tools/launcher/job_view.h"
 #include "tools/system/say.h"
 
 namespace holdfast::tools {
@@ -21,8 +22,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// From an agent's look at the board until its tasks hold their ranks, and handlers have had a turn.
-constexpr core::Duration kTimeToHold = std::chrono::milliseconds(700);
+// From the agents' look at the board until the seal, at most. PBS's default gives 10 s in all.
+constexpr core::Duration kLongestWaitForHolds = std::chrono::seconds(4);
+constexpr core::Duration kTimeForHandlers = std::chrono::seconds(1);
+constexpr core::Duration kLookAtHolds = std::chrono::milliseconds(50);
 
 // Whoever starts a process sets these for it.
 bool is_of_one_host(const std::string& entry) {
@@ -145,8 +148,7 @@ class HostsAllocation final : public Allocation {
 
   [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
     // PBS gives notice only on this host, and kills the others once the script has ended.
-    const HostOrders& given = orders_.on_hosts;
-    if (has_had_sigterm && (given.ends_with_first_host || given.time_limit > core::Duration{})) {
+    if (has_had_sigterm && orders_.on_hosts.saves_on_sigterm()) {
       save_and_end();
       return 128 + SIGTERM;
     }
@@ -157,7 +159,7 @@ class HostsAllocation final : public Allocation {
           orders_.job);
       return 128 + SIGTERM;
     }
-    const auto now = std::chrono::steady_clock::now();
+    const auto now = Clock::now();
     if (now < next_look_) return std::nullopt;
     next_look_ = now + orders_.period / 2;
     if (!board_->is_raised(Noticeboard::kCancelled)) return std::nullopt;
@@ -180,12 +182,37 @@ class HostsAllocation final : public Allocation {
   void dismiss_task() override {}
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  // Until each rank is held by its task, or is down in the store.
+  void await_holds(Clock::time_point latest) const {
+    std::set<uint32_t> awaited;
+    const Roster roster = board_->roster().value_or(Roster{});
+    for (const Slot& slot : roster.slots) awaited.insert(slot.ranks.begin(), slot.ranks.end());
+    for (auto next_view = Clock::now() + orders_.period; Clock::now() < latest;
+         std::this_thread::sleep_for(kLookAtHolds)) {
+      while (!awaited.empty() && board_->is_raised(Noticeboard::held_flag(*awaited.begin())))
+        awaited.erase(awaited.begin());
+      if (awaited.empty()) return;
+      if (Clock::now() < next_view) continue;
+      if (const core::ViewPtr view = view_of_job(board_->job_directory())) {
+        for (const core::Rank rank : view->suspended()) awaited.erase(rank.value);
+      }
+      next_view = Clock::now() + orders_.period / 2;
+    }
+    if (awaited.empty()) return;
+    board_->announce(fmt::format("rank {} is not known to be held for the save, which cannot wait",
+                                 *awaited.begin()));
+  }
+
   // The seal fails the programs' writes, so all tasks must be holding their ranks by then.
   void save_and_end() const {
     std::ignore = board_->raise(Noticeboard::kRequeued);
     if (board_->raise(Noticeboard::kCancelled)) {
       board_->announce("the job is about to be killed, so it is saved and ended");
-      std::this_thread::sleep_for(orders_.period + kTimeToHold);
+      const auto latest = Clock::now() + orders_.period + kLongestWaitForHolds;
+      await_holds(latest);
+      std::this_thread::sleep_until(std::min(Clock::now() + kTimeForHandlers, latest));
       Errand save(hasty_save_command(*board_, orders_));
       std::ignore = save.await(kTimeToEnd);
       announce_hasty_save(*board_, save);
@@ -209,7 +236,7 @@ class HostsAllocation final : public Allocation {
   std::optional<NamedRun> run_;
   std::optional<Noticeboard> board_;
   std::map<std::string, Process> remotes_;
-  std::chrono::steady_clock::time_point next_look_;
+  Clock::time_point next_look_;
 };
 
 }  // namespace

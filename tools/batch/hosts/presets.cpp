@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <ctime>
@@ -59,7 +60,9 @@ std::string ask_batch_system(const std::vector<std::string>& command, std::strin
 
 std::vector<std::string> names_in_file(const std::string& file) {
   std::vector<std::string> names;
-  for (const auto line : absl::StrSplit(read_file(file), '\n')) {
+  const std::string text = read_file(file);
+  // Editors on Windows begin a file with a byte order mark.
+  for (const auto line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
     const auto name = absl::StripAsciiWhitespace(line.substr(0, line.find('#')));
     if (!name.empty()) names.emplace_back(name);
   }
