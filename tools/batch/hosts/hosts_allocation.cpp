@@ -184,7 +184,7 @@ class HostsAllocation final : public Allocation {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Until each rank is held by its task, or is down in the store.
+  // Until each rank is held by its task, is down in the store, or stores nothing.
   void await_holds(Clock::time_point latest) const {
     std::set<uint32_t> awaited;
     const Roster roster = board_->roster().value_or(Roster{});
@@ -196,7 +196,10 @@ class HostsAllocation final : public Allocation {
       if (awaited.empty()) return;
       if (Clock::now() < next_view) continue;
       if (const core::ViewPtr view = view_of_job(board_->job_directory())) {
-        for (const core::Rank rank : view->suspended()) awaited.erase(rank.value);
+        for (const core::Rank rank : view->suspended()) awaited.erase(view->number_of(rank));
+        const core::Numbering& numbering = view->numbering();
+        std::erase_if(awaited,
+                      [&](uint32_t rank) { return numbering.is_thin(numbering.in_store(rank)); });
       }
       next_view = Clock::now() + orders_.period / 2;
     }
