@@ -44,5 +44,13 @@ on these 6 ranks of 2 GiB each.
 
 My first reader asked for 129 bytes near either end of a value, to tell an array's head from a short chunk. That was needless: `get_range` already refuses a head.
 
-Still weak: `get_array` gives Python no version, so a large chunk is read between two `stat`s, and read again if they differ. A reader can be
-held up for as long as a writer replaces that chunk faster than it is read. When a small value replaces a large one, the background sweep frees the old chunks.
+Still weak: `get_array` gives Python no version, so a large chunk is read between two `stat`s, and read again if they differ. After 32 tries
+the reader gets `Unavailable`, as from `get_array`. When a small value replaces a large one, the background sweep frees the old chunks.
+
+## A second reading
+
+A model testing large chunks had three writers change cells of one 65 MiB chunk for 35 s beside a reader, while its primary was killed three times and paused, and one writer was paused.
+All 54 acknowledged writes were kept, none of the 43 that got `Conflict` took effect, and no read was torn or went back. No write ended `Unknown`, so that path was only read.
+It found that the reader's retries had no bound, and that `set_if_not_exists` still refused a large chunk. Both are mended.
+
+After `--reset-lost`, `list_dir` of an array's chunks can name a folder whose chunks have all been deleted, as a store of files does. Their marks keep it, and hiding it would take a scan of each folder.

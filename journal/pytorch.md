@@ -33,3 +33,21 @@ Four trainers as guests of six ranks, over loopback, on a crowded machine. Secon
 | 1,000 tensors, 66 MB | 1.3 to 1.5 | 1.3 to 1.5 | 2.6 to 2.9 | 0.9 to 1.2 |
 
 Four trainers lost their first host, and three went on from the last step 37 s later, in one run. Of that, 20 s are the process group's timeout and 10 s torchrun's last call.
+
+## A second reading
+
+A model testing PyTorch jobs saved a model with AdamW under DDP and under FSDP on three trainers. Two trainers loaded each under both, and as bfloat16, and got what PyTorch's own reader gave.
+Subgroups worked. So did a run in which three storing ranks were killed, and a trainer was paused until after the next start: it woke to `Conflict`, and no step was mixed. It found:
+
+| Fault | Fix |
+|---|---|
+| A trainer with nothing to write failed every save. PyTorch gives a replicated tensor to one trainer only | Its part has an empty field |
+| [`at_most=loss.isnan() and step` discarded every step](bugs/4500-false-tensor-discards-every-step.md) | One test for all three kinds of bool |
+| [With cached plans, a save of different steps reported success](bugs/4501-cached-plans-hide-different-steps.md) | Each trainer's result tells its step |
+| [A list of 8-bit floats of two kinds was stored as one kind](bugs/4502-tensors-change-silently.md), and a get into a parameter went unseen by autograd | Labels are compared, and the tensor's version rises |
+| A list of tensors that were bfloat16 or needed gradients raised PyTorch's error | Tensors are converted at any depth |
+| The repeat of a failed save waited for all of `retry_for`, and then advised another repeat | It is refused at once. That is done before the plans are made, as a later failure would leave PyTorch's cache of plans out of step |
+
+A trainer sometimes ended with SIGABRT and "terminate called without an active exception". A device mesh keeps gloo's threads alive after `destroy_process_group`.
+With those threads at idle priority, 7 of 18 processes aborted so in a program that saved to files and never imported Holdfast. At normal priority none of 48 did.
+The likely cause is a thread that frees a tensor while Python ends. The output of the one abort in a case was lost, so the two are only presumed alike. The cases' trainers now end by `os._exit` after their last check.

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from .errors import InvalidArgument
 from .exact import exact_array
 from .tensors import (
-    array_of,
+    array_to_fill,
     array_type_of,
     is_in_plain_memory,
     is_tensor,
@@ -70,7 +70,7 @@ def read_array(read: Read, index: object, dtype: Any, out: Array | None) -> Arra
     wanted = array_type_of(dtype) if is_tensor_type(dtype) else dtype
     if is_tensor(out) and not is_in_plain_memory(out):
         raise InvalidArgument("out must be a contiguous tensor in the processor's memory")
-    array = _read_array(read, index, wanted, array_of(out) if is_tensor(out) else out)
+    array = _read_array(read, index, wanted, array_to_fill(out) if is_tensor(out) else out)
     if array is None:
         return None
     if out is not None:
@@ -119,6 +119,11 @@ def array_at(description: Description, owner: object) -> Array:
     return array if is_c else array.T
 
 
+def is_bool(value: object) -> bool:
+    """Python's, NumPy's or PyTorch's. Each can pass for the int 0 or 1."""
+    return isinstance(value, bool) or str(getattr(value, "dtype", "")) in ("bool", "torch.bool")
+
+
 def whole_number(number: Any, name: str) -> int:
     if hasattr(number, "__index__") and abs(operator.index(number)) <= LARGEST:
         return operator.index(number)
@@ -156,11 +161,9 @@ def _slices_of(index: object) -> Slices:
 
 
 def _slice_of(part: object) -> tuple[int, int, int, int]:
-    import numpy
-
     if part is ...:
         return ELLIPSIS, 0, 0, 0
-    if isinstance(part, (bool, numpy.bool_)) or getattr(part, "ndim", 0) != 0:
+    if is_bool(part) or getattr(part, "ndim", 0) != 0:
         raise InvalidArgument("a slice is made of ints, ranges and ..., not of masks or lists")
     if not isinstance(part, slice):
         return INDEX, whole_number(part, "an index"), 0, 0

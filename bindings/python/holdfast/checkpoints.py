@@ -8,7 +8,17 @@ from functools import partial
 from typing import Any
 
 from . import _native
-from .arrays import Array, Description, Slices, array_at, dense, described, read_array, whole_number
+from .arrays import (
+    Array,
+    Description,
+    Slices,
+    array_at,
+    dense,
+    described,
+    is_bool,
+    read_array,
+    whole_number,
+)
 from .errors import InvalidArgument
 from .exiting import reporting_background_puts
 from .paths import Path, encoded
@@ -162,8 +172,8 @@ class Checkpoints:
 
 
 def _limit(at_most: int | None) -> int:
-    # As step 0, the False of `is_bad and step` would discard every step. NumPy's has a dtype.
-    if isinstance(at_most, bool) or getattr(at_most, "dtype", None) == "bool":
+    # As step 0, the False of `is_bad and step` would discard every step.
+    if is_bool(at_most):
         raise InvalidArgument(f"at_most is {at_most!r}; give a step, or None to discard nothing")
     return HIGHEST_STEP if at_most is None else whole_number(at_most, "at_most")
 

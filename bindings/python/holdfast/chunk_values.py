@@ -13,11 +13,12 @@ import numpy
 from . import _native
 from .arrays import described
 from .calls import Buffer
-from .errors import InvalidArgument
+from .errors import InvalidArgument, Unavailable
 from .store_calls import StoreCalls
 
 MOST_PLAIN_BYTES = 64 << 20
 MOST_HEAD_BYTES = 128  # Of the value that stands for such an array.
+MOST_READS = 32
 
 
 class Chunk(NamedTuple):
@@ -47,7 +48,9 @@ def read_chunk(
         if chunk is None or not _is_head(chunk.view):
             return chunk
     found = store.stat(key)
-    while found is not None:
+    for _ in range(MOST_READS):
+        if found is None:
+            return None
         chunk, refusal = None, None
         read = _read_array if found.shape and found.size > MOST_PLAIN_BYTES else _read_plain
         try:
@@ -59,7 +62,9 @@ def read_chunk(
             if refusal is not None:
                 raise refusal
             return chunk and Chunk(chunk.view, before.version)
-    return None
+    raise Unavailable(
+        f"the chunk {key!r} was replaced {MOST_READS} times while it was read; repeat the call"
+    )
 
 
 def _is_head(view: memoryview) -> bool:

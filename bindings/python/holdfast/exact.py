@@ -10,7 +10,7 @@ from typing import Any
 
 from . import _native
 from .errors import InvalidArgument
-from .tensors import array_of, is_tensor
+from .tensors import array_of, is_tensor, label_of
 
 MOST_AXES = 32
 SEQUENCE_METHODS = "__len__", "__getitem__"
@@ -23,15 +23,14 @@ def exact_array(values: Any) -> Any:
 
     if type(values) is numpy.ndarray:
         return values
-    if is_tensor(values):
-        return array_of(values)
     elements = _unwrapped(values)
     try:
         array = numpy.asarray(elements)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"the values make no array: {error}") from None
     # No call takes objects or records, and that refusal is the clearer one.
-    if isinstance(elements, (list, str)) and array.dtype.kind not in "OV":
+    is_taken = array.dtype.kind not in "OV" or label_of(array.dtype)
+    if isinstance(elements, (list, str)) and is_taken:
         _check_kept(elements, array)
     return array
 
@@ -43,6 +42,8 @@ def _unwrapped(values: Any, depth: int = 0) -> Any:
     scalars = (int, float, complex, str, bytes, numpy.generic)
     if isinstance(values, scalars):
         return values
+    if is_tensor(values):
+        return array_of(values)
     if hasattr(values, "__array__"):
         if hasattr(values, "__dask_graph__") and hasattr(values, "compute"):
             values = values.compute()  # Its __array__ would do so too, and then drop the mask.
@@ -142,7 +143,7 @@ def _is_kept(given: Any, kept: Any) -> bool:
         return bool(kept.item() == given)
     own = numpy.asarray(given)
     if own.dtype == kept.dtype:
-        return True
+        return label_of(own.dtype) == label_of(kept.dtype)
     before, after = own.dtype.kind, kept.dtype.kind
     if before in "iu" and after in "fc":
         return bool(own.tolist() == kept.tolist())  # Python compares ints with floats exactly.

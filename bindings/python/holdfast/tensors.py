@@ -67,6 +67,13 @@ def array_of(tensor: Any) -> Any:
         raise InvalidArgument(f"the tensor is no dense array of values: {error}") from None
 
 
+def array_to_fill(tensor: Any) -> Any:
+    """Autograd is told, or a backward pass would silently use the new values."""
+    array = array_of(tensor)
+    sys.modules["torch"].autograd.graph.increment_version(tensor)
+    return array
+
+
 def array_type_of(dtype: Any) -> Any:
     try:
         return array_of(sys.modules["torch"].empty(0, dtype=dtype, device="cpu")).dtype

@@ -9,6 +9,7 @@ from __future__ import annotations
 import dataclasses
 import io
 import pickle
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
@@ -39,10 +40,13 @@ class Checkpoints:
     def __init__(self, store: Store, name: Key, *, keep: int = 2, group: Any = None) -> None:
         self._trainers = _Trainers(group)
         self._saved = store.checkpoints(name, parts=self._trainers.size + 1, keep=keep)
+        self._unfinished: set[int] = set()  # Steps. Only PyTorch's coordinator knows them.
 
     def resume(self, *, at_most: int | None = None) -> int | None:
         """Ends all earlier starts, and gives the step to go on from, or None. Collective."""
-        return self._saved.resume_mpi(self._trainers, at_most=at_most)
+        step = self._saved.resume_mpi(self._trainers, at_most=at_most)
+        self._unfinished.clear()
+        return step
 
     def steps(self) -> list[int]:
         """All steps that are whole and still kept, in rising order."""
@@ -50,7 +54,7 @@ class Checkpoints:
 
     def writer(self, step: int) -> StorageWriter:
         """The `storage_writer` for `save` or `async_save`."""
-        return _Writer(self._saved, step, self._trainers)
+        return _Writer(self._saved, step, self._trainers, self._unfinished)
 
     def reader(self, step: int) -> StorageReader:
         """The `storage_reader` for `load`. Any number of processes may load a step."""
@@ -108,13 +112,21 @@ class _OfOneStep:
 
 
 class _Writer(_OfOneStep, StorageWriter):
-    def __init__(self, saved: checkpoints.Checkpoints, step: int, trainers: _Trainers) -> None:
+    def __init__(
+        self, saved: checkpoints.Checkpoints, step: int, trainers: _Trainers, unfinished: set[int]
+    ) -> None:
         super().__init__(saved, step)
         self._trainers = trainers
+        self._unfinished = unfinished
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
         if not kwargs.get("use_collectives", True):
             raise InvalidArgument("a step is saved by all trainers together; use collectives")
+        if self._step in self._unfinished:  # Some of its parts may be stored, or on their way.
+            raise InvalidArgument(
+                f"an earlier save of step {self._step} has failed, or still runs; "
+                "go on to the next step, or resume"
+            )
 
     def prepare_local_plan(self, plan: Any) -> Any:
         return dataclasses.replace(plan, storage_data=self._step)
@@ -125,8 +137,8 @@ class _Writer(_OfOneStep, StorageWriter):
                 f"{len(plans)} processes save, but these checkpoints are of {self._trainers.size}; "
                 "make them after init_process_group, and give both the same group"
             )
-        if any(plan.storage_data not in (self._step, None) for plan in plans):
-            raise InvalidArgument("the processes are saving different steps; give all the same")
+        self._check_steps(plan.storage_data for plan in plans if plan.storage_data is not None)
+        self._unfinished.add(self._step)
         return plans
 
     def write_data(self, plan: Any, planner: Any) -> Any:
@@ -138,12 +150,19 @@ class _Writer(_OfOneStep, StorageWriter):
             fields[place.field] = data = data.getvalue() if is_bytes else data
             size = len(data) if is_bytes else data.numel() * data.element_size()
             results.append(WriteResult(item.index, size, tuple(place)))
-        self._saved.put_fields(self._step, self._trainers.rank, fields)
-        return _finished(results)
+        # Of what several trainers hold only one saves a copy, so a trainer may have nothing.
+        self._saved.put_fields(self._step, self._trainers.rank, fields or {"nothing": b""})
+        return _finished((self._step, results))
 
-    def finish(self, metadata: Any, results: list[list[Any]]) -> None:
-        metadata.storage_data = {one.index: one.storage_data for each in results for one in each}
+    def finish(self, metadata: Any, results: list[Any]) -> None:
+        self._check_steps(step for step, _ in results)  # A cached plan does not tell its step.
+        metadata.storage_data = {one.index: one.storage_data for _, each in results for one in each}
         self._saved.put_fields(self._step, self._trainers.size, {METADATA: pickle.dumps(metadata)})
+        self._unfinished.discard(self._step)
+
+    def _check_steps(self, steps: Iterable[int]) -> None:
+        if any(step != self._step for step in steps):
+            raise InvalidArgument("the processes are saving different steps; give all the same")
 
 
 class _Reader(_OfOneStep, StorageReader):

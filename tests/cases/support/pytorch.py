@@ -12,6 +12,13 @@ from place import BUILD
 PREFIX = os.environ["CASES_TORCH_PATH"]
 with open(os.path.join(os.path.dirname(__file__), "../../../docs", "pytorch.md")) as page:
     TRAINING_IN_MANUAL, TENSORS_IN_MANUAL = re.findall(r"(?ms)^```python\n(.*?)^```", page.read())
+# While a device mesh exists, gloo's threads outlive their group. One that frees a tensor while Python
+# ends aborts the process, also in a program without Holdfast (journal/pytorch.md).
+END = """
+dist.destroy_process_group()
+import os
+os._exit(0)
+"""
 
 
 class Program:

@@ -6,7 +6,7 @@ from job import Job
 from pytorch import TENSORS_IN_MANUAL, Program
 
 CODE = """
-import holdfast, numpy, torch
+import holdfast, numpy, torch, unittest
 
 store = holdfast.attach()
 
@@ -51,6 +51,18 @@ assert refused(store.get_array, "a", out=torch.empty(4, 4, dtype=torch.float8_e5
 assert refused(store.get_array, "conjugate", out=conjugate)
 assert refused(store.put_array, "a", torch.eye(3).to_sparse())
 assert refused(store.put_array, "a", torch.empty(3, device="meta"))
+
+rows = [torch.randn(3).bfloat16().requires_grad_() for _ in range(2)]
+store.put_array("rows", rows)
+assert same(store.get_array("rows", dtype=torch.bfloat16), torch.stack(rows))
+assert refused(store.put_array, "a", [rows[0].to(torch.float8_e5m2), rows[1].to(torch.float8_e4m3fn)])
+assert refused(store.get_array, "rows", torch.tensor(True))
+assert refused(saved.resume_alone, at_most=torch.tensor(1.0).isnan() and 3) and saved.latest() == 9
+
+loss = (rows[0] * rows[0]).sum()
+store.get_array("rows", 1, out=rows[0])
+with unittest.TestCase().assertRaisesRegex(RuntimeError, "inplace"):
+    loss.backward()
 """
 
 

@@ -3,7 +3,7 @@
 # Needs: torch.
 
 from job import Job
-from pytorch import Program, torchrun
+from pytorch import END, Program, torchrun
 
 PROLOGUE = """
 import holdfast, holdfast.torch, torch
@@ -55,6 +55,7 @@ class Failing(dcp.DefaultSavePlanner):
         return super().resolve_data(item)
 
 assert error_of(dcp.save, state_at(9), storage_writer=saved.writer(3), planner=Failing()) == {"OSError"}
+assert error_of(dcp.save, state_at(9), storage_writer=saved.writer(3)) == {"InvalidArgument"}
 assert error_of(dcp.save, state_at(9), storage_writer=saved.writer(4 + dist.get_rank())) == {"InvalidArgument"}
 assert error_of(dcp.save, {"a": 1}, storage_writer=saved.writer(4), no_dist=True) == {"InvalidArgument"}
 assert saved.steps() == [1, 2]
@@ -63,7 +64,16 @@ later = holdfast.torch.Checkpoints(store, "job")
 assert later.resume() == 2
 assert error_of(dcp.save, state_at(9), storage_writer=saved.writer(5)) == {"Conflict"}
 dcp.save(state_at(3), storage_writer=later.writer(3))
-dist.destroy_process_group()
+
+# One trainer saves all of this, and the second save sends no plans.
+few = holdfast.torch.Checkpoints(store, "few")
+few.resume()
+for step, error in (1, None), (2, None), (3 + dist.get_rank(), {"InvalidArgument"}):
+    planner = dcp.DefaultSavePlanner(enable_plan_caching=True)
+    got = error_of(dcp.save, {"a": torch.tensor(step)}, storage_writer=few.writer(step), planner=planner)
+    assert got == error, got
+dcp.load(state := {"a": torch.tensor(0)}, storage_reader=few.reader(2))
+assert state["a"] == 2
 """
 THREE = """
 assert saved.resume() == 3
@@ -81,7 +91,6 @@ for _ in "with other parts", "with the same":
     assert error_of(dcp.load, state_at(0), storage_reader=reading.reader(3), planner=Overtaken()) == {"Conflict"}
 assert saved.resume(at_most=2) == 2
 check(reading, 2)
-dist.destroy_process_group()
 """
 
 
@@ -89,7 +98,7 @@ def scenario(job):
     job.ranks(6)
     for name, trainers, code in ("four", 4, FOUR), ("three", 3, THREE):
         launcher = torchrun(trainers, f"--rdzv-id={name}", "--local-addr=127.0.0.1")
-        if failure := Program(job, name, PROLOGUE + code, launcher).failure():
+        if failure := Program(job, name, PROLOGUE + code + END, launcher).failure():
             return failure
 
 

@@ -9,7 +9,7 @@ Six hosts store, and four of them train. In the control no host is lost.
 from job import Job, opened
 from machines import Machines
 from place import CONTROL, until
-from pytorch import TRAINING_IN_MANUAL, Program, torchrun
+from pytorch import END, TRAINING_IN_MANUAL, Program, torchrun
 
 TRAIN = """
 import datetime, time
@@ -29,7 +29,6 @@ def train(state, step):
 """
 CHECK = """
 assert state["w"].full_tensor().equal(first + 210)
-dist.destroy_process_group()
 """
 
 
@@ -46,7 +45,7 @@ def scenario(job):
             Program(
                 job,
                 name,
-                TRAIN + TRAINING_IN_MANUAL + CHECK,
+                TRAIN + TRAINING_IN_MANUAL + CHECK + END,
                 launcher,
                 machines.inside(name),
                 GLOO_SOCKET_IFNAME="eth0",

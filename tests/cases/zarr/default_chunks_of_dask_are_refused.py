@@ -30,6 +30,22 @@ except holdfast.Conflict as conflict:
     seen = conflict.version
 seen == store.stat("shard/c/0").version and shard[7] == -1""",
     "it is written again": "shard[:] = values[1:9_000_001]\nshard[7] == values[8]",
+    "only the first of two makes it": """
+from zarr.core.buffer import cpu
+for first in 2, 3:
+    data = cpu.Buffer.from_array_like(values[first : first + 9_000_000].view("B"))
+    zarr.core.sync.sync(store.zarr("once").set_if_not_exists("c", data))
+store.get_array("once/c", slice(8)).tobytes() == values[2].tobytes()""",
+    "a reader that is always overtaken gives up": """
+from holdfast.chunk_values import read_chunk
+class Overtaken:
+    get_range, get_array, versions = store.get_range, store.get_array, iter(range(1000))
+    def stat(self, key): return store.stat(key)._replace(version=next(self.versions))
+try:
+    has_given_up = read_chunk(Overtaken(), "once/c", 0, 1) and False
+except holdfast.Unavailable:
+    has_given_up = True
+has_given_up""",
     "a small value replaces it": "shard[:] = 0\nshard[7] = 1\nshard[7] == 1 and shard[-1] == 0",
 }
 
