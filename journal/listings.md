@@ -66,11 +66,18 @@ In the full store, a scan of 10 keys took 23 ms before, and 1 ms after.
 
 ## Still weak
 
-- **Erasing most of a store's small keys takes twice the processor time that it did**: 3.1 µs a key instead of 1.5. The likely cause, which was not profiled, is that
-  each key leaves the index by itself, in the order of hashes. Sorting each list first, or dropping the index during a large erase, has not been tried.
+- **Erasing most of a store's small keys takes twice the processor time that it did**: 3.1 µs a key instead of 1.5. Other single runs gave 1.5 to 1.8 times.
+  In a profile, the index's own searches were 11% of the time, and comparing and moving bytes 14% in all. No one function stands out.
+  Sorting each page into the table's order gained nothing: a ninth of the keys took 1.9 times as long as with no index, and then 1.85. Dropping the index during a large erase was not tried, as it would slow all other listings.
 - A scan asks every range, so in a job of 10,000 ranks it makes 10,000 calls, however few keys it finds.
 - A new primary indexes 512 keys every 4 ms, and until it is through, listings walk its table. That is 8 s for a million keys in one range.
 - The index shares the caches' room, which is half of what is free, or 16 MiB. Long random keys with tiny values can outgrow that in a nearly full store.
 - Dropping an index frees it in one step, of one `free` for every 200 to 400 bytes.
 - A snapshot of one prefix still reads every row.
 - Keys may arrive faster than an unfinished index is built, as in a restore. Just after that one the scan took 40 ms, and 4 s later 1 ms.
+
+## A second reading
+
+A model testing listings compared `scan`, `scan_level`, confined handles and the counts of `erase_prefix` with a set of 40,000 keys of up to 1 KB, made of NUL, 0x80, 0xff, `/` and its neighbours.
+Meanwhile a guest filled the store five times, two ranks were killed and one was paused. It went on with a snapshot, and with a job that had just restored it. None of 203 prefixes gave a wrong answer.
+The index lives inside the table, whose only three ways to change a row all tend it. So it does not matter which role makes a change.

@@ -50,7 +50,7 @@ the reader gets `Unavailable`, as from `get_array`. When a small value replaces 
 ## A second reading
 
 A model testing large chunks had three writers change cells of one 65 MiB chunk for 35 s beside a reader, while its primary was killed three times and paused, and one writer was paused.
-All 54 acknowledged writes were kept, none of the 43 that got `Conflict` took effect, and no read was torn or went back. No write ended `Unknown`, so that path was only read.
+All 54 acknowledged writes were kept, none of the 43 that got `Conflict` took effect, and no read was torn or went back. No write ended `Unknown`, so a test of the recipe now makes each call end so in turn.
 It found that the reader's retries had no bound, and that `set_if_not_exists` still refused a large chunk. Both are mended.
 
 After `--reset-lost`, `list_dir` of an array's chunks can name a folder whose chunks have all been deleted, as a store of files does. Their marks keep it, and hiding it would take a scan of each folder.

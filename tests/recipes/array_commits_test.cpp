@@ -1,4 +1,5 @@
 // A large array's commit that arrives late, or races with other writes of its key.
+#include "recipes/chunked_put.h"
 #include "tests/recipes/large_array.h"
 
 namespace holdfast::core {
@@ -211,6 +212,41 @@ TEST_F(LargeArray, AWriterThatIsTakenForDeadAtItsFirstCommitBeginsAgain) {
     EXPECT_EQ(get(), 'a');
     erase(other_);
     EXPECT_THAT(job_.keys_with(""), IsEmpty());
+  }
+}
+
+// Each of the writer's calls fails in turn, and a rival then replaces the same version.
+TEST_F(LargeArray, OfTwoConditionalPutsOneTakesEffectWhateverFails) {
+  const auto put_if = [](Client& client, char element, Version version) {
+    const std::string elements(kBytes, element);
+    return status_of([&] {
+      put_in_chunks(client, "a", {"u1", false, {kBytes}}, elements, version);
+    });
+  };
+  for (const Fault fault :
+       {Fault::kNone, Fault::kUnavailable, Fault::kUnknownButDone, Fault::kUnknownAndNotDone}) {
+    for (int nth = 1, calls = 0; calls >= nth - 1; ++nth) {
+      SCOPED_TRACE(fmt::format("fault {} at call {}", static_cast<int>(fault), nth));
+      ASSERT_EQ(put(other_, 'o'), Status::kOk);
+      const Version version = head().version;
+      std::optional<Status> rivals;
+      FakeProcess writer(job_);
+      calls = 0;
+      writer.before_call = [&](const Call&) {
+        if (++calls == nth + 1) rivals = put_if(other_, 'r', version);
+        return calls == nth ? fault : Fault::kNone;
+      };
+      const Status own = put_if(writer, 'w', version);
+      if (!rivals) rivals = put_if(other_, 'r', version);
+      const char kept = get();
+      EXPECT_EQ(rivals, kept == 'r' ? Status::kOk : Status::kConflict);
+      EXPECT_TRUE(own == Status::kUnknown || (own == Status::kOk) == (kept == 'w'));
+      EXPECT_NE(kept, 'o');
+      EXPECT_EQ(chunks_of_head(), kChunks);
+      writer.die();
+      collect({});
+      EXPECT_EQ(job_.keys_with("chunk/").size(), kChunks);
+    }
   }
 }
 
