@@ -125,7 +125,7 @@ void read_budgets(const holdfast_options& options, const Sources& sources, RankC
   } else {
     config.has_default_budget = true;
   }
-  config.settings.limits = prefix_limits_in(sources.variable("HOLDFAST_LIMITS"));
+  config.settings.limits = prefix_limits_in(sources.text("limits", nullptr));
 }
 
 std::function<bool()> interrupted_of(const holdfast_options& options) {
