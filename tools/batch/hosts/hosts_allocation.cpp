@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 
 // From the agents' look at the board until the seal, at most. PBS's default gives 10 s in all.
 constexpr core::Duration kLongestWaitForHolds = std::chrono::seconds(4);
-constexpr core::Duration kTimeForHandlers = std::chrono::seconds(1);
+constexpr core::Duration kTimeAfterSignal = std::chrono::seconds(1);
 constexpr core::Duration kLookAtHolds = std::chrono::milliseconds(50);
 
 // Whoever starts a process sets these for it.
@@ -215,7 +215,7 @@ class HostsAllocation final : public Allocation {
       board_->announce("the job is about to be killed, so it is saved and ended");
       const auto latest = Clock::now() + orders_.period + kLongestWaitForHolds;
       await_holds(latest);
-      std::this_thread::sleep_until(std::min(Clock::now() + kTimeForHandlers, latest));
+      std::this_thread::sleep_until(std::min(Clock::now() + kTimeAfterSignal, latest));
       Errand save(hasty_save_command(*board_, orders_));
       std::ignore = save.await(kTimeToEnd);
       announce_hasty_save(*board_, save);
