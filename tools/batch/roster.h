@@ -44,6 +44,11 @@ struct HostOrders {
   std::vector<std::pair<std::string, std::string>> added;
   HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit,
                   ends_at, working_directory, inherited, added)
+
+  // Whether a SIGTERM to the script means that the whole job is about to be killed.
+  [[nodiscard]] bool saves_on_sigterm() const {
+    return ends_with_first_host || time_limit > core::Duration{};
+  }
 };
 
 // What the user asked for. It does not change.
@@ -148,7 +153,6 @@ inline void add_awaited(std::vector<core::AwaitedKey>& keys, core::AwaitedKey ad
   if (const auto same = std::ranges::find(keys, added.key, &core::AwaitedKey::key);
       same != keys.end()) {
     added.for_time = std::max(added.for_time, same->for_time);
-    added.is_own |= same->is_own;
     keys.erase(same);
   }
   const auto place =
@@ -175,9 +179,7 @@ struct MemberSigns {
   std::optional<uint32_t> stopped_process;  // It is attached, and sends none.
   std::vector<core::AwaitedKey> awaited;
   std::vector<ProcessSigns> processes;
-  core::KeyFamilies written;  // By earlier attempts too.
-  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited, processes,
-                  written)
+  HOLDFAST_FIELDS(member, attempt, progress, waits, step, stopped_process, awaited, processes)
 };
 
 // The processes on a node whose ranks have moved to a spare.
