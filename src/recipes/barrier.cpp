@@ -24,10 +24,10 @@ struct Attendance {
   HOLDFAST_FIELDS(size, absent)
 };
 
-uint64_t mark_of(Rank rank) { return uint64_t{1} << rank.value % kRanksPerCounter * kBitsPerRank; }
+uint64_t unit_of(Rank rank) { return uint64_t{1} << rank.value % kRanksPerCounter * kBitsPerRank; }
 
 bool has_arrived(uint64_t bits, Rank rank) {
-  return bits / mark_of(rank) % (1U << kBitsPerRank) != 0;
+  return bits / unit_of(rank) % (1U << kBitsPerRank) != 0;
 }
 
 bool has_arrived(const Outcome& counter, Rank rank) {
@@ -122,8 +122,8 @@ class Barrier {
         });
     if (is_open() || is_marked) return;
     const auto bits =
-        static_cast<uint64_t>(client_.run({Op::kAdd, own, {}, mark_of(self_)}).number);
-    if (bits == mark_of(self_)) note_written(own);
+        static_cast<uint64_t>(client_.run({Op::kAdd, own, {}, unit_of(self_)}).number);
+    if (bits == unit_of(self_)) note_written(own);
     fills_counter_ = true;
     const CrewPtr crew = client_.crew();
     const uint32_t first = self_.value - self_.value % kRanksPerCounter;

@@ -224,7 +224,7 @@ Time Bench::review_round() {
     return is_late(seat) && seat.lags && seat.lagged;
   };
   // In a deep overload some follower always lags, and benches would only follow each other.
-  if (now < due && (patience > kHoldUp || std::ranges::none_of(seats_, lags_again))) {
+  if (now < due && (patience > kResendBackstop || std::ranges::none_of(seats_, lags_again))) {
     return now < lags_at ? std::min(due, lags_at) : due;
   }
   if (!may_bench()) return now < all_play_until_ ? all_play_until_ : kNever;

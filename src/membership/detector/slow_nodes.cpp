@@ -70,10 +70,10 @@ void SlowNodes::on_ask(Member suspended) {
     // A fault that comes and goes takes as long to rule out as it took to find.
     const bool was_late = state.bad_path && slows_whole_node(state.bad_path->fault);
     asked.epoch = view.epoch();
-    asked.test.emplace(
-        context_, loss_, peer_speed_,
-        SpeedTest::Plan{with_peers({suspended}), HoldUp{suspended},
-                        DelaySurvey::kPeriodsJudged / (was_late ? 1 : 2), failing_rates_[node]});
+    SpeedTest::Plan plan{with_peers({suspended}), HoldUp{suspended},
+                         DelaySurvey::kPeriodsJudged / (was_late ? 1 : 2), failing_rates_[node]};
+    plan.was_starved = starved_in_.contains(node) && starved_in_[node] >= state.since;
+    asked.test.emplace(context_, loss_, peer_speed_, std::move(plan));
   }
   if (!asked.test) {
     context_.send(suspended, SpeedReport{asked.has_passed});
@@ -318,7 +318,9 @@ Time SlowNodes::tick_returns() {
     const Time due = asked.test->tick(!is_trying());
     next = std::min(next, due);
     if (due != kNever) continue;
-    asked.has_passed = asked.test->slow().empty() && asked.test->take_starved().empty();
+    const bool is_starved = !asked.test->take_starved().empty();
+    if (is_starved) starved_in_[node] = asked.epoch;
+    asked.has_passed = asked.test->slow().empty() && !is_starved;
     asked.test.reset();
     asked.holds_until = context_.now + (asked.has_passed ? kReturnResultHolds : Duration::zero());
     for (const Member who : asked.waiting) context_.send(who, SpeedReport{asked.has_passed});

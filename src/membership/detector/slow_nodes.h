@@ -87,6 +87,7 @@ class SlowNodes {
   Members opinions_asked_;  // About these, in this inquiry.
   std::map<std::pair<Member, PathFault>, Filed> complaints_;
   std::map<NodeId, Return> returns_;
+  std::map<NodeId, Epoch> starved_in_;  // When a test for its return last found it so.
 };
 
 }  // namespace holdfast::core

@@ -156,7 +156,7 @@ void SpeedTest::end_survey() {
             Duration(each.while_late.time_us()) / std::chrono::duration<double>(each.late_waits);
       }
     }
-    wants_trial = wants_trial || is_tried;
+    wants_trial = wants_trial || (is_tried && !plan_.was_starved);
   }
   step_ = Step::kOver;
   if (suspects_.empty() && !wants_trial) return;

@@ -42,6 +42,9 @@ class SpeedTest {
     double failing_rate = 0;      // For a return: its rate when this rank found it slow.
     bool is_routine = false;      // The survey is short, unless it finds a node late.
     bool is_sparse = false;       // It sends few probes until then.
+    // A node that was out for want of processors needs no trial of its link. Those that share the
+    // link would have theirs at the same time, and fail each other's.
+    bool was_starved = false;
   };
 
   SpeedTest(const Context& context, const PacketLoss& loss, PeerSpeed& peer_speed, Plan plan);
