@@ -1,0 +1,78 @@
+# Benches and the judges of safety
+
+A model testing benches, which had not written them, read every judge of safety, searched seeds, and recorded real clients. [benches.md](benches.md) has the design, and [bench-model.md](bench-model.md) its rules.
+
+## What was wrong
+
+Each test was seen to fail with its cure taken out.
+
+| Fault | Cure | Test |
+|---|---|---|
+| **A version was given twice.** A primary and its deputy order different writes in one place, under one version. The deputy's is acknowledged in views that a recovery gives up, and the primary's then commits. One seed in 68,000 showed it | Each ballot has versions of its own | `Takeover.ADeputyGivesNoVersion…` |
+| **A deputy's answer could carry an older epoch than its value's writer had.** A successor always had a later view than any earlier writer, but a deputy needs no view. A ledger could then take a restarted rank's claim for that of one which is down. Found by reading | Rounds carry the writers' epoch | `WithRoster.ADeputysAnswers…` |
+| Only a rank's log knew of an undecidable range. `recover` blamed something else, or called a list that it had shortened serving before its election | The outage counts both. `recover` asks for the missing names, then for its flag, and exits with 1. `status` says the same | `Rosters.AnOutageSays…`, `…AListThatARecovery…`, the case `undecidable_range_passes_for_recovered` |
+| `status` counted a benched holder in what the job survives | It counts as no copy | `Health.ABenchedHolder…` |
+| An eviction in a full store left one copy for certain, not two | It waits for a new roster | `Rosters.AnEvictionInAFullStore…` |
+| A restart could replace a notary that an election waited for, and such a notary could leave | Both wait | `Rosters.NoRestartReplacesANotary…`, `…NorDoSuchNotariesLeave` |
+| To a launcher, a job with an undecidable range was never repaired. So later deaths added to the same wave, until it threw the store away. No eviction happened either | No repair is awaited there | `Rosters.NoRepairOrOtherEviction…` |
+| With six copies or more, three holders that were left still needed notaries. So more copies bought hardly better odds | A lineup leaves out at most two, so three always have a player | `Notaries.ThreeHolders…` |
+| A job may start without nearly half of its ranks, and could then be undecidable before its first write | It begins without rosters | `Rosters.AJobThatBegins…` |
+
+`recover --reset-lost` also resets again if an election finds a range lost only after the first reset. That has no test.
+
+| Choice | Why |
+|---|---|
+| Versions by ballot, and not new versions for a stale tail | The first cure reissued the tail, but only in undecidable ranges. Elsewhere one survivor may have committed what another reissues. The ballot costs half of the sequence's 40 bits' range, and a cut's check must now name it: a first try without that failed `Cut.NeedsNoMomentWithoutAFailover` |
+| A bench does not make the verdict `DEGRADED` | `SAFE` begins the count of P1's failures, and P1 holds on any lineup. Among 2,000 nodes some copy is always benched |
+| `recover` takes effect before it asks for the flag | The council and the other ranges need not wait for that choice |
+| If every rank has died in one wave and a range is undecidable, a launcher resumes from the snapshot | It does so for any copies that `recover` could not vouch for. The other way, the job would hang until its time limit |
+
+## Where benches need an operator, and no bench would not
+
+Three or more holders of a range die, at most two are left, and four of its five notaries die too. That is at least seven nodes. No two nodes and no domain can do it, nor any two of four domains.
+These odds are calculated, for a random 5% at one instant and disjoint sets of holders.
+
+| Nodes; copies | Some key is lost | The same while one node is benched or suspended | Some range is undecidable | That, before three holders sufficed |
+|---|---|---|---|---|
+| 64; 4 | 1 in 40,000 | 1 in 8,400 | Never | The same |
+| 256; 4 | 1 in 3,800 | 1 in 2,800 | 1 in 6 million | The same |
+| 500; 4 | 1 in 1,600 | 1 in 1,400 | 1 in 1.3 million | The same |
+| 2,000; 5 | 1 in 8,800 | 1 in 8,400 | 1 in 87,000 | The same |
+| 2,000; 6 | 1 in 220,000 | 1 in 210,000 | 1 in 1.5 million | 1 in 54,000 |
+
+So the manual's 1 in 1,000 holds. But a benched node counts as one more death, from tens of milliseconds on and not only from its suspension. Four nodes of 500 that were always benched would use up that margin, as four that were always suspended would.
+
+## Where nothing was found
+
+| Judge | Why it holds |
+|---|---|
+| Uploads | Only the view's primary has any, and a new term has none. A commit is a write, so it takes effect once |
+| Cuts through failovers | A read waits for the inherited tail, and a check compares the committed log's end, in the cut's own ballot |
+| Repair by margin, orphans | A deputy rewrites and frees nothing. Stripes are named by a counter of the process, and rewrites by the ballot |
+| Snapshots of format 2 | They are read from cuts, by the primary or the cut's owner |
+| Merged reads | A hedge joins no group, and a merged request has a number of its own |
+| Drains, second tries, disputes | Each keeps three listed holders, and so a player |
+| The second reading's cures | All were read, and stand. Its exemption of dropped voters' tails is taken out again |
+
+## Seeds
+
+SEEDS
+
+## Real processes
+
+`tests/promises/run.py 'bench*'` has six scenarios, on 12 to 30 ranks and two guests. Each fails unless `status` has counted benches and takeovers, but for the two that kill three holders.
+
+| Scenario | Faults | Beside small calls, blocks and scans |
+|---|---|---|
+| `benched_sleepers` | 36 freezes of 20 to 450 ms, of one to three nodes | Long waits and snapshots |
+| `benched_behind_cuts` | 30 short cuts of a key's holders, most of them one way | |
+| `benched_outlive_players` | Holders are cut off and frozen. Two nodes or a domain die, and restart | |
+| `benched_ensembles` | 30 freezes, and a kill during a bench | Instead a ledger, barriers, arrays and checkpoints |
+| `benched_alone` | Two holders are benched, and the other three die | Only small calls, and `recover` |
+| `bench_unknown` | Three holders and four notaries die | The same |
+
+They have every check of that harness: durability, linearizability, versions, one winner, refusals, settles, waits, the 2 s bound, recovery in 30 s, one instant, and those of the ensemble calls.
+
+REAL
+
+With an election that took every holder for a player, `benched_alone` and `benched_outlive_players` broke `linearizable`, `versions` and `one_winner` in their first run.
