@@ -213,23 +213,41 @@ bool Aftermath::dead_were_too_few(const Ranks& dead) const {
   return tidy && nodes.size() < 3 && ranks_there == dead.size();
 }
 
+void Aftermath::accept_old_values_of(std::set<RangeId> ranges) {
+  ranges.merge(ranges_in_doubt());
+  for (const RangeId range : ranges) {
+    for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
+  }
+}
+
+Ranks Aftermath::ranks_without_process() {
+  Ranks gone;
+  for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
+    if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
+  }
+  return gone;
+}
+
+// The command asks first for the names of all that could decide a range, and then for the flag.
+bool Aftermath::asks_for_flag(Status status, const Ranks& gone) {
+  const bool is_undecidable = status == Status::kOk && outage_of(cluster_.view()).undecidable > 0 &&
+                              doubtful_voters(cluster_.view()).empty();
+  if (!is_undecidable && status != Status::kCancelled) return false;
+  if (is_undecidable ? ranges_in_doubt().empty() : dead_were_too_few(gone)) {
+    throw Violation("recover", "it needlessly wants its flag");
+  }
+  return true;
+}
+
 // The flag is given only when it is asked for, so a wrong answer without it fails the run.
 void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
   bool accept_old_values = false;
   bool was_told_of_others = false;
   demand("recover", kPromisedRecovery, [&]() -> std::string {
-    for (const RangeId range : accept_old_values ? ranges_in_doubt() : std::set<RangeId>{}) {
-      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
-    }
-    for (const RangeId range : accept_old_values ? at_risk : std::set<RangeId>{}) {
-      for (Observer* observer : cluster_.observers()) observer->on_old_values(range);
-    }
+    if (accept_old_values) accept_old_values_of(at_risk);
     Recovery recovery{{}, reset_lost, accept_old_values, cluster_.restarts(), cluster_.thinnings()};
     recovery.lowerings = cluster_.lowerings();
-    Ranks gone;
-    for (Rank rank; rank.value < cluster_.layout().size(); rank = rank.next()) {
-      if (cluster_.find(cluster_.view().member(rank)) == nullptr) gone.push_back(rank);
-    }
+    const Ranks gone = ranks_without_process();
     // Half the time the user leaves out those that `status` already lists as dead, unless the
     // last try has asked for them.
     const bool names_all = dice_.below(2) == 0 || was_told_of_others;
@@ -242,20 +260,11 @@ void Aftermath::recover(bool reset_lost, const std::set<RangeId>& at_risk) {
         [answer](const auto& outcome) { *answer = outcome.value_or(Outcome{Status::kClosed}); });
     cluster_.agenda().run_until([&] { return answer->has_value(); }, 1min);
     const Outcome outcome = answer->value_or(Outcome{Status::kTimeout});
-    was_told_of_others = was_told_of_others || outcome.status == Status::kUnknown;
-    if (outcome.status == Status::kCancelled) {
-      if (dead_were_too_few(gone)) throw Violation("recover", "it needlessly wants its flag");
-      accept_old_values = true;
-    }
+    was_told_of_others |= outcome.status == Status::kUnknown;
+    accept_old_values |= asks_for_flag(outcome.status, gone);
     if (outcome.status != Status::kOk) return "it still returns " + describe(outcome);
-    // As the command does, this asks first for the names and then for the flag.
-    if (outage_of(cluster_.view()).undecidable == 0) return "";
     was_told_of_others = true;
-    if (doubtful_voters(cluster_.view()).empty()) {
-      if (ranges_in_doubt().empty()) throw Violation("recover", "it needlessly wants its flag");
-      accept_old_values = true;
-    }
-    return "some range is undecidable";
+    return outage_of(cluster_.view()).undecidable == 0 ? "" : "some range is undecidable";
   });
 }
 

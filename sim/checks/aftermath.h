@@ -51,6 +51,9 @@ class Aftermath {
   void probe(RangeId range, const std::weak_ptr<std::vector<bool>>& wanted);
   // `at_risk` are the ranges whose latest holders have all died in views that no survivor has.
   void recover(bool reset_lost, const std::set<RangeId>& at_risk = {});
+  void accept_old_values_of(std::set<RangeId> ranges);  // And of those in doubt.
+  [[nodiscard]] bool asks_for_flag(Status status, const Ranks& gone);
+  [[nodiscard]] Ranks ranks_without_process();
   [[nodiscard]] std::set<RangeId> ranges_in_doubt();
   [[nodiscard]] bool dead_were_too_few(const Ranks& dead) const;
   [[nodiscard]] Members survivors();  // Those that run, and stay or wait.

@@ -20,7 +20,7 @@ SHAPES = [
 ]
 # A call that cannot go round a late holder gets it suspended, so there are few of those.
 MIX = {**EVERYTHING, "scan": 0.02, "block": 0.1, "light": 20, "sign": 10, "glance": 3}
-SMALL = {"light": 20, "count": 10, "sign": 5}
+SMALL: dict[str, float] = {"light": 20, "count": 10, "sign": 5}
 GUESTS = [-1, -2]
 KEY = "count/0"
 COUNTS = re.compile(r"^holdfast_((?:benches|takeovers|walks)_total\{.*\}) (\d+)$", re.M)
@@ -51,7 +51,7 @@ class Late:
         return news
 
     def place_of_key(self) -> tuple[list[int], list[int]]:
-        """The nodes of its holders, the primary's first, and of its notaries. There are five."""
+        """The nodes of its holders, the primary's first, and of its notaries."""
         deadline, each = time.monotonic() + 40, self.job.shape.ranks_per_node
         self.job.await_safety()
         while not (place := self.job.locate(KEY))["notaries"] and time.monotonic() < deadline:
@@ -131,10 +131,12 @@ def benched_behind_cuts(trial: Trial) -> None:
     late.end()
 
 
-def _kill_players(trial: Trial, turns: int) -> None:
+@scenario
+def benched_outlive_players(trial: Trial) -> None:
+    """Holders miss writes. Two of the others or a domain die, and restart, as those wake."""
     late = Late(trial)
     job = late.job
-    for turn in range(turns):
+    for turn in range(6):
         holders, notaries = late.place_of_key()
         late.count()
         order = holders if turn % 2 == 0 else trial.dice.sample(holders, len(holders))
@@ -155,12 +157,6 @@ def _kill_players(trial: Trial, turns: int) -> None:
         trial.restart([rank for rank in job.ranks_on(dead) if rank not in job.alive])
     trial.demand(trial.reached["kills in a bench"], "nobody was benched when the others died")
     late.end()
-
-
-@scenario
-def benched_outlive_players(trial: Trial) -> None:
-    """Holders miss writes. Two of the others or a domain die, and restart, as those wake."""
-    _kill_players(trial, turns=6)
 
 
 @scenario
