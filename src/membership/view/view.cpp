@@ -26,6 +26,20 @@ bool all_listed(const RangeState& range, const auto& predicate) {
          std::ranges::all_of(range.fillers, predicate, &Filler::member);
 }
 
+// The voters without which all that are up may have been benched, and the notaries that can tell.
+Members needed_by_election(const View& view, RangeId id) {
+  const auto is_up = [&](Member who) { return view.is_up(who); };
+  Members needed;
+  for (const Member voter : view.range(id).voters()) {
+    const auto stays = [&](Member who) { return who != voter && is_up(who); };
+    if (may_all_be_benched(view, id, stays)) needed.push_back(voter);
+  }
+  for (const Member notary : view.range(id).roster.notaries) {
+    if (needs_notary(view, id, notary, is_up)) needed.push_back(notary);
+  }
+  return needed;
+}
+
 }  // namespace
 
 ViewPtr View::launch(std::shared_ptr<const Layout> layout, std::span<const Address> addresses,
@@ -244,17 +258,9 @@ const View::LastHolders& View::last_holders() const {
       spare.insert(spare.end(), suspended.begin(), suspended.end());
     }
     if (state.roster.dropped.empty() && serves(id)) continue;
-    // The others that are up may all have been benched. The primary finds out, and ends the roster.
-    // If it lacks the votes for that, no wait helps.
-    const auto runs = [&](Member who) { return is_up(who); };
-    std::vector<Member>& needed = can_elect(*this, id, runs) || is_lost(id) ? spare : last;
-    for (const Member voter : state.voters()) {
-      const auto stays = [&](Member who) { return who != voter && is_up(who); };
-      if (may_all_be_benched(*this, id, stays)) needed.push_back(voter);
-    }
-    for (const Member notary : state.roster.notaries) {
-      if (needs_notary(*this, id, notary, runs)) needed.push_back(notary);
-    }
+    // The primary ends the roster once it is elected. If it lacks the votes, no wait helps.
+    const bool ends = is_lost(id) || can_elect(*this, id, [&](Member who) { return is_up(who); });
+    std::ranges::copy(needed_by_election(*this, id), std::back_inserter(ends ? spare : last));
   }
   std::ranges::sort(last);
   std::ranges::sort(spare);
