@@ -274,7 +274,7 @@ void Aftermath::recover_if_needed() {
   // As a user would, this stops the restarts first, and names every rank that has no process.
   for (Process& process : cluster_.processes()) cluster_.give_up(process);
   const ViewPtr latest = cluster_.shared_view();
-  std::set<RangeId> lost;
+  std::set<RangeId> lost = ranges_in_doubt();
   for (RangeId id; id.value < probes_.size(); id = id.next()) {
     if (is_lost(id)) lost.insert(id);
   }

@@ -22,7 +22,9 @@ std::optional<Lineup> lineup_at(Cluster& cluster, Member who, RangeId range) {
 
 Members players_of(Cluster& cluster, RangeId range) {
   const RangeState& state = cluster.view().range(range);
-  if (!state.roster.exists()) return state.holders;
+  // A lineup of the whole list may be known only to that list.
+  const auto runs = [&](Member who) { return cluster.find(who) != nullptr; };
+  if (!state.roster.exists() || std::ranges::none_of(state.holders, runs)) return state.holders;
   Lineup newest{.players = state.holders};
   for (const Members& members : {state.voters(), state.roster.notaries}) {
     for (const Member who : members) {

@@ -32,7 +32,7 @@ Members Election::players_by_users_word() const {
   const View& view = *services_.context.view;
   const RangeState& range = view.range(term_.range);
   // A dropped member has missed what came after a lineup that had the whole list.
-  const Members candidates = newest_.has_all(range.holders) ? range.holders : newest_.players;
+  Members candidates = newest_.has_all(range.holders) ? range.holders : newest_.players;
   std::optional<size_t> best;
   for (size_t index = 0; index < voted_.size(); ++index) {
     if (contains(candidates, voted_[index]) && (!best || committed_[*best] < committed_[index])) {

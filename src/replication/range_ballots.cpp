@@ -118,7 +118,7 @@ bool Range::passes_on(Request& request) {
   request.path.hops.push_back(context.self.rank);
   request.target = leader()->rank;
   request.note_departure(context.now);
-  context.send(request.target, std::move(request));
+  context.send(leader()->rank, std::move(request));
   return true;
 }
 
