@@ -201,7 +201,11 @@ Time Bench::review_round() {
     waited_round_ = confirmed + 1;
     quorum_at_ = kNever;
   }
-  if (pipeline_.awaits_chain()) return review_chain();
+  return pipeline_.awaits_chain() ? review_chain() : review_answers();
+}
+
+Time Bench::review_answers() {
+  const Time now = services_.context.now;
   const Duration patience = services_.patience();
   const Time late_at = waiting_since_ + patience;
   const Members prompt = playing_with([&](const Seat& seat) { return !owes(seat); });
@@ -214,6 +218,14 @@ Time Bench::review_round() {
     }
     return kNever;
   }
+  return bench_the_late(late_at);
+}
+
+// A quorum has answered.
+Time Bench::bench_the_late(Time late_at) {
+  const Time now = services_.context.now;
+  const Duration patience = services_.patience();
+  const auto is_late = [&](const Seat& seat) { return !seat.is_benched() && owes(seat); };
   // Where the quorum was slow too, the others are no outliers.
   quorum_at_ = std::min(quorum_at_, now);
   const Duration took = quorum_at_ - std::max(waiting_since_, pipeline_.round_began());

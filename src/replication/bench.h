@@ -61,6 +61,8 @@ class Bench {
   void end_wait();
   Time review_chain();
   Time review_round();
+  Time review_answers();
+  Time bench_the_late(Time late_at);
   Time report_stall();
   Time review_benched(Seat& seat);
 
