@@ -22,7 +22,7 @@ Each test was seen to fail with its cure taken out.
 
 | Choice | Why |
 |---|---|
-| Versions by ballot, and not new versions for a stale tail | The first cure reissued the tail, but only in undecidable ranges. Elsewhere one survivor may have committed what another reissues. The ballot costs half of the sequence's 40 bits' range, and a cut's check must now name it: a first try without that failed `Cut.NeedsNoMomentWithoutAFailover` |
+| Versions by ballot, and not new versions for a stale tail | The first cure reissued the tail, but only in undecidable ranges. Elsewhere one survivor may have committed what another reissues. The ballots take half of the sequences that 40 bits allow, and a cut's check must now name it: a first try without that failed `Cut.NeedsNoMomentWithoutAFailover` |
 | A bench does not make the verdict `DEGRADED` | `SAFE` begins the count of P1's failures, and P1 holds on any lineup. Among 2,000 nodes some copy is always benched |
 | `recover` takes effect before it asks for the flag | The council and the other ranges need not wait for that choice |
 | If every rank has died in one wave and a range is undecidable, a launcher resumes from the snapshot | It does so for any copies that `recover` could not vouch for. The other way, the job would hang until its time limit |
@@ -56,7 +56,31 @@ So the manual's 1 in 1,000 holds. But a benched node counts as one more death, f
 
 ## Seeds
 
-SEEDS
+Bench seeds, all fresh. A seed stops eight clocks on average.
+
+| Build | Seeds | With holders struck during a bench | Failed |
+|---|---|---|---|
+| Before this reading | 68,200 | 32,452 | 44 |
+| With versions by ballot | 31,000 | 14,853 | 3 |
+| With cuts that name their ballot | 54,100 | 25,524 | 6 |
+| With going round only while the others are prompt | 50,900 | 19,831 | 4 |
+| And not in a deep overload | 30,100 | 11,636 | 1 |
+| The last | 17,700 | 6,820 | 1 |
+
+So no one build has had 100,000. The last three differ only in when they go round, and in the checks. The fourth also passed 1,000 seeds of each other kind.
+Only one failure was a wrong answer, the version above, and none was a loss. Failures of one message were taken for one kind, and at least one of each was traced.
+
+| Failures | What it is | State |
+|---|---|---|
+| 25 | The check of tails counted a copy that is kept only for its cut | Mended in the check |
+| 7 | The check of old values, mostly as it missed a put that began beside the first get | Mended in the check |
+| 7 | All that knew of a lineup were dead, so a check took a stale survivor for a player | Mended in the checks. Two were not seen to pass on the build that failed |
+| 6 | The audit took a block for lost, and its primary answered rightly from its last whole copy | Open, in the check |
+| 5 | **Writes wait for good instead of ending `Full`.** Budgets were under 1 MiB. A keeper held fragments that no primary could release, as their range had lost its holders | Open. No roster was involved by then, but a deputy's replaced blocks are held too, so benches may make it likelier. Seed 5000000001270432 showed it last |
+| 2 | Rewrites failed again and again in a full store | Open. One was looked at |
+| 2 | Over 30 s unavailable, with no roster: a reserve behind a detour; restarts that awaited the user's word for a block | Open |
+| 2 | A result or an entry was still kept at the last check. One was a late message's | Open, probably in the check |
+| 1 | A deposed primary repeated the answer to a put of a key that had been erased since, and the check missed fragments | Open, in the check |
 
 ## Real processes
 
@@ -73,6 +97,7 @@ SEEDS
 
 They have every check of that harness: durability, linearizability, versions, one winner, refusals, settles, waits, the 2 s bound, recovery in 30 s, one instant, and those of the ensemble calls.
 
-REAL
+81 runs over four builds, 12 of them on the last, broke no promise. They had 2,041,516 calls, 381 kills and 2,519 pauses of processes, 7,275 benches and 1,357 takeovers.
+Twelve older scenarios kept theirs too. Of 555 cases of recovery, leaving, respawning, members, snapshots, series, launching, fills and noise, none that ran failed for a fault of the store; they ran before the last changes of timing.
 
 With an election that took every holder for a player, `benched_alone` and `benched_outlive_players` broke `linearizable`, `versions` and `one_winner` in their first run.
