@@ -75,7 +75,7 @@ Only one failure was a wrong answer, the version above, and none was a loss. Fai
 | 25 | The check of tails counted a copy that is kept only for its cut | Mended in the check |
 | 7 | The check of old values, mostly as it missed a put that began beside the first get | Mended in the check |
 | 7 | All that knew of a lineup were dead, so a check took a stale survivor for a player | Mended in the checks. Two were not seen to pass on the build that failed |
-| 6 | The audit took a block for lost, and its primary answered rightly from its last whole copy | Open, in the check |
+| 7 | The audit took a block for lost, and its primary answered rightly from its last whole copy | Open, in the check |
 | 5 | **Writes wait for good instead of ending `Full`.** Budgets were under 1 MiB. A keeper held fragments that no primary could release, as their range had lost its holders | Open. No roster was involved by then, but a deputy's replaced blocks are held too, so benches may make it likelier. Seed 5000000001270432 showed it last |
 | 2 | Rewrites failed again and again in a full store | Open. One was looked at |
 | 2 | Over 30 s unavailable, with no roster: a reserve behind a detour; restarts that awaited the user's word for a block | Open |
