@@ -201,7 +201,11 @@ Time Bench::review_round() {
     waited_round_ = confirmed + 1;
     quorum_at_ = kNever;
   }
-  if (pipeline_.awaits_chain()) return review_chain();
+  return pipeline_.awaits_chain() ? review_chain() : review_answers();
+}
+
+Time Bench::review_answers() {
+  const Time now = services_.context.now;
   const Duration patience = services_.patience();
   const Time late_at = waiting_since_ + patience;
   const Members prompt = playing_with([&](const Seat& seat) { return !owes(seat); });
@@ -214,6 +218,14 @@ Time Bench::review_round() {
     }
     return kNever;
   }
+  return bench_the_late(late_at);
+}
+
+// A quorum has answered.
+Time Bench::bench_the_late(Time late_at) {
+  const Time now = services_.context.now;
+  const Duration patience = services_.patience();
+  const auto is_late = [&](const Seat& seat) { return !seat.is_benched() && owes(seat); };
   // Where the quorum was slow too, the others are no outliers.
   quorum_at_ = std::min(quorum_at_, now);
   const Duration took = quorum_at_ - std::max(waiting_since_, pipeline_.round_began());
@@ -224,7 +236,7 @@ Time Bench::review_round() {
     return is_late(seat) && seat.lags && seat.lagged;
   };
   // In a deep overload some follower always lags, and benches would only follow each other.
-  if (now < due && (patience > kHoldUp || std::ranges::none_of(seats_, lags_again))) {
+  if (now < due && (patience > kResendBackstop || std::ranges::none_of(seats_, lags_again))) {
     return now < lags_at ? std::min(due, lags_at) : due;
   }
   if (!may_bench()) return now < all_play_until_ ? all_play_until_ : kNever;
