@@ -129,3 +129,8 @@ So the run does not show by itself that the wider slack is enough, nor can its t
 **What stands in the way** of twice the limit is the cost of each fragment's messages. The cores are 72 to 76% busy in these stages with 6 to 10% more stolen, and none of the changes so far has made a block cheaper.
 
 The three runs took 74 core-hours.
+
+## The third question
+
+[Benches](benches.md) go round a late holder, at the price of more messages. The simulator cannot say whether that pays where the processors are the limit, packets are dear, and hosts take time at random.
+So the same job runs with and without them on one set of 32 machines. The run without them also shows what [cheaper blocks](cheaper-blocks.md) gain there.
