@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options that were tried, their figures, and the wrong guesses. Entries are not
 brought up to date, so their figures and paths are those of their day. The [manual](../README.md#manual) describes the product as it is.
 
-[bugs/](bugs/README.md) has one file for each bug, and [leads](leads.md) what has yet to be followed up. [unfinished/](unfinished/README.md) has work that has not landed.
+[bugs/](bugs/README.md) has one file for each bug, and [leads](leads.md) what has yet to be followed up.
 
 The last column names the entries that supersede a part of one. Read those first.
 
@@ -35,7 +35,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [guests-blocks](guests-blocks.md) | A guest pulls a block while its gateway does, from that one's memory | |
 | [repair-under-load](repair-under-load.md) | Repair outranks load | [serve-first](serve-first.md): no range waits for its copy |
 | [serve-first](serve-first.md) | New members take writes before they have the rows | |
-| [bench-model](bench-model.md) | Going on without a late holder: its rules, and two models. Not built yet | |
+| [benches](benches.md) | A range goes on without a late holder | [bench-model](bench-model.md): the rules. [bench-safety](bench-safety.md): the judges of safety, the odds, the seeds and real records |
 | [calls-beside-a-fill](calls-beside-a-fill.md) | Only a flood yields to repair, and a late block does not give way to others' delay | |
 | [busy-processors](busy-processors.md) | Blocks take turns on a busy node, and rest while small calls are slow | |
 | [codec](codec.md) | Reed-Solomon by one formula on ISA-L, and a stand-in for static programs | |
@@ -50,9 +50,11 @@ The last column names the entries that supersede a part of one. Read those first
 | [data-path-limits](data-path-limits.md) | What the data path cannot promise, and why | |
 | [bursts](bursts.md) | A repeated block or array goes on from what arrived, and pulls are spread over senders | |
 | [uploads](uploads.md) | A block's transfer outlasts its call, and each node has one line | |
+| [cheaper-blocks](cheaper-blocks.md) | What a block costs in packets, and what each cut gains | |
 | [crowded-crews](crowded-crews.md) | A range of a large job takes blocks from two nodes at once | |
 | [room-for-blocks](room-for-blocks.md) | Only the primary makes a block wait for memory | |
 | [storage](storage.md) | Rows, large values and frames | |
+| [listings](listings.md) | An index of keys at each primary | |
 | [default-budget](default-budget.md) | How ranks share the memory limits that they are under | |
 | [fragmentation](fragmentation.md) | Gaps between stored values | |
 | [refused-memory](refused-memory.md) | Memory that the system refuses | [one-way-out](one-way-out.md): `new` handlers. [standing-still](standing-still.md): it never gives up |
@@ -104,8 +106,10 @@ The last column names the entries that supersede a part of one. Read those first
 | [io-loop](io-loop.md) | Which thread does the I/O | [small-calls](small-calls.md): when polling rests |
 | [spare-cores](spare-cores.md) | The library's threads on cores of their own | |
 | [guests-hold-no-view](guests-hold-no-view.md) | What a guest knows of the job | |
+| [thin-ranks](thin-ranks.md) | Ranks that store nothing | |
 | [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds. [small-calls](small-calls.md): one leader, `erase_prefix` and the step |
 | [small-calls](small-calls.md) | What limits small calls on one machine | |
+| [cold-turns](cold-turns.md) | Why a small call is dear on a shared core, and what a profile gains | |
 | [chain](chain.md) | Rounds that pass from follower to follower | |
 | [benchmark](benchmark.md) | A benchmark that is fair to Valkey | [packets](packets.md): `erase_prefix` |
 | [baseline](baseline.md) | The first whole version, to measure against | |
@@ -119,10 +123,12 @@ The last column names the entries that supersede a part of one. Read those first
 | [ledgers-after-a-reset](ledgers-after-a-reset.md) | Telling a new ledger from a retired one after a reset | |
 | [gateway-room](gateway-room.md) | Sharing a gateway's memory among its guests | |
 | [memory-account](memory-account.md) | One account of a rank's memory, and when a write is `Full` | |
+| [prefix-limits](prefix-limits.md) | Each range keeps its share of a prefix's limit | |
 | [leavers-hold-a-small-job](leavers-hold-a-small-job.md) | Leavers that take copies again after a crash | [only-recover-lowers-the-floor](only-recover-lowers-the-floor.md): the save after shrinking |
 | [only-recover-lowers-the-floor](only-recover-lowers-the-floor.md) | Leavers that writes need serve on, and a job below its floor refuses writes | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Calls a second before and after the fixes that follow 1a94ae0c | |
 | [paced-returns](paced-returns.md) | A chassis comes back through a full uplink | |
+| [return-storms](return-storms.md) | What was left of the storm of a return, and each target for noise and repair | |
 
 ## Starting, restarting and ending
 
@@ -145,6 +151,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [ranks-tell-their-launcher](ranks-tell-their-launcher.md) | How a launcher knows its stores | |
 | [sigterm-gate](sigterm-gate.md) | Why the library's handler of SIGTERM stands in front of the program's, and why the tracer stays | |
 | [watched-members](watched-members.md) | What counts as a hung member, and several programs in one launch | |
+| [launch-without-slurm](launch-without-slurm.md) | One supervisor for all schedulers, and what real PBS and Flux do | |
 | [limits-of-membership](limits-of-membership.md) | Which limits of membership, placement and start-up can be lifted | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 | [one-verdict-for-every-end](one-verdict-for-every-end.md) | One verdict for every end of a store | |
@@ -159,6 +166,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [bindings](bindings.md) | One API for four languages | [installing](installing.md) and [fortran-arguments](fortran-arguments.md): Fortran's arguments |
 | [strided-values](strided-values.md) | NumPy packs strided values | |
 | [ledger-recipe](ledger-recipe.md) | The faults of a ledger that users copied | [ensemble-calls](ensemble-calls.md), wholly |
+| [growing-ledger](growing-ledger.md) | A ledger whose tasks add tasks | |
 | [ensemble-calls](ensemble-calls.md) | Arrays, checkpoints, the barrier and the ledger | [ensembles-finished](ensembles-finished.md): dead writers' chunks; [checkpoint-lives](checkpoint-lives.md): restarts |
 | [ensembles-finished](ensembles-finished.md) | Dead writers' chunks, each call's speed, and a ledger's end | [ledger-watchers](ledger-watchers.md): a ledger's end |
 | [checkpoint-lives](checkpoint-lives.md) | How checkpoints name a life, and why none is inferred | |
@@ -171,6 +179,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [zarr-versions](zarr-versions.md) | A Zarr write replaces only the chunks and metadata that it began with | |
 | [pytorch](pytorch.md) | PyTorch's checkpoints and rendezvous | |
 | [slices](slices.md) | `stat`, byte ranges, and slices that are cut where the bytes are | |
+| [ordinary-sizes](ordinary-sizes.md) | Reading many fields, and Zarr chunks of over 64 MiB | |
 | [confined-handles](confined-handles.md) | Handles with a prefix, or that only read | |
 | [freeing-chunks](freeing-chunks.md) | A guarded put commits a large array, and one sweep frees chunks | |
 | [views-and-reads](views-and-reads.md) | Recipes decide on no view that is older than their reads | |

@@ -134,3 +134,36 @@ The three runs took 74 core-hours.
 
 [Benches](benches.md) go round a late holder, at the price of more messages. The simulator cannot say whether that pays where the processors are the limit, packets are dear, and hosts take time at random.
 So the same job runs with and without them on one set of 32 machines. The run without them also shows what [cheaper blocks](cheaper-blocks.md) gain there.
+
+## The third table: both fail, on worse machines
+
+One run each, E first, on the same 32 machines. D is a4cc3621. E is 32919b23, which adds benches. Both have the larger pieces that were [taken out later](cheaper-blocks.md), as they halved a flood's goodput when the host took time.
+Plain TCP sent 310 MB/s from the median machine and 191 from the weakest. Hosts took 12 to 15% of the time when calm, against 6% in run C, and up to 44% from the slowest tenth.
+
+| Stage, D / E | Limit | Half | 90% | Last | User | Kernel | Stolen | Idle | Callers' time in failed tries | Stolen from the last tenth |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Store | 32 (52) | 129 / 135 | 130 / 136 | 132 / 137 | 16 / 16% | 40 / 41% | 12 / 13% | 32 / 30% | 50 / 47% | 19 / 27% |
+| First burst | 4.3 (7.0) | 42 / 26 | 52 / 27 | 84 / 41 | 23 / 24% | 41 / 45% | 14 / 12% | 23 / 18% | 66 / 50% | 28 / 27% |
+| Burst beside repair | 4.1 (6.7) | 33 / 34 | 42 / 40 | Unfinished / 47 | 24 / 24% | 43 / 44% | 13 / 12% | 20 / 20% | 60 / 55% | 44 / 25% |
+| Audit | 27 (44) | 124 / 104 | 133 / 106 | 153 / 118 | 18 / 20% | 39 / 44% | 14 / 11% | 29 / 25% | 13 / 9% | 41 / 25% |
+
+| | D, without benches | E, with them |
+|---|---|---|
+| Small calls before the first burst: median; slowest 1% | 30; 323 ms | 31; 157 ms |
+| The slowest 1% in the first burst; while the chassis is silent | 772; 474 ms | 247; 199 ms |
+| The longest stall in 1.5 s, in the median such period | 735 ms | 468 ms |
+| Longest stall of a small call; of a block | **2.70 s; 32 s** | **2.61 s**; 24 s |
+| Events with a small call's stall of over 2 s, of 13 | 5 | 1 |
+| Slowest call | **2.14 s** | **2.10 s** |
+| Healthy ranks suspended; views | **49**; 391 | **26**; 234 |
+| Small calls unserved, of 15 million | 9,697 | 5,718 |
+| At the end | **16 ranks had not finished the burst** | **91 ranges were short of a copy** |
+
+No answer was wrong or lost, and every key was audited.
+
+- **Benches were no worse in any stage but storing, and halved the slowest 1%.** Hedges, reports of stalls and benches were 630,000 events beside 15 million calls. The hosts' load differed between the runs, so one pair does not prove the gain.
+- All of E's suspensions were of one machine, the weakest by plain TCP, from 6 s before the load's end. Its ranks stalled together for 1.5 to 2 s, as if it were frozen. I did not check whether it had half its peers' speed, which the verdict does not ask. The short ranges date from then.
+- Storing is still 4 times the limit, and cheaper blocks show no gain. The cores are now 30% idle in it, and half of the callers' time goes to tries that fail. So on such machines the job waits, probably for the slowest machines, which keep their even share of the fragments.
+- Learners received 2.4 and 2.0 times the lost bytes, against 4.2 in run C.
+
+The two runs took 45 core-hours.

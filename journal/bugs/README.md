@@ -23,7 +23,6 @@ Numbers are not consecutive. All testers were models.
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
 | [2099](2099-slow-guest-shuts-out-other-guests.md) | 2 | One guest on a slow link makes the block calls of its gateway's other guests fail |
 | [2112](2112-burst-beside-repair-starves-blocks.md) | 2 | After 5% of the nodes die, a burst of one block a rank stores next to nothing for over 30 s |
-| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
@@ -35,7 +34,6 @@ Numbers are not consecutive. All testers were models.
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
 | [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
-| [4220](4220-unsafe-blocks-take-down-survivors.md) | 2 | On nearly full uplinks, the rewrites of unsafe blocks leave the survivors none of their calls |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -76,6 +74,7 @@ Numbers are not consecutive. All testers were models.
 | [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
 | [4041](4041-leaver-and-floor-wait-for-each-other.md) | 3 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
 | [4191](4191-looping-process-hides-before-the-save.md) | 3 | A member is not restarted if one process loops while another waits, before either has saved the step |
+| [4482](4482-array-does-not-fit-a-limit-that-has-room.md) | 3 | An array is refused by a prefix that has room for it |
 
 ## Fixed
 
@@ -782,6 +781,7 @@ Numbers are not consecutive. All testers were models.
 | [2109](2109-dead-writers-keep-range-from-blocks.md) | 2 | After 5% of the nodes lose power, a range that lost no holder takes no block for about 50 s |
 | [2110](2110-two-busy-nodes-starve-other-writers.md) | 2 | With no fault, two nodes that keep putting blocks in one range shut all other writers out of it for good |
 | [2111](2111-put-hangs-when-other-ranks-finish.md) | 2 | With no failure, a block's put that has taken effect is not answered if other ranks finish meanwhile |
+| [2113](2113-returning-chassis-takes-down-survivors.md) | 2 | When a chassis returns after a cut, the other chassis lose nearly all of their calls for 15 s |
 | [2115](2115-flood-of-hot-key-starves-repeated-put.md) | 2 | Beside a flood of writes to two hot keys, a put that is repeated at once fails for over 30 s |
 | [2116](2116-many-new-keys-silence-fillers.md) | 2 | Healthy ranks fall silent, one after the other, if many keys were written while they were fillers |
 | [2118](2118-two-slow-writers-shut-range-for-long.md) | 3 | Two writers on slow links keep all other blocks out of a range for as long as their own take: 20 s here |
@@ -1095,3 +1095,14 @@ Numbers are not consecutive. All testers were models.
 | [4174](4174-launcher-ignores-unsaved-store-in-its-directory.md) | 1 | A launcher exits with 0 though its emptied directory shows a store that ended unsaved |
 | [4190](4190-waiting-members-are-ended-unsaved.md) | 1 | Members that waited for one whose node was lost were ended, and their work was not saved |
 | [4210](4210-save-shares-a-damaged-pack.md) | 1 | A series passes a damaged pack on, and removes its last good snapshot |
+| [4220](4220-unsafe-blocks-take-down-survivors.md) | 2 | On nearly full uplinks, the rewrites of unsafe blocks leave the survivors none of their calls |
+| [4420](4420-listing-reads-every-key.md) | 3 | Every listing read all keys of the job |
+| [4421](4421-fields-are-restored-one-by-one.md) | 3 | `get_fields` took 40 times as long as its put, and reading two parts by turns was quadratic |
+| [4422](4422-default-chunks-of-dask-are-refused.md) | 3 | A dataset with Dask's default chunks could not be written |
+| [4460](4460-member-that-obeys-sigterm-passes-for-done.md) | 1 | Without Slurm, a member that obeyed one host's SIGTERM passed for done |
+| [4461](4461-emergency-save-relies-on-timing.md) | 2 | Without Slurm, the emergency save failed if a host or the script was late |
+| [4480](4480-unused-indices-stall-a-growing-ledger.md) | 2 | A worker that died in a large finish stalled a growing ledger |
+| [4481](4481-late-put-changes-a-childs-payload.md) | 1 | A late put of a failed finish changed the payload of its repeat's child |
+| [4500](4500-false-tensor-discards-every-step.md) | 1 | A false tensor as `at_most` discarded every step |
+| [4501](4501-cached-plans-hide-different-steps.md) | 1 | With cached plans, a save of different steps reported success |
+| [4502](4502-tensors-change-silently.md) | 1 | A list of two kinds of 8-bit floats was stored as one kind |
