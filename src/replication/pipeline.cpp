@@ -177,14 +177,7 @@ void Pipeline::on(Member from, const Appended& appended) {
   if (appended.ends_chain) {
     // An earlier chain may have passed other followers.
     if (appended.round != chained_round_) return;
-    // A chain that has waited for a benched follower says nothing of the others.
-    const auto is_benched = [](const Link& each) { return each.is_chained && each.is_skipped; };
-    if (std::ranges::none_of(links_, is_benched)) time_chain();
-    if (appended.round == round_) awaits_chain_ = false;
-    // A learner that was added since has not seen it, and a direct answer has newer figures.
-    for (Link& each : links_) {
-      if (each.is_chained && each.round < appended.round) on_answer(each, appended);
-    }
+    on_chain_answer(appended);
   } else {
     const bool is_first = link->round < round_ && appended.round == round_;
     const bool broke_chain = is_first && awaits_chain_ && link->is_chained;
@@ -199,6 +192,17 @@ void Pipeline::on(Member from, const Appended& appended) {
   }
   if (appended.lack == Lack::kNothing && before != std::pair(confirmed(), matched())) {
     chaser_.on_progress();
+  }
+}
+
+void Pipeline::on_chain_answer(const Appended& appended) {
+  // A chain that has waited for a benched follower says nothing of the others.
+  const auto is_benched = [](const Link& each) { return each.is_chained && each.is_skipped; };
+  if (std::ranges::none_of(links_, is_benched)) time_chain();
+  if (appended.round == round_) awaits_chain_ = false;
+  // A learner that was added since has not seen it, and a direct answer has newer figures.
+  for (Link& each : links_) {
+    if (each.is_chained && each.round < appended.round) on_answer(each, appended);
   }
 }
 

@@ -114,6 +114,7 @@ class Pipeline {
   [[nodiscard]] auto playing() const {
     return links_ | std::views::filter([](const Link& link) { return !link.is_skipped; });
   }
+  void on_chain_answer(const Appended& appended);
   void on_answer(Link& link, const Appended& appended);
   void on_skipped_answer(Link& link, const Appended& appended);
   void post_skipped() const;

@@ -27,7 +27,7 @@ class Ranges {
   void on(Member from, CodingMessage&& message);
   // These two need no copy of the range, as they also go to notaries.
   void on(Member from, AskVote ask);
-  void on(Member from, LineupNote note);
+  void on(Member from, const LineupNote& note);
   // Whether the request is to wait for take_news().
   [[nodiscard]] bool is_too_early(const Request& request) const;
   bool take_news() { return std::exchange(services_.has_new_leader, false); }
