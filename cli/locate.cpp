@@ -76,7 +76,9 @@ Json describe(core::Endpoint& job, const std::string& key) {
   const auto found =
       core::decode_value<core::Location>(outcomes[0].value).value_or(core::Location{});
   std::vector<uint32_t> notaries;
-  for (const core::Member notary : state.roster.notaries) notaries.push_back(notary.rank.value);
+  for (const core::Member notary : state.roster.notaries) {
+    notaries.push_back(view->number_of(notary.rank));
+  }
   Json place{{"range", range.value},
              {"id", id_of(range)},
              {"generation", state.generation.value},

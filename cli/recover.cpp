@@ -317,7 +317,7 @@ void check_all_serve(const Arguments& arguments, const core::View& view) {
         "{} ranges do not serve, as only these ranks know which copies have the latest writes, and "
         "they refuse connections but may only be behind a firewall: {}; if they are gone for good, "
         "add them to --dead, and run this again",
-        outage.undecidable, core::describe_ranks(view.layout(), doubtful)));
+        outage.undecidable, core::describe_ranks(view, doubtful)));
   }
   if (outage.undecidable > 0) {
     throw std::runtime_error(fmt::format(

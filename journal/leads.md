@@ -62,3 +62,10 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 ## From the work on blocks and noise
 
 - Some simulated tests pass only with most seeds, so any change in the random numbers can fail them. `SlowPair.LeavesAPlaceForAHealthyWriter` fails with 2 of 30, and `BadLinks.AMachineThatCannotCarryItsLoadLeavesOnce` with [1 of 15](short-freezes.md#a-slow-machine-that-came-back-unmended).
+
+## From the work on benches
+
+- Repair's waits live in `Repair`, which is made anew each time a primary takes the lead back. One that is outbid every few seconds could keep putting off a missing copy. Found by reading.
+- Each ballot has versions of its own, so a range's 40 bits now last for 2^38 writes at worst: 32 days at 100,000 a second to one range. Nothing checks the end of them, as before.
+- `BadLinks.AMachineThatQueuesStays…` failed 3 of 10 other seeds, against none before benches. When a chassis goes silent, going round it nearly doubles the traffic on a nearly full link, which delays the council.
+- About one bench seed in 12,000 fails, in [the ways listed](bench-safety.md#seeds). None of those is a loss.

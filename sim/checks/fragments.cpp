@@ -186,6 +186,11 @@ void FragmentRules::on_send(const Process& from, Member to, const Envelope& enve
   const Message& message = envelope.message;
   if (const auto* drop = std::get_if<Drop>(std::get_if<CodingMessage>(&message))) {
     const size_t before = dropped_.size();
+    if (is_in_doubt(cluster_, drop->range)) {
+      for (const StripeName& name : drop->names) {
+        if (!dropped_.contains(name)) dropped_in_doubt_.insert(name);
+      }
+    }
     dropped_.insert(drop->names.begin(), drop->names.end());
     if (dropped_.size() > before && envelope.epoch <= cluster_.view().epoch())
       check_range(drop->range);
@@ -255,7 +260,10 @@ void FragmentRules::check_range(RangeId range) {
     const RowSet kept = rows_kept(cluster_, head);
     if (kept.size() < head.data_rows) cluster_.note_lost(range);
     // If all that knew of a bench are dead, this may be an old head of the benched.
-    if (dropped_.contains(head.name) && is_in_doubt(cluster_, range)) in_doubt_.insert(head.name);
+    if (dropped_.contains(head.name) && !dropped_in_doubt_.contains(head.name) &&
+        is_in_doubt(cluster_, range)) {
+      in_doubt_.insert(head.name);
+    }
     if (in_doubt_.contains(head.name)) continue;
     if (dropped_.contains(head.name)) {
       throw Violation("fragments", describe_block(key, head) + " is current, and was dropped");

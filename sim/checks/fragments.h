@@ -57,7 +57,8 @@ class FragmentRules final : public Observer {
   Cluster& cluster_;
   ViewPtr last_;
   std::set<StripeName> dropped_;
-  std::set<StripeName> in_doubt_;  // Those of them that the user may accept as old values.
+  std::set<StripeName> in_doubt_;          // Those of them that the user may accept as old values.
+  std::set<StripeName> dropped_in_doubt_;  // Nothing has shown that these were no longer current.
   std::map<std::pair<Member, uint64_t>, std::string> puts_;  // Their keys, by origin and number.
   std::set<std::pair<RangeId, Member>> let_go_;  // The range has said that it can do without them.
   // The rows that count, of each block that was acknowledged as safe only thanks to leavers.

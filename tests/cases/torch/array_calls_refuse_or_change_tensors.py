@@ -64,11 +64,22 @@ store.get_array("rows", 1, out=rows[0])
 with unittest.TestCase().assertRaisesRegex(RuntimeError, "inplace"):
     loss.backward()
 """
+# With no device mesh, PyTorch's own exit is sound, so this program ends in the usual way.
+ALONE = """
+import holdfast.torch, torch.distributed.checkpoint as dcp
+alone = holdfast.torch.Checkpoints(store, "alone")
+assert alone.resume() is None
+dcp.save({"w": torch.ones(3)}, storage_writer=alone.writer(1))
+dcp.load(state := {"w": torch.zeros(3)}, storage_reader=alone.reader(1))
+assert state["w"].sum() == 3
+"""
 
 
 def scenario(job):
     job.ranks(1)
-    return Program(job, "tensors", CODE + TENSORS_IN_MANUAL + "assert rows.sum() == 8").failure()
+    return Program(
+        job, "tensors", CODE + ALONE + TENSORS_IN_MANUAL + "assert rows.sum() == 8"
+    ).failure()
 
 
 Job.play(scenario)
