@@ -93,8 +93,9 @@ void ThinWatch::advise(const View& view, const ThinBeat& beat, ThinAnswer& answe
     if (rank != self_.rank && view.takes_roles(rank))
       answer.mates.push_back(contact_of(view, rank));
   }
+  // A suspended storer may run and serve, but cannot vouch for its thin ranks.
   answer.should_move = beat.incarnation && !answer.mates.empty() &&
-                       (numbering.node_of(self_.rank) != node || view.is_leaving(self_.rank));
+                       (numbering.node_of(self_.rank) != node || !view.takes_roles(self_.rank));
 }
 
 void ThinWatch::on_parted(const ThinBeat& last, Time now) {
