@@ -5,6 +5,7 @@
 
 #include "base/plural.h"
 #include "kademlia/odds.h"
+#include "membership/view/thin_ranks.h"
 
 namespace holdfast::core {
 namespace {
@@ -22,6 +23,13 @@ constexpr Duration kWaitForOtherRank = seconds(5);
 // Only then does its crash risk a copy.
 bool is_storer(const Crew& crew, const Owner& owner) {
   return owner.is_rank && !crew.is_thin(owner);
+}
+
+// A thin rank counts as dead with its node's storers, though it may be on its way to another node.
+bool may_be_stray(const Crew& crew, std::span<const TaskTry> tries) {
+  return std::ranges::any_of(tries, [&](const TaskTry& each) {
+    return crew.is_thin(each.owner) && crew.has_died(each.owner) && !crew.is_gone(each.owner);
+  });
 }
 
 bool share_domain(const Crew& crew, const Owner& one, const Owner& other) {
@@ -95,10 +103,13 @@ Takeovers::Verdict Takeovers::judge(uint64_t task, const TaskPage& page, size_t 
   std::vector<TaskTry> tries = review_tries(*crew, page, place);
   const size_t crashes = std::ranges::count_if(tries, &TaskTry::has_crashed);
   const std::string reason = counted(crashes, "owner") + " crashed or exited while running it";
-  if (count_crashes(*crew, tries) >= max_crashes_) return {kSetAside, std::move(tries), reason};
-  const Verdict::Action action = weigh(*crew, tries, is_put_back, waited);
+  const bool has_crashed_enough = count_crashes(*crew, tries) >= max_crashes_;
+  const Verdict::Action action =
+      has_crashed_enough ? kSetAside : weigh(*crew, tries, is_put_back, waited);
   if (action == kSetAside) {
-    return {action, std::move(tries), reason + ", and the job cannot spare another rank"};
+    if (waited < kTimeToClaimStrays && may_be_stray(*crew, tries)) return {kLeave};
+    return {action, std::move(tries),
+            has_crashed_enough ? reason : reason + ", and the job cannot spare another rank"};
   }
   if (action != kLeave) add_own_try(*crew, tries, place);
   return {action, std::move(tries)};

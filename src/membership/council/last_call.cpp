@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kCallRound = seconds(1);
 constexpr Duration kTimeToAnswer = 2 * kCallRound;
-// A thin rank that outlives its storers reaches another node by then.
-constexpr Duration kTimeToClaimStrays = seconds(3);
 constexpr size_t kMostCalledInRound = 128;
 
 bool is_expected(const RankState& state, Epoch recent) {

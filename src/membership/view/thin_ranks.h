@@ -8,6 +8,9 @@
 // happened, and a lost node adds no entry.
 namespace holdfast::core {
 
+// A thin rank that outlives its storers reaches another node by then.
+inline constexpr Duration kTimeToClaimStrays = std::chrono::seconds(3);
+
 // Its guests' writes carry this, so that ranges refuse those of a process that has been replaced.
 constexpr GuestLife life_of_thin(Member thin) {
   constexpr uint32_t kAboveAllMembers = uint32_t{1} << 31;
