@@ -96,16 +96,19 @@ Value Session::ask(Call question) const {
 }
 
 // The lock is not held during the call. Of two threads' answers, either is a base for the next.
+std::shared_ptr<const CrewNews> Session::known_news() {
+  const std::scoped_lock lock(news_mutex_);
+  return news_;
+}
+
 std::shared_ptr<const CrewNews> Session::fetch_news(Duration retry_for) {
-  std::unique_lock lock(news_mutex_);
-  std::shared_ptr<const CrewNews> known = news_;
-  lock.unlock();
+  std::shared_ptr<const CrewNews> known = known_news();
   const Value answer =
       ask({.op = Op::kCrew, .value = encode_value(known->digests), .retry_for = retry_for});
   if (answer.size() == 0) return known;
   auto news = std::make_shared<CrewNews>(answer_in<CrewNews>(answer));
   if (news->stretches.empty()) news->stretches = known->stretches;
-  lock.lock();
+  const std::scoped_lock lock(news_mutex_);
   return news_ = std::move(news);
 }
 

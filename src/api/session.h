@@ -111,7 +111,8 @@ class Session {
   [[nodiscard]] std::vector<Rank> down_ranks();
   // The same object for as long as nothing changes.
   [[nodiscard]] std::shared_ptr<const CrewNews> fetch_news();
-  [[nodiscard]] ViewPtr fetch_view();  // Which is large.
+  [[nodiscard]] std::shared_ptr<const CrewNews> known_news();  // As last fetched.
+  [[nodiscard]] ViewPtr fetch_view();                          // Which is large.
   [[nodiscard]] bool closing() const { return closing_; }
   // In a forked child the locks may be held by threads that did not come along.
   [[nodiscard]] bool forked() const;

@@ -71,6 +71,7 @@ void Session::leave_at_exit(Leaving how) {
   way_out_.ask_to_leave(how);
   while (!way_out_.wait_for(kSlice)) continue;
   try {
+    if (local_ == nullptr && note_left_ && !stopped_) note_left_();  // A thin rank's.
     if (has_job_ended()) endpoint_->shutdown();  // This puts the job's end on record.
   } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the verdict is still owed.
   }

@@ -22,9 +22,11 @@ constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr const char* kPeriodicSuffix = ".periodic";
 constexpr const char* kPassedOverSuffix = ".passed-over";
 constexpr std::string_view kLeftMark = "left.";
+constexpr std::string_view kThinLeftMark = "thin-left.";
 
 std::string opened_mark(Rank rank) { return fmt::format("opened.{}", rank.value); }
 std::string left_mark(Rank rank) { return fmt::format("{}{}", kLeftMark, rank.value); }
+std::string thin_left_mark(Rank rank) { return fmt::format("{}{}", kThinLeftMark, rank.value); }
 std::string moved_mark(Rank rank, LauncherMarks::Move move) {
   return fmt::format("{}.{}", move == LauncherMarks::Move::kEvicted ? "evicted" : "spared",
                      rank.value);
@@ -107,13 +109,31 @@ void LauncherMarks::mark_left(Rank rank, const std::string& life,
 void LauncherMarks::forget_left(Rank rank) const { forget(left_mark(rank)); }
 std::string LauncherMarks::life_that_left(Rank rank) const { return text_of(left_mark(rank)); }
 
-std::vector<Rank> LauncherMarks::marked_as_left() const {
+void LauncherMarks::mark_thin_left(Rank rank, const std::string& life) const {
+  mark(thin_left_mark(rank), life);
+}
+void LauncherMarks::forget_thin_left(Rank rank) const { forget(thin_left_mark(rank)); }
+std::string LauncherMarks::thin_life_that_left(Rank rank) const {
+  return text_of(thin_left_mark(rank));
+}
+
+std::vector<Rank> LauncherMarks::thin_leavers_of(uint64_t launch) const {
+  std::vector<Rank> ranks = ranks_marked(kThinLeftMark);
+  std::erase_if(ranks, [&, prefix = fmt::format("{}.", launch)](Rank rank) {
+    return !thin_life_that_left(rank).starts_with(prefix);
+  });
+  return ranks;
+}
+
+std::vector<Rank> LauncherMarks::marked_as_left() const { return ranks_marked(kLeftMark); }
+
+std::vector<Rank> LauncherMarks::ranks_marked(std::string_view prefix) const {
   std::vector<Rank> ranks;
   std::error_code missing;
   for (const auto& file : std::filesystem::directory_iterator(directory_ / kMarksFolder, missing)) {
     const std::string name = file.path().filename();
-    if (Rank rank; name.starts_with(kLeftMark) &&
-                   absl::SimpleAtoi(name.substr(kLeftMark.size()), &rank.value)) {
+    if (Rank rank;
+        name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &rank.value)) {
       ranks.push_back(rank);
     }
   }

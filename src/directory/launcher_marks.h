@@ -54,6 +54,13 @@ class LauncherMarks {
   // Empty unless this user wrote them.
   [[nodiscard]] std::string settings_of_leaver(Rank rank) const;
 
+  // A thin rank has ended without close. A store resumes without it, and so may lack its writes.
+  // The mark goes if the rank runs again, or if the snapshot for the resume is known to have them.
+  void mark_thin_left(Rank rank, const std::string& life) const;
+  void forget_thin_left(Rank rank) const;
+  [[nodiscard]] std::string thin_life_that_left(Rank rank) const;
+  [[nodiscard]] std::vector<Rank> thin_leavers_of(uint64_t launch) const;
+
   // The launcher has restarted the rank on another node, while that life may go on. It evicts it
   // once no data needs it.
   enum class Move : uint8_t { kNone, kSpared, kEvicted };
@@ -98,6 +105,7 @@ class LauncherMarks {
   void mark(const std::string& name, const std::string& text = {}) const;
   [[nodiscard]] std::string text_of(const std::string& name) const;
   void forget(const std::string& name) const;
+  [[nodiscard]] std::vector<Rank> ranks_marked(std::string_view prefix) const;
   [[nodiscard]] bool is_marked(const std::string& name) const;
 
   std::filesystem::path directory_;

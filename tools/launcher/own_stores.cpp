@@ -1,8 +1,12 @@
 #include "tools/launcher/own_stores.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
+#include "base/plural.h"
 #include "config/launch_variables.h"
+#include "directory/launcher_marks.h"
 #include "snapshot/series.h"
 
 namespace holdfast::tools {
@@ -44,6 +48,17 @@ Verdict judge(StoreReport store) {
   };
   if (record && std::ranges::any_of(record->finished_before, is_it_and_saved)) return {"", true};
   return {core::why_unsaved(store.saving, store.stage == StoreReport::Stage::kClosed), true};
+}
+
+// For a store that has died, and been resumed.
+std::string why_thin_writes_are_lost(const StoreReport& store) {
+  const std::vector<core::Rank> ranks =
+      core::LauncherMarks(store.directory).thin_leavers_of(store.launch);
+  if (ranks.empty()) return {};
+  return fmt::format(
+      "the job resumed from a snapshot that may lack the last writes of {} that had ended without "
+      "close, such as rank {}; run that work again",
+      core::counted(ranks.size(), "thin rank"), std::ranges::min(ranks).value);
 }
 
 }  // namespace
@@ -121,7 +136,10 @@ std::string OwnStores::why_any_unsaved(uint32_t size) const {
     const auto has_resumed_it = [&](const StoreReport& other) {
       return other.replaces == store.launch && other.stage != StoreReport::Stage::kProposed;
     };
-    if (std::ranges::any_of(all, has_resumed_it)) continue;
+    if (std::ranges::any_of(all, has_resumed_it)) {
+      if (std::string why = why_thin_writes_are_lost(store); !why.empty()) return why;
+      continue;
+    }
     const Verdict verdict = judge(store);
     if (verdict.has_run && !verdict.why_unsaved.empty()) {
       return has_any_run ? "an earlier store of this job ended without its last snapshot; close "

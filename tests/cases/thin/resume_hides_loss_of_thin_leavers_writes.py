@@ -1,0 +1,42 @@
+"""`run --respawn` exits with 0, though a resume has lost the writes of a thin rank that had left."""
+
+import sys
+import tempfile
+
+from compiled import job
+from place import verdict
+
+# Thin rank 5 writes and leaves, before or after the first snapshot. Then all other ranks die.
+PROGRAM = """
+import os, signal, sys, time, holdfast
+store = holdfast.open()
+def leave_if(moment):
+    if store.rank == 5 and sys.argv[1] == moment:
+        store.put("result", b"5")
+        store.leave()
+        sys.exit()
+if os.environ["HOLDFAST_RESTARTS"] == "0":
+    leave_if("before")
+    while not os.path.exists(os.environ["HOLDFAST_SNAPSHOT_DIR"] + "/snapshot-000001"):
+        time.sleep(0.02)
+    leave_if("after")
+    store.barrier("left")
+    time.sleep(0.5)
+    os.kill(os.getpid(), signal.SIGKILL)
+store.close()
+"""
+
+
+def run(moment):
+    with tempfile.TemporaryDirectory() as folder:
+        settings = {"storers": 2, "snapshot_dir": folder, "snapshot_every": 5}
+        options = ["--ranks-per-node=3", "--respawn"]
+        code, _, said = job(4, sys.executable, "-c", PROGRAM, moment, options=options, **settings)
+    return code, said
+
+
+code, said = run("after")
+if code != 1 or "may lack the last writes of 1 thin rank" not in said:
+    verdict(f"with the write lost, the job ended with {code}: {said}")
+code, said = run("before")
+verdict(f"with the write saved, the job ended with {code}: {said}" if code != 0 else None)
