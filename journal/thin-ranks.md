@@ -77,9 +77,7 @@ Small calls stalled for at most 326 ms, and blocks for 3.2 s, with 23 errors on 
     holdfast chaos --tidewater --nodes 8 --ranks-per-node 128 --nodes-per-domain 2 --storers 8 --seconds 90 --blocks 200MB --largest-block 256KB --burst-blocks 1 --ledger 20 --rate 0.5 --probe-rate 0.2 --block-rate 0.01
 
 P1 to P3 were kept, all data was audited, and the job closed. P4 and P5 were broken: from the first burst, before any fault, most calls failed for about a minute, until a quarter of the ranks were killed.
-The cores were full even while calm. So it may be only overload, but thin ranks may also keep one going: each that waits sends five echoes a second, dials a mate if they are late, and has a window of its own. The cause was not found.
-A burst alone does it too, in under a minute: without `--tidewater`, and with `--seconds 25 --blocks 50MB --burst 4.5 --ledger 5`, 88% of reads failed until the load ended.
-Two profiles of that state were flat. The callers' own threads had 79% of the cores, mostly in user time, turning their loops (`Queue::wait_for`, `Loop::follow`, `Guest::flush`). Dials did not show. So look first for a `Guest::flush` that is due again at once.
+The cores were full even while calm. The first guess, a `Guest::flush` that is due again at once, was wrong: see [the second reading](#a-second-reading).
 
 **Simulated,** 320,000 ranks on 2,500 nodes lost a killed cabinet of 256 with a stall of 51 ms, no error and no entry in the view. They then closed in 6.1 s and 6 views, which added 57 KB to an image of 422 KB.
 Only 2 ranks a node stored, as that took 4 GB and 8 would take about 16. The command was:
@@ -89,16 +87,41 @@ Only 2 ranks a node stored, as that took 4 GB and 8 would take about 16. The com
 A view of 20,000 storers was measured at 8.8 MB before. The ends add at most 120 KB, so a node's views are **computed** at 71 MB, against a target of 100.
 The simulator's thin ranks are models (`sim/load/thin_crowd`) that make no calls. Their storers, the council and the views are real.
 
-**Not run:** 8 nodes of 128 with enough cores, sanitizers, and thin ranks under PBS, Flux or ssh, or through a requeue.
+**Not run:** 8 nodes of 128 at the full load, sanitizers, and thin ranks under PBS, Flux or ssh, or through a requeue.
+
+## A second reading
+
+A model testing thin ranks ran 8 nodes of 128 with one burst and no fault: the command above without `--tidewater`, and with `--seconds 25 --blocks 50MB --burst 4.5 --ledger 5`. Each row is one run, beside compilers.
+
+| Cores | The calm load took | The burst took | Reads that failed | P4 and P5 |
+|---|---|---|---|---|
+| 8 | 57% | 3.4 s | 0.01% | Kept |
+| 4 | 57% | 7.4 s | 4% | One call took 2.04 s |
+| 3 | 71% | Never ended | 58% | Broken, until the load ended |
+
+The kernel's counts of each thread's runs showed no spin: 17 to 20 a second, of 48 to 77 µs. The thin ranks' ordinary waiting starves the storers, which were ready to run but had no core for 75% of the time ([bug 4523](bugs/4523-waiting-thin-ranks-starve-their-storers.md)).
+On eight cores the whole command above, with `--tidewater`, passed: small calls stalled for at most 249 ms, and healthy ranks had no error.
+
+It then killed and paused thin ranks, a storer, all storers of a node and whole nodes, three at random in each run, under barriers, a ledger and adds, and once more during `close`. It checked what each rank had recorded, and the restored snapshot.
+No barrier gave two lists, no add or task counted twice, and no `close` succeeded without its rank's writes. Those runs, and others under `run`, led to three faults:
+
+| Bug | |
+|---|---|
+| [4520](bugs/4520-suspended-storer-keeps-its-thin-ranks.md) | Healthy thin ranks were down for the whole of their storer's probation |
+| [4521](bugs/4521-task-fails-though-its-thin-owner-lives.md) | A live owner's task was set aside |
+| [4522](bugs/4522-resume-hides-loss-of-thin-leavers-writes.md) | `run` exited with 0 after a resume had lost a thin rank's writes |
+
+Barriers did leave out live thin ranks whose storers had all died or paused. That stays. Such a rank is cut off, `down_ranks` lists it, and all get the same list, as with a storer that pauses for a moment. Waiting for it would hold up each barrier for seconds after the loss of any node.
 
 ## What is left
 
-1. Find why 8 nodes of 128 did not recover from a burst. Then have somebody who did not write this list its promises, and check them under faults and load.
+1. Thin ranks that wait should wake less often (bug 4523).
 2. Without a communicator, every thin rank polls the shared directory, and first dials one of the 64 ranks on record. That has run with 720. With 300,000 the node's storers should tell them where they are.
-3. If all storers of a node die, a barrier may leave out its live thin ranks, and a ledger may count a crash against their tasks, for the 0.2 s until another node has claimed them.
+3. If all storers of a node die, a barrier may leave out its live thin ranks, and their tasks may be taken over, for the 0.2 s until another node has claimed them.
 4. If all storers of a node pause while its thin ranks run, those may need over 4 s to leave, and their calls fail meanwhile.
 5. A move or a restart keeps an entry in the view for good, so a restarted cabinet adds 30,720.
 6. While `launch` awaits a spare, the log says each second that one thin rank is suspended.
 7. Bugs 2099 and 2700 stay open. A gateway keeps half of its room for guests of its own host, so they can hurt only a thin rank that uses another node's storer.
 8. A few lines of the log and a few errors still give a storer the store's number: those of the autosaver, of a restore, of the budget and of a failed launch tree. Ranges keep the store's numbers.
-9. A thin rank that has left gets no stand-in, and does not check that a later resume has kept its writes.
+9. A thin rank that has left is not run again after a resume. The launcher fails instead (bug 4522).
+10. A thin rank that is restarted after its store has died for good waits in `open` for `HOLDFAST_TIMEOUT`.
