@@ -50,15 +50,24 @@ Verdict judge(StoreReport store) {
   return {core::why_unsaved(store.saving, store.stage == StoreReport::Stage::kClosed), true};
 }
 
-// For a store that has died, and been resumed.
-std::string why_thin_writes_are_lost(const StoreReport& store) {
-  const std::vector<core::Rank> ranks =
-      core::LauncherMarks(store.directory).thin_leavers_of(store.launch);
-  if (ranks.empty()) return {};
-  return fmt::format(
-      "the job resumed from a snapshot that may lack the last writes of {} that had ended without "
-      "close, such as rank {}; run that work again",
-      core::counted(ranks.size(), "thin rank"), std::ranges::min(ranks).value);
+bool is_resumed(const StoreReport& store, const std::vector<StoreReport>& all) {
+  return std::ranges::any_of(all, [&](const StoreReport& other) {
+    return other.replaces == store.launch && other.stage != StoreReport::Stage::kProposed;
+  });
+}
+
+std::string why_thin_writes_are_lost(const std::vector<StoreReport>& all) {
+  for (const StoreReport& store : all) {
+    if (!is_resumed(store, all)) continue;
+    const std::vector<core::Rank> ranks =
+        core::LauncherMarks(store.directory).thin_leavers_of(store.launch);
+    if (ranks.empty()) continue;
+    return fmt::format(
+        "the job resumed from a snapshot that may lack the last writes of {} that had ended "
+        "without close, such as rank {}; run that work again",
+        core::counted(ranks.size(), "thin rank"), std::ranges::min(ranks).value);
+  }
+  return {};
 }
 
 }  // namespace
@@ -130,16 +139,11 @@ std::string OwnStores::why_any_unsaved(uint32_t size) const {
     }
   }
   const std::vector<StoreReport> all = stores(size);
+  if (std::string why = why_thin_writes_are_lost(all); !why.empty()) return why;
   std::string failed_restore;  // It counts only if no other try has opened a store.
   bool has_any_run = false;
   for (const StoreReport& store : std::views::reverse(all)) {
-    const auto has_resumed_it = [&](const StoreReport& other) {
-      return other.replaces == store.launch && other.stage != StoreReport::Stage::kProposed;
-    };
-    if (std::ranges::any_of(all, has_resumed_it)) {
-      if (std::string why = why_thin_writes_are_lost(store); !why.empty()) return why;
-      continue;
-    }
+    if (is_resumed(store, all)) continue;
     const Verdict verdict = judge(store);
     if (verdict.has_run && !verdict.why_unsaved.empty()) {
       return has_any_run ? "an earlier store of this job ended without its last snapshot; close "
