@@ -100,14 +100,15 @@ Time Repair::review_pause() {
   return begin_at_;
 }
 
-// For a copy that is not urgent. One that a leaver waits for is no background work. Those that
-// replace a node or two are too few for a storm, and a slow node may be the very cause of the
-// queue.
+// For a copy that is not urgent. One that a leaver waits for is no background work, nor one that
+// writes wait for. Those that replace a node or two are too few for a storm, and a slow node may be
+// the very cause of the queue.
 Time Repair::turn_at() {
   const Context& context = services_.context;
   const View& view = *context.view;
   const Members list = state().list();
-  if (std::ranges::any_of(list, [&](Member who) { return view.is_leaving(who.rank); })) {
+  if (view.is_below_floor(term_.range) || !view.stores_values(term_.range) ||
+      std::ranges::any_of(list, [&](Member who) { return view.is_leaving(who.rank); })) {
     return context.now;
   }
   if (list.size() < view.layout().copies() && !is_one_of_many_) {

@@ -44,5 +44,42 @@ TEST(ReturningDomain, TakesItsTimeThroughAQueueInWhichNoDialIsAnsweredInTime) {
   EXPECT_EQ(job.view().suspended().size(), 0);
 }
 
+TEST(ReturningDomain, LetsKeysBelowTheFloorTakeWritesAtOnceThoughAQueueLasts) {
+  Job shape = Script::job(0, 0);
+  shape.sites = uniform_sites(130, 1, 65);
+  Script job(shape);
+  const Ranks stay = first_ranks(65);
+  const Ranks gone = job.faults.all_but(stay);
+  for (const Rank rank : gone) {
+    Process& process = job.cluster.process(rank);
+    process.call({.op = Op::kLeave, .argument = kAfterError}, [&](const auto& outcome) {
+      if (outcome && !process.dead()) job.cluster.kill(process);
+    });
+  }
+  job.pass(20s);
+  const auto below_floor = [&] {
+    size_t count = 0;
+    for (RangeId id; id.value < shape.sites.size(); id = id.next()) {
+      count += job.view().is_below_floor(id) ? 1 : 0;
+    }
+    return count;
+  };
+  ASSERT_EQ(below_floor(), shape.sites.size());
+
+  const Ranks all = job.faults.all_but({});
+  job.faults.obstruct(all, all, 40ms, kForGood);
+  const auto pass_with_calls = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      for (const Rank rank : stay) job.start(rank, Op::kGet);
+      job.pass(500ms);
+    }
+  };
+  pass_with_calls(4);
+  for (const Rank rank : gone) job.cluster.restart(rank);
+  pass_with_calls(10);
+  EXPECT_EQ(job.view().suspended().size(), 0);
+  EXPECT_EQ(below_floor(), 0);
+}
+
 }  // namespace
 }  // namespace holdfast::sim
