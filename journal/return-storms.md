@@ -21,7 +21,7 @@ The second did no harm in this job, whose tables are tiny. It grows with the job
 1. A dial that is lost while round trips are slow paces the return too.
 2. A missing copy skips the budget only while the job lacks no more copies than two nodes hold. Copies that only move a range home ramp up like all others.
 3. An unsafe block keeps to the budget, but a queue narrows that only while its rank, as a keeper, has had a fragment of another range's rewrite within 4 s.
-   So a lone range never waits for a queue, and every crew keeps repairing in any queue, with pauses of 4 to 12 s. That needs no message.
+   So a lone range never waits for a turn, and every crew keeps repairing in any queue, with pauses of 4 to 12 s. That needs no message.
 4. After a rewrite a range rests for 32 times the queue beyond 0.1 s, unless its next block is critical.
 
 | Cut of 80 s; each row adds to those above | Served while the cut lasts, worst 2 s | In the worst 5 s after it |

@@ -6,10 +6,11 @@ namespace holdfast::core {
 Time Context::background_turn_at(Time since, BackgroundBudget::Work work) const {
   const Duration most =
       work == BackgroundBudget::Work::kMessages ? 2 * kMostQueueDelay : kMostQueueDelay;
-  // A block in danger does not wait for idle processors.
-  const bool is_busy = work != BackgroundBudget::Work::kBlocksInDanger &&
-                       kLegsOfCall * lateness.usual() > kMostQueueDelay;
-  const bool sees_queue = queue() > most || is_busy;
+  // A block in danger does not wait for idle processors, though busy ones slow round trips too.
+  const Duration for_processors = kLegsOfCall * lateness.usual();
+  const bool sees_queue = work == BackgroundBudget::Work::kBlocksInDanger
+                              ? queue() - for_processors > most
+                              : queue() > most || for_processors > kMostQueueDelay;
   return background.turn_at({self.rank, layout().size(), sees_queue}, work, since, now);
 }
 

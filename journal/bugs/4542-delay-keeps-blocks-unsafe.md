@@ -1,0 +1,14 @@
+# A delay that repair has not caused keeps blocks unsafe for many minutes
+
+Rank: 3. Status: open. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`.
+
+**Found by** a model testing the fix of [bug 4220](4220-unsafe-blocks-take-down-survivors.md), whose price it is.
+
+**How it showed.** Simulated: 130 ranks in five domains hold 1,300 blocks of 300 KB, and one domain is killed. All blocks are safe again after 7 s.
+If every message has lately begun to take 40 ms longer, it takes 503 s, though the links are idle. That is 2.6 blocks a second, so the time should grow with their number.
+
+A second domain that fails meanwhile loses blocks. P1 does not cover that, as `status` does not say `SAFE`. Blocks that two more crashes could lose do not wait.
+
+**Cause.** Ranks cannot tell such a delay from a queue of their own making. Every crew has a rewrite under way, so each range gets a small share of the budget's round, and rests after each block.
+
+**Open.** The budget would have to learn whether rewrites lengthen the queue. Opening it after a fixed time would only put bug 4220 off.
