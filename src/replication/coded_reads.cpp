@@ -17,8 +17,13 @@ constexpr size_t kMostCodedReads = size_t{1} << 16;
 // A block is hot if several read it at about the same time. But readers that gather a large one for
 // themselves share many links, where its primary has one. So that takes several on one node, which
 // can share a copy, or far more than it has data rows, or a broadcast.
-bool CodedReads::is_hot_after_read(const Head& head, Rank reader, bool is_counted) {
+//
+// Only the second of those keeps a repeat at a primary that is short of processors. A few readers
+// that it has failed would otherwise keep the block hot by their own tries, and all wait for it.
+bool CodedReads::is_hot_after_read(const Head& head, const ReturnPath& path, bool is_here) {
   const Time now = services_.context.now;
+  const bool is_repeat = path.coder == Coder::kOriginAgain;
+  const bool is_counted = is_here || !is_repeat;
   if (now >= forget_readers_at_) {
     std::erase_if(reads_, [&](const auto& each) { return each.second.bytes.at(now) == 0; });
     forget_readers_at_ = now + kHalfLife;
@@ -28,7 +33,7 @@ bool CodedReads::is_hot_after_read(const Head& head, Rank reader, bool is_counte
     read.add(is_counted ? head.size : 0, now);
     return (read.at(now) + head.size / 2) / head.size;
   };
-  const uint64_t of_node = reads_by(services_.context.layout().node_of(reader));
+  const uint64_t of_node = reads_by(services_.context.layout().node_of(path.origin.rank));
   const uint64_t of_all = reads_by(std::nullopt);
   const uint64_t sources = head.fragment_bytes() > kMostLoggedBytes ? head.data_rows : 1;
   Reads& all = reads_[{head.name, std::nullopt}];
@@ -37,9 +42,11 @@ bool CodedReads::is_hot_after_read(const Head& head, Rank reader, bool is_counte
     all.last = now;
     ++all.in_a_row;
   }
+  if (of_all > sources * kReadsOfColdBlock) return true;
+  if (is_repeat && services_.context.lateness.is_short_of_processors(now)) return false;
   const bool is_broadcast =
       all.in_a_row > kReadsOfColdBlock && !services_.coding.incoming_line.is_overloaded();
-  return is_broadcast || of_node > kReadsOfColdBlock || of_all > sources * kReadsOfColdBlock;
+  return is_broadcast || of_node > kReadsOfColdBlock;
 }
 
 void CodedReads::say_unreadable(ReturnPath path, const std::optional<Head>& head) {
@@ -63,7 +70,7 @@ void CodedReads::answer(Read&& read, Outcome outcome) {
   const bool is_repeat = path.coder == Coder::kOriginAgain;
   Gathers& gathers = services_.coding.gathers;
   const bool is_here = gathers.has(head->name);
-  const bool is_hot = is_hot_after_read(*head, path.origin.rank, is_here || !is_repeat);
+  const bool is_hot = is_hot_after_read(*head, path, is_here);
   const bool is_better_here =
       is_only_here || (is_hot && (is_here || (!is_repeat && gathers.has_room_for(head->size))));
   if (path.coder == Coder::kPrimary || path.origin == context.self || is_better_here ||

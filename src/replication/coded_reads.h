@@ -43,7 +43,7 @@ class CodedReads {
     uint32_t in_a_row = 0;  // With hardly a gap.
   };
 
-  [[nodiscard]] bool is_hot_after_read(const Head& head, Rank reader, bool is_counted);
+  [[nodiscard]] bool is_hot_after_read(const Head& head, const ReturnPath& path, bool is_here);
   void say_unreadable(ReturnPath path, const std::optional<Head>& head);
   bool try_to_finish(Pending& pending);
   void complain_if_blocked(Pending& pending);
