@@ -163,3 +163,9 @@ So the next large step is fewer fragments for small blocks, not fewer messages f
 5. Narrower codes up to 512 KiB. `plan`, `Services::share_of`, `Rewrites::gain_from` and the odds must all know of two codes, and the narrow one needs a fixed part of each crew.
 6. A reader sends nothing after a fragment's last piece, so pages that were lent for it often get no receipt, and are not used again. Without lending, the jobs behind the queue were no cheaper.
 7. A thread for bulk at nice 5.
+
+## A second reading
+
+A model testing parity compared all three kernels with plain multiplication: 1 to 32 sources, 0 to 32 targets, rows of up to 1,500 bytes, and random alignments.
+No byte differed under GCC or Clang, with `-march=native`, with the address, undefined-behaviour and thread sanitizers, or on Valgrind's processor, which lacks AVX-512. The code for other architectures was not run.
+It read the pushes for leaks, repeats and dead peers, and found no fault. Its runs of `holdfast chaos` are in [return-storms.md](return-storms.md#a-second-reading).

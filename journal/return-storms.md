@@ -87,3 +87,18 @@ Nothing was changed for these. The simulated tests ran with the rules above. The
 | 2112 | Not judged: its cores had no time to spare |
 | 1953, 2114 | Their case passed once before these rules. With them it passed once and failed once, by a repeated *get* that waited 43 s. The weak node's puts took 13 s at most |
 | 425, 1291, 1852, 3560 | The last three were fixed before. Of 425, the deaths that its file lists are left |
+
+## A second reading
+
+A model testing repair found two faults in these rules, and one cost that the tests with a single block had hidden. The figures are simulated, one run each.
+
+| History | With the rules above | Now |
+|---|---|---|
+| A domain dies while processors are busy: time until 650 blocks are safe ([bug 4540](bugs/4540-busy-processors-keep-blocks-unsafe.md)) | Over 100 s | 11 s |
+| A restart in a queue: ranges of 130 that refuse writes 5 s later ([bug 4541](bugs/4541-keys-below-floor-wait-for-budget.md)) | 122 | 0 |
+| A domain dies while messages take 40 ms longer: time until 1,300 blocks are safe ([bug 4542](bugs/4542-delay-keeps-blocks-unsafe.md)) | 503 s, against 7 without the delay | **Open** |
+
+Rule 4 also slows a lone range. With both fixes, the cut of 80 s served 99% in its worst 5 s, in one run.
+No history that P1 covers was found to lose data. Two runs of `holdfast chaos` on 40 ranks kept all five promises, with kills, power losses and a cut in the midst of bursts of blocks.
+
+Two suspicions were not borne out by reading. That a copy is one of many is forgotten with the range's next generation. A rewrite that keeps failing does make its crew look busy, but only in a queue, and each range keeps its turn in 128 s.

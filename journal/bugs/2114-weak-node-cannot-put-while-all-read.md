@@ -25,4 +25,16 @@ Before, one put succeeded and another had no success for 30.5 s. In two runs of 
 
 **Since then,** [uploads and the node's line](../uploads.md) have replaced that fix. The case passed two runs of two, as did the code before them.
 
-On cores that compilers shared it then passed two runs of three. In the third a repeated get had no success for 43 s, and in another for 27 s. The weak node's puts took at most 13 s in those two, so what is left is the gets' wait. It was not traced.
+On cores that compilers shared it then passed two runs of three. In the third a repeated get had no success for 43 s, and in another for 27 s. The weak node's puts took at most 13 s in those two, so what is left is the gets' wait.
+
+**The gets, traced.** The long waits were on two or three keys, whose primaries were on the weak node. A few failed readers made such a block hot by their own repeats. So its primary served them all itself, and each pull ran out of time.
+Now a repeat gathers for itself if its primary is short of processors, unless the block has twice as many reads as data rows (`sim.WeakPrimary.ReadersThatItHasFailedGatherForThemselves`).
+
+| Longest repeated get, s | Before | Now |
+|---|---|---|
+| 12 nodes, for 45 to 70 s | 13.3, 21.9 | 5.9 |
+| The case | 27 and 43, as above | 17.7, 14.1 |
+| The case, with simulations on its two cores for part of the time | 43.7 | **31.7** |
+
+**Still open.** In that last run the primary was not on the weak node, and most tries got no answer within the second that a starved caller allows.
+A reader's gather is dropped unless the head comes again within 2 s, so it began anew several times. A primary's gather has only its own age in the node's line, not its call's. And blocks with small fragments always pass their primary.
