@@ -100,7 +100,7 @@ A model testing thin ranks ran 8 nodes of 128 with one burst and no fault: the c
 | 3 | 71% | Never ended | 58% | Broken, until the load ended |
 
 The kernel's counts of each thread's runs showed no spin: 17 to 20 a second, of 48 to 77 µs. The thin ranks' ordinary waiting starves the storers, which were ready to run but had no core for 75% of the time ([bug 4523](bugs/4523-waiting-thin-ranks-starve-their-storers.md)).
-On eight cores the whole command above, with `--tidewater`, passed: small calls stalled for at most 249 ms, and healthy ranks had no error.
+On eight cores the whole command above, with `--tidewater`, passed in both its runs: small calls stalled for at most 249 ms, and healthy ranks had no error. So did one run with `--rate 8`, whose 9,800 calls a second filled the cores. Its longest stall of a small call was 320 ms.
 
 It then killed and paused thin ranks, a storer, all storers of a node and whole nodes, three at random in each run, under barriers, a ledger and adds, and once more during `close`. It checked what each rank had recorded, and the restored snapshot.
 No barrier gave two lists, no add or task counted twice, and no `close` succeeded without its rank's writes. Those runs, and others under `run`, led to three faults:
