@@ -73,14 +73,13 @@ std::vector<uint32_t> ranks_by_node(const std::string& list, size_t nodes) {
   return counts;
 }
 
-// Of the first `most` ranks of each node.
-std::vector<core::Site> sites_of(const Question& question, uint32_t most) {
+std::vector<core::Site> sites_of(const Question& question) {
   std::vector<core::Site> sites;
   if (question.topology.empty()) {
     const std::vector<uint32_t> ranks = ranks_by_node(question.ranks_per_node, question.nodes);
     const auto nodes = core::uniform_sites(question.nodes, 1, question.nodes_per_domain);
     for (size_t node = 0; node < nodes.size(); ++node) {
-      sites.insert(sites.end(), std::min(ranks[node], most), nodes[node]);
+      sites.insert(sites.end(), ranks[node], nodes[node]);
     }
     return sites;
   }
@@ -96,7 +95,7 @@ std::vector<core::Site> sites_of(const Question& question, uint32_t most) {
   std::map<std::string, uint32_t> by_host;
   for (size_t node = 0; node < hosts.size(); ++node) by_host[hosts[node]] = ranks[node];
   for (const auto& [host, count] : by_host) {
-    sites.insert(sites.end(), std::min(count, most), {host, topology.domain_of(host)});
+    sites.insert(sites.end(), count, {host, topology.domain_of(host)});
   }
   return sites;
 }
@@ -225,9 +224,18 @@ size_t spare_cores_for(const std::vector<core::Site>& all_ranks) {
   return (widest + kRanksPerSpareCore - 1) / kRanksPerSpareCore;
 }
 
+std::vector<core::Site> first_of_each_node(const std::vector<core::Site>& ranks, uint32_t count) {
+  std::vector<core::Site> first;
+  std::map<std::string_view, uint32_t> seen;
+  for (const core::Site& site : ranks) {
+    if (++seen[site.node] <= count) first.push_back(site);
+  }
+  return first;
+}
+
 nlohmann::ordered_json answer(const Question& question) {
-  const std::vector<core::Site> all_ranks = sites_of(question, core::kMaxRanks);
-  const Layout layout(sites_of(question, question.storers), question.copies);
+  const std::vector<core::Site> all_ranks = sites_of(question);
+  const Layout layout(first_of_each_node(all_ranks, question.storers), question.copies);
   const bool is_coded = core::codes_blocks(layout, question.copies);
   const core::Contents contents = contents_of(question, is_coded);
   const core::MemoryNeeds memory = core::memory_needs(layout, contents);

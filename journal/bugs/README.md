@@ -74,7 +74,10 @@ Numbers are not consecutive. All testers were models.
 | [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
 | [4041](4041-leaver-and-floor-wait-for-each-other.md) | 3 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
 | [4191](4191-looping-process-hides-before-the-save.md) | 3 | A member is not restarted if one process loops while another waits, before either has saved the step |
+| [4300](4300-burst-takes-a-third-longer-than-its-links.md) | 3 | A burst on full links takes 1.3 times what they need, or more |
 | [4482](4482-array-does-not-fit-a-limit-that-has-room.md) | 3 | An array is refused by a prefix that has room for it |
+| [4523](4523-waiting-thin-ranks-starve-their-storers.md) | 3 | With hundreds of ranks a core, thin ranks that wait keep an overload going |
+| [4542](4542-delay-keeps-blocks-unsafe.md) | 3 | A delay that repair has not caused keeps blocks unsafe for many minutes |
 
 ## Fixed
 
@@ -1106,3 +1109,8 @@ Numbers are not consecutive. All testers were models.
 | [4500](4500-false-tensor-discards-every-step.md) | 1 | A false tensor as `at_most` discarded every step |
 | [4501](4501-cached-plans-hide-different-steps.md) | 1 | With cached plans, a save of different steps reported success |
 | [4502](4502-tensors-change-silently.md) | 1 | A list of two kinds of 8-bit floats was stored as one kind |
+| [4520](4520-suspended-storer-keeps-its-thin-ranks.md) | 2 | Barriers leave out healthy thin ranks while their storer runs but is suspended |
+| [4521](4521-task-fails-though-its-thin-owner-lives.md) | 1 | A task is set aside as crashed though its owner, a thin rank, has only lost its node's storers |
+| [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
+| [4540](4540-busy-processors-keep-blocks-unsafe.md) | 2 | On busy processors, unsafe blocks waited for minutes again |
+| [4541](4541-keys-below-floor-wait-for-budget.md) | 2 | After a restart, keys that refused writes waited for the background budget |

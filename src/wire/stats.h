@@ -78,10 +78,10 @@ struct Stats {
   uint64_t latency_sum_us = 0;
   uint64_t served = 0;  // Users' requests that this rank has served, as primary or for a walk.
   BlockStats blocks;
-  uint32_t benched_copies = 0;  // In the ranges that this rank leads.
-  uint32_t most_benched = 0;    // In one of them.
-  uint64_t benches = 0;         // How often it has begun to skip a holder,
-  uint64_t takeovers = 0;       // and to lead as a deputy.
+  uint32_t benched_copies = 0;   // In the ranges that this rank leads.
+  uint32_t most_benched = 0;     // In one of them.
+  uint64_t benches = 0;          // How often it has begun to skip a holder,
+  uint64_t takeovers = 0;        // and to lead as a deputy.
   std::vector<LimitUse> limits;  // Of the ranges whose primary this rank is.
 
   void add_limit(const LimitUse& more) {
