@@ -181,19 +181,21 @@ std::string find_leaked_fragment(Cluster& cluster) {
   return {};
 }
 
+void FragmentRules::on_drop(const Drop& drop, Epoch epoch) {
+  bool has_news = false;
+  for (const StripeName& name : drop.names) {
+    if (!dropped_.insert(name).second) continue;
+    has_news = true;
+    if (is_in_doubt(cluster_, drop.range)) dropped_in_doubt_.insert(name);
+  }
+  if (has_news && epoch <= cluster_.view().epoch()) check_range(drop.range);
+}
+
 void FragmentRules::on_send(const Process& from, Member to, const Envelope& envelope) {
   if (cluster_.view().has_abandoned(envelope.epoch)) return;
   const Message& message = envelope.message;
   if (const auto* drop = std::get_if<Drop>(std::get_if<CodingMessage>(&message))) {
-    const size_t before = dropped_.size();
-    if (is_in_doubt(cluster_, drop->range)) {
-      for (const StripeName& name : drop->names) {
-        if (!dropped_.contains(name)) dropped_in_doubt_.insert(name);
-      }
-    }
-    dropped_.insert(drop->names.begin(), drop->names.end());
-    if (dropped_.size() > before && envelope.epoch <= cluster_.view().epoch())
-      check_range(drop->range);
+    on_drop(*drop, envelope.epoch);
   } else if (const auto* answer = std::get_if<NeedAnswer>(std::get_if<CodingMessage>(&message))) {
     on_need_answer(to, *answer);
   } else if (const auto* request = std::get_if<Request>(&message)) {

@@ -50,6 +50,7 @@ class FragmentRules final : public Observer {
  private:
   void check_range(RangeId range);
   void check_answer(const Process& primary, const std::string& key, Version version);
+  void on_drop(const Drop& drop, Epoch epoch);
   void on_need_answer(Member to, const NeedAnswer& answer);
   void check_let_go(RangeId range, Member leaver);
   void check_removal(const Process& process, bool must_stay_safe);

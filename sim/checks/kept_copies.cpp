@@ -40,8 +40,10 @@ void KeptCopies::on_view(const Process& process) {
     // Rows from before a gap in the log are of no use.
     const Sequence oldest = was.first_among([&](Member who) { return !view.is_gone(who); });
     const auto require = [&](Member who, Sequence first) {
-      if (first != oldest || now.counts_on(who) || view.is_gone(who)) return;
-      if (cluster_.find(who) == nullptr) return;
+      if (first != oldest || now.counts_on(who) || view.is_gone(who) ||
+          cluster_.find(who) == nullptr) {
+        return;
+      }
       // Only the benched may be left off, as they lack writes.
       if (lineup != promotions.end() && !contains(lineup->holders, who)) return;
       throw Violation(

@@ -6,6 +6,23 @@
 #include "membership/view/rosters.h"
 
 namespace holdfast::core {
+namespace {
+
+// `stays` is false for those that are still in `going`.
+void keep_what_elections_need(const View& view, RangeId id, absl::FunctionRef<bool(Member)> stays,
+                              std::set<Member>& going) {
+  const RangeState& range = view.range(id);
+  for (const Member voter : range.voters()) {
+    if (may_all_be_benched(view, id, stays)) going.erase(voter);
+  }
+  const auto is_up = [&](Member who) { return view.is_up(who); };
+  if (!view.primary(id) || !can_elect(view, id, is_up)) return;
+  for (const Member notary : range.roster.notaries) {
+    if (!can_elect(view, id, stays)) going.erase(notary);
+  }
+}
+
+}  // namespace
 
 std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) {
   if (view.is_sealed()) return {};  // The last snapshot needs every range to serve.
@@ -29,15 +46,7 @@ std::vector<Member> releasable(const View& view, std::span<const Leave> leaves) 
     for (const Member holder : range.holders) keep_if_needed(holder, kWholeLog);
     for (const Filler& filler : range.fillers) keep_if_needed(filler.member, filler.first);
     for (const Reserve& reserve : range.reserves) keep_if_needed(reserve.member, reserve.first);
-    if (!range.roster.exists()) continue;
-    for (const Member voter : range.voters()) {
-      if (may_all_be_benched(view, id, stays)) going.erase(voter);
-    }
-    const auto is_up = [&](Member who) { return view.is_up(who); };
-    if (!view.primary(id) || !can_elect(view, id, is_up)) continue;
-    for (const Member notary : range.roster.notaries) {
-      if (!can_elect(view, id, stays)) going.erase(notary);
-    }
+    if (range.roster.exists()) keep_what_elections_need(view, id, stays, going);
   }
   return {going.begin(), going.end()};
 }

@@ -229,6 +229,7 @@ class View {
   void apply(const Change& change);
   // Returns the members that went up or down, sorted.
   std::vector<Member> apply_standings(const Change& change);
+  void review_ranges(const Change& change);
   void apply_life(const GuestLife& life);
   void apply_thin(const Change& change);
   void keep_stranded_down(const Change& change);

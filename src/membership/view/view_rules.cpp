@@ -113,6 +113,19 @@ void View::apply(const Change& change) {
   replan_fills(*this, ranges_, change, staying_ != stayed);
   for (const Promotion& promotion : change.promotions) apply_promotion(promotion);
   if (std::ranges::any_of(change.recoveries, &Recovery::reset_lost)) reset_lost();
+  review_ranges(change);
+  if (recovering) waive_floor();
+  raise_floor();
+  confirm_spare_leavers();
+  for (const GuestLife& life : change.lives) apply_life(life);
+  apply_thin(change);
+  apply_closing(change);
+  last_holders_.reset();
+  has_urgent_copies_.reset();
+  remember(change);
+}
+
+void View::review_ranges(const Change& change) {
   const bool accepts_old_values =
       std::ranges::any_of(change.recoveries, &Recovery::accept_old_values);
   for (RangeId id; id.value < ranges_.size(); id = id.next()) {
@@ -125,15 +138,6 @@ void View::apply(const Change& change) {
     prune_reserves(id);
     reset_if_given_up(id);
   }
-  if (recovering) waive_floor();
-  raise_floor();
-  confirm_spare_leavers();
-  for (const GuestLife& life : change.lives) apply_life(life);
-  apply_thin(change);
-  apply_closing(change);
-  last_holders_.reset();
-  has_urgent_copies_.reset();
-  remember(change);
 }
 
 void View::apply_life(const GuestLife& life) {
