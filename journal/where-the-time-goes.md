@@ -167,3 +167,7 @@ No answer was wrong or lost, and every key was audited.
 - Learners received 2.4 and 2.0 times the lost bytes, against 4.2 in run C.
 
 The two runs took 45 core-hours.
+
+## The fourth question
+
+Since run E the larger pieces are gone, a failed get no longer keeps its block hot, nobody is gone round in a deep overload, and copies after a return are paced. Does the job pass with those, on 32 such machines?
