@@ -168,6 +168,103 @@ No answer was wrong or lost, and every key was audited.
 
 The two runs took 45 core-hours.
 
+## Why D and E failed
+
+**Both failed at the few machines whose hosts took over half of their time.** Little work is wasted: blocks queue at such a machine, as it keeps its even share of the primaries.
+
+Nothing new was run. The figures come from each machine's own timeline, and from the histories, which have every try for one key in 256. They are measured unless marked *inferred*, which means by reading the code or by arithmetic.
+A put's primary is taken to be the rank whose number its range has, as it is until a fault.
+
+### A machine that loses 45% is overloaded
+
+The calm load takes 2.1 to 2.2 of a machine's four cores, and storing 2.3. So a machine that loses more than about 45% cannot carry its share of either (*inferred*; busier ranks batch more).
+
+| During the load | C | D | E |
+|---|---|---|---|
+| Share of the machines' periods of 5 s with over half stolen | 0.16% | 4.2% | 2.2% |
+| With over 70% | 0 | 0.26% | 0.10% |
+| Machines that ever lost over half | 2 | 10 | 12 |
+| Of 500, so many would be losing over half at a time (*inferred*) | 1 | 21 | 11 |
+
+Such spells lasted from 5 s to minutes, and moved from machine to machine. So choosing machines beforehand would help little.
+The store does not read stolen time, and the [rule for starved machines](starved-machines.md) leaves it out on purpose.
+
+### Where blocks wait
+
+Sampled puts of coded blocks in D and E, from the first try to the answer. An end is weak if its machine lost over a quarter in the 4 s around the first try.
+
+| | Storing: puts | Mean, s | Share of all waiting | Bursts: puts | Mean, s | Share |
+|---|---|---|---|---|---|---|
+| Neither end is weak | 611 | 0.66 | 38% | 163 | 1.3 | 58% |
+| The primary is | 91 | **4.5** | **39%** | 25 | 2.0 | 14% |
+| The caller is | 76 | 2.5 | 17% | 22 | 3.1 | 18% |
+| Both are | 23 | 2.9 | 6% | 6 | 6.3 | 10% |
+
+- **In storing, writers collect at the weakest primary,** as in [crowded-crews.md](crowded-crews.md), though now without a collapse. D's eight longest sampled puts took 12 to 44 s, and all had their primary on one machine.
+  That was losing 53 to 63%, and was 3 to 6% idle, while the median machine's idle time rose from 27% to between 38 and 49%. The report does not show these waits, as it judges no stall in storing.
+- **They are small blocks, which the primary codes.** With a sound caller and a primary that lost over half, 18 blocks of under 3.4 MB took a median of 8.7 s. The only two larger ones took 1.1 and 3.1 s.
+  `Coding::suits` makes it worse: a primary that is short of processors codes *more* blocks itself.
+- Benches do not help, as only the view's primary serves blocks (`Range::is_too_early`).
+- **Bursts are bound by all processors,** which are as little idle as in C's storing. Storing costs 48 core-seconds a GB, so a burst needs 15 s of the 70% of the cores that can be had, even without small calls (*inferred*). The limit of 4 s is out of reach by tuning.
+  The longest waits in E were those of the weakest machines' own callers: 18 and 17 s in the first burst, where 41 and 18% were stolen and most machines had 5 to 10 s, and 24 s in the second, at 38%.
+- One put of a weak caller took 37 s to a sound primary, in tries of about 1.1 s. That was not traced.
+
+**The full job is worse** (*inferred*). Here the queue ends when it holds most of the 1,024 writers. With 16,000 the others keep sending, so a primary that serves half its share adds a second of waiting in each second.
+After 120 s of waiting the harness gives up storing, and the run is lost. One of D's machines lost over half for 220 of the load's 300 s.
+
+### What the counters mean
+
+| Counter | In E | Reading | Waste? |
+|---|---|---|---|
+| `upload_resumed` | 53,306 | 135,984 blocks were coded beside rewrites, for 135,730 uploads, and 435 uploads were dropped. So each block is coded once, and a failed try is only waiting | No |
+| `call_not_started` | 193,920 | 90% are of the two machines that were cut off | No |
+| `scatter_by_primary` | 97,052 | 22,406 are rewrites, so primaries coded 55% of the puts. Those are the small ones, with 14 to 40% of the bytes, which adds 9 to 26% to the traffic (*inferred*) | Some, but it lands on weak primaries |
+| `keeper_left_out` | 133,444 | 84% of the scatters. 320,350 fragments were confirmed late, so most still arrive. A safe scatter first waits up to 0.4 s if two or more are missing, where the median put between sound machines takes 0.49 s | Time (*inferred*) |
+| `block_lost` | 27,375 | About 1% of the fragments. 46% are on three machines, which lost 37 to 50% in storing | Little, but on the weakest |
+| `block_offered_again`; `block_too_late` | 25,613; 12,596 | 39 and 35% are on those three. They are repeats and ends of what waits there (*inferred*) | The same |
+| `pieces_pulled_again` | 135,110 | Even over the machines, and 85,489 in C. After 0.8 s a keeper probes, and the coder drops its piece from the line, so it queues again (*inferred*). A lost link counts too | Messages and places in line, hardly bytes |
+
+### The calls over 2 s
+
+Each machine's periods of 1.5 s in C, D and E:
+
+| Stolen | Periods | With a call over 1.85 s | Over 2 s | Slowest, s |
+|---|---|---|---|---|
+| Under 25% | 16,781 | 0 | 0 | 1.82 |
+| 25 to 50% | 1,966 | 3 | 0 | 1.93 |
+| 50 to 70% | 429 | 5 | 0 | 1.99 |
+| Over 70% | 24 | 4 | **3** | **2.14** |
+
+The calls of 2.14 and 2.10 s each had a thread that waited at least 1.1 s for a processor. Less that wait they took at most 1.03 and 1.00 s.
+I had taken E's machine for frozen. But its ranks began or ended sampled calls with no gap over 0.32 s, and D's with none over 0.09 s. So single threads starved in a queue of 32 ranks, on about one core (*inferred*).
+
+On D's machine the [margin](slack-under-the-bound.md) worked, and was at its cap: every sampled call that failed did so within 1.21 s. On E's, which went from 54 to 76% in 5 s, some still took up to 1.86 s.
+That is two spells in 96 runs of a machine. **So 500 such machines would have about ten, and break promise 4** (*inferred*).
+
+### The ranges that stayed short
+
+**They were watched for only 6 s.** The observer stops with the load, at 300 s. No range was short from 262 s to 294 s, when a machine was suspended that then lost 73 to 80% until 310 s.
+Its ranks came back and were suspended again, and the log has the last one's return at 331 s. Whether the copies were whole after that was not recorded. So nothing shows a fault in repair.
+
+That machine had about a quarter of its peers' time, so it was not healthy, though the verdict counts its 26 suspensions.
+
+### Five changes, the likeliest to help first
+
+None is built, so all gains and sizes are *inferred*. A scene needs over 192 ranks, or a low `--links`: otherwise callers always code and a range takes any number of writers. `burst-weak-node` has 48.
+
+| | Promise | Change | Where | Lines | Risk | Scene on one machine |
+|---|---|---|---|---|---|---|
+| 1 | 4, 5 | Stolen time counts as taken by other programs. A machine that loses over 60% for 3 s is suspended as starved, and stays out until it loses under 40%. It then has only its own calls | `runtime/processor_gauge`, which reads seven fields and not the eighth; the rule for starved machines | 100 | High. At 50% it would take out 2 to 4% of the machines beside the script's 5%, so it needs a cap. Long spells cost repair and memory. E's spell gave hardly any warning | `sim-sixth-speed` with blocks, and a simulated gauge that reports the loss. A test of the gauge on a written `/proc/stat` |
+| 2 | 5 | The end that is far less late codes the block, at any size. The offer carries the caller's lateness | `Coding::suits`, `coder_for`, `ReturnPath` | 60 | Medium. Dials cost about 12 core-ms a block, against 80 now, so equally busy ends must keep today's rule. Lateness was not recorded on real machines | `holdfast sim noise` with 400 ranks, `--slow-nodes 2 --slowdown 6` and `--burst-blocks 16`: the longest put by its primary |
+| 3 | 4 | The margin may end calls at 0.5 s, not only at 1 s. A rank that returns from suspension keeps its margin, which `lateness_ = {}` now clears | `Lateness::kWidestMargin`, `Membership::Roles::adopt` | 20 | Low for small calls. A weak caller's commit must still fit into a try, or promise 5 pays. It does not cover a sudden spell | 32 ranks of `holdfast chaos` on one core at 47 calls a second, beside loops that take three quarters of it: the slowest call |
+| 4 | 5 | A safe scatter does not wait for keepers that were late for the last ones. They still have their 2 s as stragglers | `Scatter::judge`, `FragmentSender::on_kept`; the primary names them in `ScatterOrder` | 50 | Medium. More rows may be lost, and cause rewrites. It frees places sooner, but no processor | That of 2, by the median put between sound nodes, and the rewrites |
+| 5 | 4, 5 | Run the [profile-guided build](cold-turns.md), which takes 10 to 15% off the ranks' time. The point of overload would move from 45% to about 49% | `packaging/build-profiled` | 0 | Low, if that build passes the tests | `burst-busy`, with both builds in turns |
+
+Even with all five, a host that suddenly takes four fifths can break promise 4.
+
+The harness should first record what the one run will need: views until the audit ends, the machine, rank and kind of each call over 1.9 s, and each machine's stolen time beside its suspensions.
+With change 1 the verdict must tell a starved machine from a healthy one. That changes a fault test, so it needs a second reader.
+
 ## The fourth question
 
 Since run E the larger pieces are gone, a failed get no longer keeps its block hot, nobody is gone round in a deep overload, and copies after a return are paced. Does the job pass with those, on 32 such machines?
