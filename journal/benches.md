@@ -18,7 +18,7 @@ Of the calls that freezes delayed by over 100 ms, 77% waited for a follower, 19%
 | The primary | A follower stands for the next ballot, and leads as a deputy until the primary plays again |
 | A hop, or a stop of a walk | The origin hedges: it sends the call again, to a follower, by other nodes |
 
-The [architecture](../docs/contributing/architecture.md#a-late-holder) says where each part is, and [bench-model.md](bench-model.md) has the rules that keep answers right. No clock decides an answer.
+The [architecture](../docs/contributing/architecture/benches.md) says where each part is, and [bench-model.md](bench-model.md) has the rules that keep answers right. No clock decides an answer.
 
 | Not built | Why |
 |---|---|

@@ -7,7 +7,7 @@ Nothing bounded the work inside the store. With no node failing, 2,000 puts of 1
 was always the same: queues delay heartbeats, ranks are suspended, new generations and timers resend, and queues grow.
 The simulator reproduces it since it has queues that drop ([simulated-network.md](simulated-network.md)).
 
-The design is in [architecture.md](../docs/contributing/architecture.md#flow-control), and the results in [overload.md](overload-0.4.0.md).
+The design is in [the architecture](../docs/contributing/architecture/flow-control.md), and the results in [overload.md](overload-0.4.0.md).
 [admission-rivals.md](admission-rivals.md) has the designs that it was measured against, and
 [callers-under-load.md](callers-under-load.md) the part in front of it. Figures here are simulated unless they say real, and most are one run.
 

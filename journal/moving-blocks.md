@@ -2,7 +2,7 @@
 
 This supersedes the parts on blocks of [flow-control.md](flow-control.md), the tree of [hot-keys.md](hot-keys.md), the guests' windows
 of [callers-under-load.md](callers-under-load.md), and the fan-out of whole values in [large-values.md](large-values.md).
-The design is in [architecture.md](../docs/contributing/architecture.md#a-block). Real figures are from four cores of a busy machine. Ours were built
+The design is in [the architecture](../docs/contributing/architecture/blocks.md). Real figures are from four cores of a busy machine. Ours were built
 with `-O1` and the old commits with full optimization, so small differences in time mean nothing.
 
 ## The problem

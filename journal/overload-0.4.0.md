@@ -17,7 +17,7 @@ the calling process.
 | Fill a link that a repair or a `leave` needs | Calls keep a third of that link, or a fifth while data is on too few nodes or a rank is leaving. If they ask for more, most of those of 1 KiB or more end `Unavailable`. |
 | Restore large values over slow links | Each has as long as `HOLDFAST_TIMEOUT`. |
 
-There is nothing to set. [architecture.md](../docs/contributing/architecture.md#flow-control) says how it works.
+There is nothing to set. [The architecture](../docs/contributing/architecture/flow-control.md) says how it works.
 
 ## Measured
 

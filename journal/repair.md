@@ -9,7 +9,7 @@ Real runs had four cores of a very crowded machine, and each figure is one run. 
 2. Yet repair began so late, and rested so much, that a rolling loss took most blocks ([bug 3765](bugs/3765-rolling-loss-takes-coded-blocks.md)).
 3. A chassis's return left the others none of their calls ([bug 2113](bugs/2113-returning-chassis-takes-down-survivors.md)).
 
-[The architecture](../docs/contributing/architecture.md#repair) has the rules as built.
+[The architecture](../docs/contributing/architecture/repair.md) has the rules as built.
 
 | Bytes sent over bytes lost | Before | Now | Target |
 |---|---|---|---|
