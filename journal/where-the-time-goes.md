@@ -268,3 +268,21 @@ With change 1 the verdict must tell a starved machine from a healthy one. That c
 ## The fourth question
 
 Since run E the larger pieces are gone, a failed get no longer keeps its block hot, nobody is gone round in a deep overload, and copies after a return are paced. Does the job pass with those, on 32 such machines?
+
+## The fourth table: it fails again
+
+Run F is 5723b075, once, on another 32 machines. Plain TCP sent 292 MB/s from the median one and 161 from the weakest. Hosts took 10% of the median machine's time, and 36, 40 and 44% of three machines' throughout, with spells of 63 to 74%.
+By my mistake the chassis was cut off 4 s early. That explains 64 of the 80 suspensions, and probably the stall of 4.3 s. It explains nothing else.
+
+| Stage | Limit | Half | 90% | Last | User | Kernel | Stolen | Idle | Callers' time in failed tries | Stolen from the last tenth |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Store | 34 (61) | 171 | 173 | 176 | 15% | 36% | 13% | 36% | 58% | 6% |
+| First burst | 4.6 (8.3) | 54 | 76 | 103 | 23% | 40% | 14% | 23% | 68% | 34% |
+| Burst beside repair | 4.4 (8.0) | 41 | 62 | Unfinished | 24% | 43% | 14% | 20% | 64% | 43% |
+| Audit | 29 (52) | 142 | 145 | 178 | 19% | 40% | 13% | 28% | 21% | 37% |
+
+Before the first burst, small calls had a median of 33 ms and a slowest 1% of 226 ms. No answer was wrong or lost, and every key was audited.
+**Promises 4 and 5 broke:** one call took 2.14 s, and a block waited 54 s. A small call stalled for 2.5 s when two holders were killed, and 0.13% went unserved.
+
+**Every stage is slower than in E, and I cannot say how much of that is the code.** Three machines were overloaded throughout, against one for a spell in E. Benches also [slow a burst on busy processors](benches.md), but E had them too.
+The job passed once, with 6% stolen, and has failed three times, with 12 to 15%. So a larger run should wait for the changes above. This run took 28 core-hours.
