@@ -1,7 +1,7 @@
 """A thin rank that dies, pauses, leaves or restarts is misjudged, or its old process still writes."""
 
 from job import opened, together
-from thin import ALL, expect, expect_barrier, expect_down, play
+from thin_job import ALL, expect, expect_barrier, expect_down, play
 
 
 def but(*absent):

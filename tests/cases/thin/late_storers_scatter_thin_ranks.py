@@ -2,7 +2,7 @@
 
 import time
 
-from thin import ALL, STORERS, WIDTH, expect, play
+from thin_job import ALL, STORERS, WIDTH, expect, play
 
 
 def scenario(job):

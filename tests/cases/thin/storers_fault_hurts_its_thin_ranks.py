@@ -4,7 +4,7 @@ import time
 
 from job import together
 from place import check_answers
-from thin import ALL, expect, expect_barrier, expect_down, play
+from thin_job import ALL, expect, expect_barrier, expect_down, play
 
 ADDS = """
 counts, errors, longest, end = [], [], 0, time.monotonic() + 3

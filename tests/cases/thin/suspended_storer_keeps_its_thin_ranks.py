@@ -2,7 +2,7 @@
 
 import time
 
-from thin import expect, expect_down, play
+from thin_job import expect, expect_down, play
 
 
 def scenario(job):

@@ -2,7 +2,7 @@
 
 import time
 
-from thin import expect, play
+from thin_job import expect, play
 
 LEDGER = "store.ledger('tasks', 1, None, max_crashes=1)"
 

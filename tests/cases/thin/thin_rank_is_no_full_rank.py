@@ -3,7 +3,7 @@
 import time
 
 from job import together
-from thin import ALL, SIZE, expect, expect_barrier, play
+from thin_job import ALL, SIZE, expect, expect_barrier, play
 
 CHECKPOINT = """
 import numpy

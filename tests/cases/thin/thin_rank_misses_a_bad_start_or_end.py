@@ -1,7 +1,7 @@
 """A thin rank waits on after its storers have failed, joins another's job, or closes a dead one."""
 
 from job import opened, together
-from thin import ALL, WIDTH, expect, expect_barrier, expect_down, play
+from thin_job import ALL, WIDTH, expect, expect_barrier, expect_down, play
 
 
 def through_rendezvous(job):

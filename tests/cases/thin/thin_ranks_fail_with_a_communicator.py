@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 from job import BUILD
-from thin import expect, play
+from thin_job import expect, play
 
 PROGRAM = """
 import os, holdfast

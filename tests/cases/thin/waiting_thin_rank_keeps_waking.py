@@ -2,7 +2,7 @@
 
 # Expected to fail: bug 4523.
 
-from thin import play
+from thin_job import play
 
 WAKES = """
 import resource
