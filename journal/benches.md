@@ -32,16 +32,28 @@ The [architecture](../docs/contributing/architecture/benches.md) says where each
 
 Times are in ms. A stall is the longest small call of a scene.
 
-**Real processes**, by the scoreboard. Each is one run on a busy machine, and a second figure is from an earlier build. **All are from before [the present rule](#when-to-go-round) for going round.**
+**Real processes**, by the scoreboard on a quiet machine of 32 cores, with several scenes side by side. These are 9d7cdaa5 and 031742e1 in turns, on seeds 1 to 3. No run failed its checks.
 
 | Scene | Before | After |
 |---|---|---|
-| A silent node: stall | 265, 231 | 39, 97 |
-| Freezes: stall | 588, 344 | 70, 47 |
-| Freezes: p99; views | 177; 25, 32 | 13; 0, 0 |
-| A silent node, with blocks: small calls' stall; blocks' | 222; 225 | 37; 54 |
-| Freezes, with blocks: small calls' stall; blocks'; views | 293; 281; 22 | 64; **394**; 0 |
-| Processor time a call, µs, in two scenes | 728, 641 | 732, 694 |
+| Calm: processor time a call, µs | 740, 812, 764 | 830, 787, 748 |
+| A killed node: stall | 33, 27, 19 | 33, 25, 24 |
+| A silent node | 223, 235, 235 | 38, 39, **417** |
+| The same with blocks and guests: small calls; blocks | 206, 219, 234; 163, 177, 55 | 46, 23, 37; 96, 115, 177 |
+| Freezes: stall; p99; views | 893, 260, 248; 183, 159, 89; 35, 34, 14 | 57, 114, 69; 15, 14, 18; 0 |
+| The same with blocks and guests: small calls; blocks; views | 292, 379, 261; 239, 387, 240; 20, 30, 10 | 44, 50, 46; 247, 198, 261; 5, 12, 0 |
+| 48 nodes freeze: stall; p99; views | 532, 524, 589; 217, 240, 229; 285, 262, 288 | 406, 405, 369; 13, 16, 14; 45, 45, 44 |
+| A node at a sixth of the speed: stall; p99 | 117, 111, 120; 16, 15, 21 | 28, 40, 44; 7, 5, 6 |
+| A node stutters: small calls; blocks | 170, 172, 171; 118, 186, 186 | 140, 54, 69; 53, 70, **483** |
+| A slow link: small calls; blocks | 171, 247, 295; 660, 539, 602 | 56, 83, 87; **1,919, 940**, 528 |
+| A lossy link | 734, 722, 504 | 266, 273, 66 |
+| A silent chassis among 512 ranks | 848 (the host took 29%), 251, 231 | 257, 239, **437** |
+| A chassis returns: stall; calls of healthy ranks that fail | 912, 707, 591; 0 | **1,091**, 734, **916**; 0, **4, 20** |
+| A flood of 192 writers, MB/s | 60, 60, 55 | 57, 59, 59 |
+| `burst-mixed`: seconds; longest call, s | 22, 23, 20; 1.1, 1.2, 1.1 | **29, 26, 23**; 1.6, **2.07**, 1.2 |
+| `burst-busy`: seconds; longest call, s | 15, 21, 14; 1.3, 1.5, 1.4 | 12, 15, 15; 1.2, **2.22, 4.73** |
+
+The silent chassis among 16,000 simulated ranks did not end within 875 s with benches. Without them one seed of three did, with a stall of 296. [Real machines](where-the-time-goes.md#the-third-table-both-fail-on-worse-machines) had half the p99 with benches, in one pair of runs.
 
 **Simulated**, by the scoreboard's scenes of 50 nodes of 8 ranks, on seeds 1 and 2. Where there is one figure, it is of seed 1.
 The first six rows are from a build that lacked only the last two limits for deep overloads.
@@ -64,9 +76,7 @@ The first six rows are from a build that lacked only the last two limits for dee
 Bold figures are over a tenth worse than before. The last two rows count all calls. That scene has the calm figures of [real machines](where-the-time-goes.md).
 There slow answers are common, so the patience is 100 ms or more: benches add 2% to the messages, gain nothing while all is calm, and halve the longest call of a silent chassis.
 
-**Seeds.** About 10,000 bench seeds ran, over several builds. They found two faults, both mended: an election among six copies that never ended, and the one of `--accept-old-values` below.
-A late build passed 2,000 bench seeds, 1,000 ordinary ones and 300 coded ones. Of 1,000 scarce ones it failed one, which also failed without benches and has since been mended.
-The last build passed 600 more bench seeds, and 250 of each of the five other kinds.
+[bench-safety.md](bench-safety.md) has the seeds and the records of real clients.
 
 ## What each rule gains
 
@@ -182,29 +192,11 @@ No fault was found in these. Each has its argument, for the next reader to attac
    In the storm, each new generation also begins with an election by the slow primary, even if it is benched.
 3. **A killed node** costs the election's round trip, which could go with the term's first round.
 4. **The targets of 60 ms** are missed in the simulator. A second late call of a rank waits for a prompt answer, which took the chassis from 87 to 119 ms. A prompt round could count as well.
-5. **Measure** the present rule on real processes, with 512 ranks too, and on 16,000 simulated ranks. Blocks' stall under freezes was worse than before when last measured.
+5. **Trace the real runs that are worse:** one silent node in three, the silent chassis, a returning chassis, and blocks beside a slow link. Measure 16,000 simulated ranks.
 6. **Let a deputy serve blocks, scans and cuts.** They wait for the view's primary, with the quick verdict. A deputy must judge orphans only after a confirmed round. The detector's patience can then grow from 470 ms to a second.
 7. **Try one rule in place of the speed tests:** suspend a node that is benched for most of a period. It has not been tried, and the speed tests are all still there.
 
-## When it lands
-
-**Changelog**
-
-- Small calls go on without a late holder. A range benches a late follower, and a follower takes over from a late primary, with no view and no copy. Blocks, scans and snapshots still wait for the detector, and so may other puts of over 4 KiB.
-- A silent node that its ranges can go round is suspended after about 0.6 s instead of 0.3 s, so short freezes cost no view. A silent domain is suspended as soon as before.
-- `holdfast status` has a `benched` line, and the metric `repair_copies_benched`.
-- **Removed: leased reads.** Upgrade: delete `reads=` from Python, C++ and Fortran options, and unset `HOLDFAST_READS`, which is now ignored. In C the field is called `unused` and keeps its place, so built programs run. Gets are as consistent as before, and cost what the default cost.
-
-**Elsewhere**
-
-| File | Change |
-|---|---|
-| The journal's index | Add this entry. `bench-model.md` is rewritten: lineups, their 16 rules and their model. The part of `reads.md` on leases is history |
-| README | Measure the stalls anew, and drop the leased row. `bench/results.py` keeps that label for the old results |
-| `tests/schedule` | Measure `bench_test`, `Search.BenchSeeds…`, `lineups_test`, `rosters_test`, `patience_test` and `lineup_model_test`, and drop the removed tests |
-| CI's seed search | Add the bench seeds, which begin at 5000000000000000 |
-
-**Tests that were removed or changed**
+## Tests that were removed or changed
 
 | Test | Change | Second reader's verdict |
 |---|---|---|

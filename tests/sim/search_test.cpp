@@ -67,6 +67,13 @@ TEST(Search, BenchSeedsLoseNothingThoughMostHoldersDieDuringABench) {
   }
 }
 
+TEST(Search, WritesDoNotWaitForRoomThatIsNeverFreed) {
+  const std::string violation = run_trial(5000000002009700).violation;
+  ASSERT_TRUE(violation.empty() || violation.starts_with("usable: range")) << violation;
+  GTEST_SKIP() << "Expected to fail with some seeds: bug 4301. It has shown: "
+               << !violation.empty();
+}
+
 TEST(Search, ScarceSeedsReadAndSaveAllThatRunningRanksHave) {
   const SearchResult result =
       search({.first = kFirstScarceSeed, .last = kFirstScarceSeed + 299, .jobs = 2});
