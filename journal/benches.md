@@ -1,6 +1,6 @@
 # Benches: a range goes on without a late holder
 
-Benches cut the stall from a silent or frozen node to about a third, and cost a calm or overloaded job nothing. **They are worse than before beside a node at a third of the speed, after a kill, and at the storm's worst.**
+Benches cut the stall from a silent or frozen node to about a third, and cost a calm job nothing. **They are worse than before in [bursts on busy processors](#bursts-on-busy-processors), beside a node at a third of the speed, after a kill, and at the storm's worst.**
 [What is left](#what-is-left) has those, and what has not been measured.
 
 ## The problem
@@ -154,6 +154,28 @@ The last but one has a price: a range with two copies in each of two domains ben
 - **A patience that jumps at one far later answer.** It helped the slow link, but the freezes then had a stall of 376 and 6 views.
 - **Hedging again as soon as no hedged call is open.** A lone caller would gain, but the slow link lost 7 calls.
 - **A seat that passes over a chair in a domain that is falling silent.** It gained nothing where the chair that took over was itself on the weak machine.
+
+## Bursts on busy processors
+
+**This regression is open, and its cause is not known.** These are real scenes on two cores, on seeds 1 to 3, at 9d7cdaa5 and 031742e1.
+
+| Scene | Measure | Without benches | With |
+|---|---|---|---|
+| `burst-mixed` | Burst, s | 22.1, 22.6, 20.3 | **29.1, 26.1, 23.3** |
+| | Small calls that fail | 32, 44, 14 | **82, 70, 88** |
+| | Longest call, s | 1.14, 1.20, 1.05 | 1.62, **2.07**, 1.19 |
+| `burst-busy` | Burst, s | 15.3, 21.3, 14.0 | 12.2, 15.1, 15.1 |
+| | Longest call, s | 1.28, 1.53, 1.42 | 1.16, **2.22, 4.73** |
+
+A call of over 2 s breaks a promise. `burst-busy` ran beside six large simulations, on both builds. No run had a view, so no work for each view is the cause.
+
+Three guesses come from reading the code. None is measured: the one trial, with fourteen jobs side by side on a crowded host, ran out of time.
+
+- **Benches go on in an overload.** `Context::meets_queues` stops hedges and stall reports at a patience of 210 ms. It does not stop a bench, an early end of a chain, or a call that passes its window.
+- **The patience is slow to rise.** It needs four slow waits to grow at most fourfold. So a rank that makes three calls a second takes seconds to learn of a burst.
+- **A takeover stops the range's blocks** until the primary plays again, which can take 3 s.
+
+None of these explains a call that ends after its deadline.
 
 ## The second reading
 

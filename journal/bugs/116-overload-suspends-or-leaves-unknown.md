@@ -89,3 +89,5 @@ Two causes of the seeds 1 to 26,000 are open too: a node is slower than its cont
 **Not calm.** Since uploads outlast their calls, 87 of those 20,000 seeds are not calm 2 s after the overload; none of 8,000 was before. In three that were traced, pieces of blocks still filled the links 2 s after the last put had failed.
 
 **With both fixes,** 1 of the fresh seeds 200,001 to 211,000 suspends a node: 204258, for delay, where all links have slowed. It was not traced. 15 have too many `Unknown` writes, and 61 are not calm.
+
+**Since benches** and the changes merged with them, seed 609 suspends a healthy rank again. That was not traced, and `briefly_full_link_is_called_slow` has its mark back. Its seeds are unchanged.

@@ -1,5 +1,7 @@
 """In two simulated overloads, a half-speed node whose link is full only for moments is suspended."""
 
+# Expected to fail in some runs: bug 116.
+
 import subprocess
 
 from place import HOLDFAST, verdict

@@ -8,6 +8,12 @@ MODEL = f"""
 saved = store.checkpoints('model', {PARTS})
 def state(step, part):
     return saved.get(step, part % {PARTS}) if step else numpy.array([part % {PARTS}, 0])
+def put(*arguments):
+    try:
+        saved.put(*arguments)
+    except holdfast.Unknown:  # A new life began meanwhile, so the manual promises Conflict next.
+        saved.put(*arguments)
+        raise AssertionError('the repeat of a put that ended Unknown was no Conflict')
 def live():
     step, ranks = saved.resume_all() or 0, saved.ranks()
     life = hash((step, *ranks))
@@ -19,7 +25,7 @@ def live():
             if own is None or other is None:
                 return False
             assert own[1] == other[1], 'a step is mixed'
-            saved.put(step + 1, part, [(3 * own[0] + other[0]) % 1000003, life])
+            put(step + 1, part, [(3 * own[0] + other[0]) % 1000003, life])
         if step == steps - 1:
             reach('last parts saved')
         time.sleep(0.05)
@@ -27,7 +33,7 @@ def live():
             if set(ranks) & set(store.down_ranks()):
                 return False
             time.sleep(0.2)
-            saved.put(step + 1, part, [(3 * own[0] + other[0]) % 1000003, life])
+            put(step + 1, part, [(3 * own[0] + other[0]) % 1000003, life])
     return True
 while True:
     try:
