@@ -69,3 +69,4 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 - Each ballot has versions of its own, so a range's 40 bits now last for 2^38 writes at worst: 32 days at 100,000 a second to one range. Nothing checks the end of them, as before.
 - `BadLinks.AMachineThatQueuesStays…` failed 3 of 10 other seeds, against none before benches. When a chassis goes silent, going round it nearly doubles the traffic on a nearly full link, which delays the council.
 - About one bench seed in 12,000 fails, in [the ways listed](bench-safety.md#seeds). None of those is a loss.
+- In one whole run, a paused rank of `restarted_ranks_resume_apart` got `Unknown`, and its message was not kept. That is probably the one that the manual allows for a put during a new life, which the case now accepts. 48 more runs did not show it.

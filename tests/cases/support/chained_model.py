@@ -11,7 +11,11 @@ def state(step, part):
 def put(*arguments):
     try:
         saved.put(*arguments)
-    except holdfast.Unknown:  # A new life began meanwhile, so the manual promises Conflict next.
+    except holdfast.Unknown as error:
+        os.write(2, str(error).encode())
+        if 'may have become whole' not in str(error):
+            raise
+        # A new life began meanwhile, so the manual promises Conflict next.
         saved.put(*arguments)
         raise AssertionError('the repeat of a put that ended Unknown was no Conflict')
 def live():
