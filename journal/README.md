@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options that were tried, their figures, and the wrong guesses. Entries are not
 brought up to date, so their figures and paths are those of their day. The [manual](../README.md#manual) describes the product as it is.
 
-[bugs/](bugs/README.md) has one file for each bug, and [leads](leads.md) what has yet to be followed up.
+[bugs/](bugs/README.md) has one file for each bug, and [leads](leads.md) what has yet to be followed up. [unfinished/](unfinished/README.md) has work that has not landed.
 
 The last column names the entries that supersede a part of one. Read those first.
 

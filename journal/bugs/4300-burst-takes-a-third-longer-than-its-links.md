@@ -6,4 +6,4 @@ Rank: 3. Status: open. Tests: `sim.NodeLine.ABurstCodesEachBlockOnce`.
 
 Of the seeds 1 to 12, six missed that before (by up to 0.3 s), and five do now (by up to 0.7 s). So the test had passed by its seed. Its limit and seed are unchanged, and it is skipped if it misses.
 
-**Cause.** See [uploads](../uploads.md).
+**Cause.** The links are idle for 23% of the time, as a keeper with a small window cannot spread its pulls over the coders. [A patch](../unfinished/README.md) passes on 24 seeds of 24.
