@@ -167,7 +167,9 @@ The last but one has a price: a range with two copies in each of two domains ben
 | `burst-busy` | Burst, s | 15.3, 21.3, 14.0 | 12.2, 15.1, 15.1 |
 | | Longest call, s | 1.28, 1.53, 1.42 | 1.16, **2.22, 4.73** |
 
-A call of over 2 s breaks a promise. `burst-busy` ran beside six large simulations, on both builds. No run had a view, so no work for each view is the cause.
+Four more runs of `burst-busy`, at f23f3dda and 5723b075 side by side, had medians of 19.7 and 23.0 s, and of 27 and 32 core-seconds a GB. Their longest calls took 2.09 and **2.71 s**.
+
+A call of over 2 s breaks a promise ([bug 4302](bugs/4302-benches-slow-a-burst-on-busy-processors.md)). `burst-busy` ran beside six large simulations, on both builds. No run had a view, so no work for each view is the cause.
 
 Three guesses come from reading the code. None is measured: the one trial, with fourteen jobs side by side on a crowded host, ran out of time.
 

@@ -70,3 +70,4 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 - `BadLinks.AMachineThatQueuesStays…` failed 3 of 10 other seeds, against none before benches. When a chassis goes silent, going round it nearly doubles the traffic on a nearly full link, which delays the council.
 - About one bench seed in 12,000 fails, in [the ways listed](bench-safety.md#seeds). None of those is a loss.
 - In one whole run, a paused rank of `restarted_ranks_resume_apart` got `Unknown`, and its message was not kept. That is probably the one that the manual allows for a put during a new life, which the case now accepts. 48 more runs did not show it.
+- `holdfast sim noise --nodes 50 --nodes-per-domain 5 --copies 0 --block-megabytes 30 --check-one-in 16 --slow-nodes 2 --slowdown 3 --burst-blocks 8 --calls 1 --processor-slowdown 100 --seconds 25` has a call that is 0.25 to 0.39 s overdue, on seeds 1 and 2, with benches and without. It may be a way to study calls that pass 2 s.

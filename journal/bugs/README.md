@@ -35,6 +35,7 @@ Numbers are not consecutive. All testers were models.
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
 | [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
 | [4301](4301-writes-wait-for-room-that-is-never-freed.md) | 2 | In a nearly full store, writes wait for good instead of ending `Full` |
+| [4302](4302-benches-slow-a-burst-on-busy-processors.md) | 2 | With benches a burst on busy processors is slower, and more of its calls pass 2 s |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
