@@ -179,6 +179,9 @@ Three guesses come from reading the code. None is measured: the one trial, with 
 
 None of these explains a call that ends after its deadline.
 
+The first and the third were then tried by switches, in six runs of `burst-mixed` each, while a search for seeds crowded the machine. The bursts took 34 to 39 s as they are, 32 to 46 s with no bench in an overload, and 36 to 47 s with no hedge.
+Each variant had calls of over 2 s. So neither is the cure. In the one round whose counters were read, a burst had only 14 benches, which cannot explain the time. The cost of each turn is the next suspect.
+
 ## The second reading
 
 Someone who did not write the benches read all of them for safety. These histories went wrong, and are mended.
