@@ -67,7 +67,7 @@ Bench seeds, all fresh. A seed stops eight clocks on average.
 | And not in a deep overload | 30,100 | 11,636 | 1 |
 | The last | 17,700 | 6,820 | 1 |
 
-So no one build has had 100,000. The last three differ only in when they go round, and in the checks. The fourth also passed 1,000 seeds of each other kind.
+So none of these builds had 100,000. The last three differ only in when they go round, and in the checks. The fourth also passed 1,000 seeds of each other kind.
 Only one failure was a wrong answer, the version above, and none was a loss. Failures of one message were taken for one kind, and at least one of each was traced.
 
 | Failures | What it is | State |
@@ -81,6 +81,16 @@ Only one failure was a wrong answer, the version above, and none was a loss. Fai
 | 2 | Over 30 s unavailable, with no roster: a reserve behind a detour; restarts that awaited the user's word for a block | Open |
 | 2 | A result or an entry was still kept at the last check. One was a late message's | Open, probably in the check |
 | 1 | A deposed primary repeated the answer to a put of a key that had been erased since, and the check missed fragments | Open, in the check |
+
+**The merged build,** 5723b075, then ran 100,000 fresh seeds from 5000000002000000, with holders struck during a bench in 38,661. Nine failed a check, and none showed a wrong answer or a loss within the promises.
+
+| Seeds, less 5000000002000000 | What it is |
+|---|---|
+| 52384, 89836 | The audit took a range for lost, and the get gave the right value |
+| 88464 | A deposed primary woke, and answered a put of a key that had been erased since |
+| 74984 | A head is current whose stripe was dropped 5 s before. That came just after `--accept-old-values` with seven ranks dead, so it is probably an old head of the benched. It was not traced further |
+| 9700, 69980 | A range does not serve after 30 s. The first looks like [bug 4301](bugs/4301-writes-wait-for-room-that-is-never-freed.md). The second was not traced |
+| 7472, 56200; 51190 | Released results are still kept; the check of full copies fails after 120 s. Not traced |
 
 ## Real processes
 
