@@ -42,7 +42,11 @@ void gather(const RunFiles& files, const Script& script, std::span<const core::R
             Evidence& evidence) {
   Timeline& timeline = evidence.timeline;
   load(files.directory, evidence.history);
-  if (fs::exists(files.views())) timeline.views = read_entries<ViewNote>(files.views());
+  if (fs::exists(files.views())) {
+    std::ranges::partition_copy(read_entries<ViewNote>(files.views()),
+                                std::back_inserter(timeline.later_views),
+                                std::back_inserter(timeline.views), &ViewNote::is_after_load);
+  }
   std::vector<StageNote>& stages = timeline.machines.front().stages;
   for (const fs::path& file : tools::files_below(files.directory, {kStagesExtension})) {
     std::ranges::move(read_entries<StageNote>(file), std::back_inserter(stages));

@@ -7,10 +7,19 @@ namespace holdfast::harness {
 namespace {
 
 constexpr size_t kMostViolations = 20;
+constexpr size_t kMostLateCalls = 1000;
+constexpr size_t kMostLongPuts = 20;
 
 template <class T>
 void append(std::vector<T>& items, const std::vector<T>& more) {
   items.insert(items.end(), more.begin(), more.end());
+}
+
+void keep_longest(std::vector<LongCall>& calls, const std::vector<LongCall>& more, size_t most) {
+  for (const LongCall& call : more) {
+    calls.insert(std::ranges::upper_bound(calls, call.took, std::greater{}, &LongCall::took), call);
+    if (calls.size() > most) calls.pop_back();
+  }
 }
 
 }  // namespace
@@ -41,6 +50,8 @@ void Findings::merge(const Findings& other) {
   audited_writes += other.audited_writes;
   audited_bytes += other.audited_bytes;
   shed_calls += other.shed_calls;
+  keep_longest(late_calls, other.late_calls, kMostLateCalls);
+  keep_longest(long_puts, other.long_puts, kMostLongPuts);
   bursts.resize(std::max(bursts.size(), other.bursts.size()));
   for (size_t index = 0; const BurstNote& more : other.bursts) {
     BurstNote& burst = bursts[index++];
@@ -75,6 +86,7 @@ void Timeline::merge(const Timeline& other) {
   for (size_t index = 0; index < other.ticks.size(); ++index)
     ticks[index].merge(other.ticks[index]);
   append(views, other.views);
+  append(later_views, other.later_views);
   findings.merge(other.findings);
   held_bytes += other.held_bytes;
   lost_bytes += other.lost_bytes;

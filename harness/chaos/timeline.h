@@ -44,6 +44,17 @@ struct BurstNote {
   HOLDFAST_FIELDS(bytes, length, unfinished_ranks)
 };
 
+// A call that took long. The verdict does not read these.
+struct LongCall {
+  core::Rank rank;
+  core::Op op = core::Op::kGet;
+  std::string key;
+  core::Status status = core::Status::kOk;
+  Duration end{};  // Since the Unix epoch.
+  Duration took{};
+  HOLDFAST_FIELDS(rank, op, key, status, end, took)
+};
+
 // What the history cannot show, as it may hold only a sample of the keys.
 struct Findings {
   std::vector<Violation> violations;  // The first few.
@@ -53,11 +64,14 @@ struct Findings {
   uint64_t audited_writes = 0;     // Of those.
   uint64_t shed_calls = 0;         // Not made: too many were under way, or the rank fell behind.
   std::vector<BurstNote> bursts;
+  // The longest of each, in falling order.
+  std::vector<LongCall> late_calls;  // Tries during the load that came near the bound, or broke it.
+  std::vector<LongCall> long_puts;   // In storing and filling, from the first try to the answer.
 
   void add(Violation violation);
   void merge(const Findings& other);
   HOLDFAST_FIELDS(violations, audited_keys, audited_bytes, unrecorded_writes, audited_writes,
-                  shed_calls, bursts)
+                  shed_calls, bursts, late_calls, long_puts)
 };
 
 // A worker writes one of these for each tick, with what is new since the last.
@@ -83,8 +97,9 @@ struct ViewNote {
   uint32_t unavailable_ranges = 0;
   uint32_t suspended = 0;
   std::vector<core::Rank> newly_suspended;
+  bool is_after_load = false;
   HOLDFAST_FIELDS(at, epoch, copies, fewest_copies, fewest_domains, short_ranges,
-                  unavailable_ranges, suspended, newly_suspended)
+                  unavailable_ranges, suspended, newly_suspended, is_after_load)
 };
 
 // All that one machine, or after merging the whole job, saw of a run besides its history.
@@ -100,6 +115,7 @@ struct Timeline {
   Duration closed{};
   std::vector<Tick> ticks;
   std::vector<ViewNote> views;
+  std::vector<ViewNote> later_views;  // In filling and the audit. The verdict does not read these.
   Findings findings;
   uint64_t held_bytes = 0;                               // One copy, when the load began.
   uint64_t lost_bytes = 0;                               // What the ranks that died held.
@@ -110,7 +126,8 @@ struct Timeline {
   void merge(const Timeline& other);  // Throws std::runtime_error if it is of another run.
   void count_events(const std::vector<std::pair<std::string, uint64_t>>& more);
   HOLDFAST_FIELDS(plan, start, machines, nodes, drops_packets, opening, loading, audited, closed,
-                  ticks, views, findings, held_bytes, lost_bytes, events, troubles, costs)
+                  ticks, views, later_views, findings, held_bytes, lost_bytes, events, troubles,
+                  costs)
 };
 
 inline constexpr std::string_view kTimelineExtension = ".timeline";

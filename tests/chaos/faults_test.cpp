@@ -61,6 +61,16 @@ TEST(Faults, TheStoreIsFilledAfterTheLoadAndAllOfItIsAudited) {
   EXPECT_NEAR(survive(plan).timeline.findings.audited_bytes, plan.fill_to_bytes, 5 << 20);
 }
 
+// The node restarts as the load ends, so the views that give it copies again come later.
+TEST(Faults, ViewsAndPutsOutsideTheLoadAreRecorded) {
+  Plan plan = small_plan({"kill:node=3@0.2+0.79"}, 1);
+  plan.rate = plan.probe_rate = plan.block_rate = 0;
+  plan.largest_block = 256 << 10;
+  const Report report = survive(plan);
+  EXPECT_FALSE(report.timeline.later_views.empty()) << to_text(report);
+  EXPECT_FALSE(report.weak_spots.long_puts.empty());
+}
+
 class DroppedPackets : public testing::Test {
   void SetUp() override {
     if (const auto obstacle = Network::why_unavailable()) GTEST_SKIP() << *obstacle;

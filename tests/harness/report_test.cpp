@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 namespace holdfast::harness {
 namespace {
 
@@ -58,6 +60,51 @@ TEST(Report, AnAcceptanceRunFailsOnAnyOneCriterion) {
     const Report report({}, run);
     EXPECT_TRUE(!report.ok() && to_text(report).ends_with("\nFAILED\n")) << to_text(report);
   }
+}
+
+// The clean run on two machines. The host of the second, which has nodes 2 and up, takes three
+// quarters of its time from the eighth second on.
+Timeline run_with_weak_machine() {
+  Timeline timeline = clean_run();
+  std::iota(timeline.nodes.begin(), timeline.nodes.end(), 0);
+  timeline.machines = {{.first_node = 2}, {.first_node = 0}};
+  for (Duration at = 500ms; at <= 20s; at += 500ms) {
+    const MachineReading sound{.at = at, .user = 4s, .fixed_work = 1ms};
+    const MachineReading weak{.at = at, .user = 1s, .stolen = 3s, .fixed_work = 3ms};
+    timeline.machines[0].readings.push_back(at > 8s ? weak : sound);
+    timeline.machines[1].readings.push_back(sound);
+  }
+  return timeline;
+}
+
+TEST(Report, ShowsEachSuspensionBesideItsMachineAndJudgesNoneAfterTheLoad) {
+  Timeline timeline = run_with_weak_machine();
+  timeline.later_views = {{.at = 15s, .short_ranges = 3, .newly_suspended = {{0}, {5}, {6}}}};
+  const Report report({}, timeline);
+  EXPECT_EQ(report.healthy_suspensions, 0);
+  EXPECT_EQ(report.full_copies, 2s);
+  const std::string text = to_text(report);
+  for (const char* line :
+       {"2 ranks at 5.0 s, on the machine of node 0 (0% stolen, speed 1.00)",
+        "1 ranks at 15.0 s, on the machine of node 0 (0% stolen, speed 2.00)",
+        "2 ranks at 15.0 s, on the machine of node 2 (75% stolen, speed 0.67)", "3 ranges short"}) {
+    EXPECT_NE(text.find(line), std::string::npos) << text;
+  }
+}
+
+TEST(Report, NamesTheMachinesOfTheLongestCalls) {
+  Timeline timeline = run_with_weak_machine();
+  for (Duration took = 1s; took <= 30s; took += 1s) {
+    timeline.findings.merge({.long_puts = {{.op = core::Op::kPut, .key = "b", .took = took}}});
+  }
+  timeline.findings.merge({.late_calls = {{.rank = {5}, .key = "a", .end = 12s, .took = 1950ms}}});
+  const Report report({}, timeline);
+  EXPECT_TRUE(report.ok());
+  ASSERT_EQ(report.weak_spots.long_puts.size(), 20);
+  EXPECT_EQ(report.weak_spots.long_puts.front().call.took, 30s);
+  EXPECT_EQ(report.weak_spots.long_puts.back().call.took, 11s);
+  const std::string text = to_text(report);
+  EXPECT_NE(text.find("rank 5 on the machine of node 2 (75% stolen"), std::string::npos) << text;
 }
 
 TEST(Report, GivesEachEventItsOwnFigures) {

@@ -67,6 +67,7 @@ Report::Report(const History& history, Timeline merged)
     : timeline(std::move(merged)), plan(plan_from_json_text(timeline.plan)), script(plan) {
   list_phases();
   stages = time_stages(timeline, plan, script);
+  weak_spots = find_weak_spots(timeline, plan, script);
   measure_load();
   measure_absences(history);
   measure_failures(history);

@@ -6,6 +6,7 @@
 
 #include "harness/chaos/plan.h"
 #include "harness/chaos/report/time_spent.h"
+#include "harness/chaos/report/weak_spots.h"
 #include "harness/chaos/timeline.h"
 
 namespace holdfast::harness {
@@ -37,6 +38,7 @@ struct Report {
 
   std::vector<Phase> phases;
   std::vector<StageTime> stages;
+  WeakSpots weak_spots;
   MachineReading calm_cores;
   Tick whole;
   Tick calm;

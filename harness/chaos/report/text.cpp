@@ -118,6 +118,19 @@ Json costs_json(const Costs& costs) {
   return json;
 }
 
+Json views_json(const std::vector<ViewNote>& views) {
+  Json json = Json::array();
+  for (const ViewNote& view : views) {
+    json.push_back({{"at_ms", milliseconds(view.at)},
+                    {"epoch", view.epoch.value},
+                    {"newly_suspended", view.newly_suspended.size()},
+                    {"short_ranges", view.short_ranges},
+                    {"unavailable_ranges", view.unavailable_ranges},
+                    {"fewest_domains", view.fewest_domains}});
+  }
+  return json;
+}
+
 void add_costs(const Costs& costs, const auto& row) {
   row("Start-up", to_text(costs.last_opening - costs.last_launch) + " after the last launch");
   row("Memory", fmt::format("{:.1f} MB to open, at most {:.1f} MB beyond data; {} sockets",
@@ -182,11 +195,19 @@ std::string to_text(const Report& report) {
   row("Copies", copies_line(report));
   row("Suspended", fmt::format("{} healthy ranks, in {} views", report.healthy_suspensions,
                                timeline.views.empty() ? 0 : timeline.views.back().epoch.value));
+  if (!timeline.later_views.empty()) {
+    const ViewNote& last = timeline.later_views.back();
+    row("After load",
+        fmt::format("{} more views; the last, at {}, has {} ranges short and {} ranks suspended",
+                    timeline.later_views.size(), to_text(last.at), last.short_ranges,
+                    last.suspended));
+  }
   row("Close", report.closing() ? "took " + to_text(*report.closing()) : "never returned");
   if (plan.sample > 1) {
     row("Sample", fmt::format("one key in {} recorded; {} of the {} other writes audited",
                               plan.sample, findings.audited_writes, findings.unrecorded_writes));
   }
+  text += to_text(report.weak_spots);
   if (plan.costs) add_costs(timeline.costs, row);
   for (const std::string& trouble :
        std::span(timeline.troubles).first(std::min<size_t>(timeline.troubles.size(), 5))) {
@@ -259,15 +280,9 @@ void to_json(Json& json, const Report& report) {
   if (report.plan.costs) json["costs"] = costs_json(timeline.costs);
   json["events"] = Json::object();
   for (const auto& [name, count] : timeline.events) json["events"][name] = count;
-  json["views"] = Json::array();
-  for (const ViewNote& view : timeline.views) {
-    json["views"].push_back({{"at_ms", milliseconds(view.at)},
-                             {"epoch", view.epoch.value},
-                             {"newly_suspended", view.newly_suspended.size()},
-                             {"short_ranges", view.short_ranges},
-                             {"unavailable_ranges", view.unavailable_ranges},
-                             {"fewest_domains", view.fewest_domains}});
-  }
+  json["weak_spots"] = report.weak_spots;
+  json["views"] = views_json(timeline.views);
+  json["later_views"] = views_json(timeline.later_views);
   json["tick_ms"] = milliseconds(report.plan.tick());
   json["ticks"] = Json::array();
   for (const Tick& tick : timeline.ticks) {

@@ -20,10 +20,12 @@ struct Finisher {
 
 // A reading counts if the middle of its interval is within the times.
 void add_readings(const MachineNote& machine, Duration begin, Duration end, Work& work) {
-  for (const MachineReading& reading : machine.readings) {
-    const Duration middle = reading.at - MachineGauge::kInterval / 2;
-    if (middle < begin || middle > end) continue;
-    work.cores.add(reading);
+  const auto middle = [](const MachineReading& reading) {
+    return reading.at - MachineGauge::kInterval / 2;
+  };
+  for (auto reading = std::ranges::lower_bound(machine.readings, begin, {}, middle);
+       reading != machine.readings.end() && middle(*reading) <= end; ++reading) {
+    work.cores.add(*reading);
     ++work.readings;
   }
 }
@@ -73,9 +75,17 @@ double tails_work(const StageTime& time) {
                         static_cast<double>(time.all.effort.bytes), time.all.machines);
 }
 
-double tails_speed(const StageTime& time) {
-  return ratio_of_means(milliseconds(time.all.cores.fixed_work), time.all.readings,
-                        milliseconds(time.tail.cores.fixed_work), time.tail.readings);
+double speed_of(const Work& some, const Work& all) {
+  return ratio_of_means(milliseconds(all.cores.fixed_work), all.readings,
+                        milliseconds(some.cores.fixed_work), some.readings);
+}
+
+double tails_speed(const StageTime& time) { return speed_of(time.tail, time.all); }
+
+Work work_between(std::span<const MachineNote> machines, Duration begin, Duration end) {
+  Work work;
+  for (const MachineNote& machine : machines) add_readings(machine, begin, end, work);
+  return work;
 }
 
 std::string factor_text(double factor) { return factor > 0 ? fmt::format("{:.2f}", factor) : "-"; }
@@ -129,11 +139,23 @@ std::vector<StageTime> time_stages(const Timeline& timeline, const Plan& plan,
 }
 
 MachineReading cores_between(const Timeline& timeline, Duration begin, Duration end) {
-  Work work;
+  return work_between(timeline.machines, timeline.start + begin, timeline.start + end).cores;
+}
+
+MachineHealth health_between(const Timeline& timeline, core::NodeId node, Duration begin,
+                             Duration end) {
+  const MachineNote* own = nullptr;
   for (const MachineNote& machine : timeline.machines) {
-    add_readings(machine, timeline.start + begin, timeline.start + end, work);
+    if (machine.first_node > node.value) continue;
+    if (own == nullptr || machine.first_node > own->first_node) own = &machine;
   }
-  return work.cores;
+  // The files of its machine may be missing.
+  if (own == nullptr || std::ranges::count(timeline.nodes, node.value) == 0) return {node.value};
+  begin += timeline.start;
+  end += timeline.start;
+  const Work work = work_between({own, 1}, begin, end);
+  return {own->first_node, share_of(work.cores.stolen, work.cores.all()),
+          speed_of(work, work_between(timeline.machines, begin, end))};
 }
 
 std::string to_text(const MachineReading& cores) {

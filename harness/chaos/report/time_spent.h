@@ -31,10 +31,20 @@ struct StageTime {
   uint32_t last_node = 0;
 };
 
+// What one machine had of its processors for a while.
+struct MachineHealth {
+  uint32_t first_node = 0;
+  double stolen_share = 0;
+  double speed = 0;  // Over the mean of all machines then, or 0 if there was no reading.
+};
+
 std::vector<StageTime> time_stages(const Timeline& timeline, const Plan& plan,
                                    const Script& script);
 // The cores of all machines, between two times from the start of the load.
 MachineReading cores_between(const Timeline& timeline, Duration begin, Duration end);
+// Likewise, of the machine that has `node`.
+MachineHealth health_between(const Timeline& timeline, core::NodeId node, Duration begin,
+                             Duration end);
 
 std::string to_text(const std::vector<StageTime>& stages);
 std::string to_text(const MachineReading& cores);

@@ -15,6 +15,7 @@ using core::Op;
 constexpr size_t kMostInFlight = 4096;
 constexpr Duration kRetryPause = 10ms;
 constexpr Duration kNotableStall = 1500ms;
+constexpr Duration kNotableTry = 1900ms;
 constexpr Duration kSettlePatience = 30s;
 
 Call to_public(const core::Call& call) {
@@ -146,6 +147,10 @@ void Caller::receive(const Result& result, Time now) {
     waiting_.emplace(now + kRetryPause, result.tag());
     return;
   }
+  const core::Call& call = pending.operation.call;
+  if (call.op == Op::kPut && pending.operation.due == Time{} && call.value.large()) {
+    note({.long_puts = {long_call(pending, response, pending.first_begin)}});
+  }
   const Operation operation = std::move(pending_.extract(result.tag()).mapped().operation);
   if (operation.done) operation.done(operation.call, response);
 }
@@ -187,6 +192,9 @@ void Caller::measure(const Pending& pending, const Response& response) {
       !incident_index_.may_have_stopped(self_.rank, pending.request.begin, response.end)) {
     const Duration took = response.end - pending.request.begin;
     tick.slowest = std::max(tick.slowest, took);
+    if (took > kNotableTry) {
+      findings().merge({.late_calls = {long_call(pending, response, pending.request.begin)}});
+    }
     if (took > tick.slowest_unstarved) {
       tick.slowest_unstarved =
           std::max(tick.slowest_unstarved, unstarved_time() - pending.unstarved_begin);
@@ -213,6 +221,15 @@ void Caller::measure(const Pending& pending, const Response& response) {
     // A block's call is never dropped for being late, so the time before its first try counts.
     tick.stall = std::max(tick.stall, response.end - pending.operation.due);
   }
+}
+
+LongCall Caller::long_call(const Pending& pending, const Response& response, Time begin) const {
+  return {.rank = self_.rank,
+          .op = pending.request.op,
+          .key = pending.operation.call.key,
+          .status = response.status,
+          .end = response.end.time_since_epoch(),
+          .took = response.end - begin};
 }
 
 void Caller::note(const Findings& findings) {

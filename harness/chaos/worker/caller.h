@@ -69,6 +69,8 @@ class Caller {
   void receive(const Result& result, Time now);
   void verify(const Pending& pending, const Result& result, const Response& response);
   void measure(const Pending& pending, const Response& response);
+  [[nodiscard]] LongCall long_call(const Pending& pending, const Response& response,
+                                   Time begin) const;
 
   const Plan& plan_;
   core::Member self_;

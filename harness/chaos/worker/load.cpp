@@ -51,8 +51,16 @@ void Worker::offer_load() {
   write_sample(static_cast<uint32_t>((plan_.length() - 1us) / plan_.tick()));
 }
 
-void Worker::offer_load_and_observe() {
-  const std::jthread watcher(watch_views, std::ref(store_), start_, files_.views());
+void Worker::work_and_observe() {
+  std::atomic<bool> has_load_ended = false;
+  const std::jthread watcher(watch_views, std::ref(store_), start_, files_.views(),
+                             std::cref(has_load_ended));
+  offer_load_and_scan();
+  has_load_ended = true;
+  fill_and_audit();
+}
+
+void Worker::offer_load_and_scan() {
   // A scan asks every range, which in a job that needs a sample would be a load of its own.
   if (plan_.sample > 1) return offer_load();
   const std::jthread scanner(keep_scanning, std::ref(store_), start_, self_, plan_.hot().prefix,

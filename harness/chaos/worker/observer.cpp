@@ -62,17 +62,19 @@ core::Stats own_stats(Store& store) {
 }
 
 void watch_views(const std::stop_token& stop, Store& store, Time start,
-                 const std::filesystem::path& file) {
+                 const std::filesystem::path& file, const std::atomic<bool>& has_load_ended) {
   EntryFile views(file);
   core::ViewPtr view;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kViewInterval)) {
     if (view && view->epoch() == own_stats(store).epoch) continue;
     const Duration at = wall_time() - start;
+    const bool is_after_load = has_load_ended;
     const core::ViewPtr before = view;
     view = core::View::from_image(ask<core::ViewImage>(store, core::Op::kView),
                                   before ? before->shared_layout() : nullptr);
     ViewNote note = note_of(*view, before ? before->suspended() : std::vector<core::Rank>());
     note.at = at;
+    note.is_after_load = is_after_load;
     views.append(note);
   }
 }

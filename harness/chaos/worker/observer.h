@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <stop_token>
 
 #include "harness/history/history_file.h"
@@ -12,7 +13,7 @@ core::Stats own_stats(Store& store);
 
 // Notes each view that this rank adopts in a new `file`, timed from `start`.
 void watch_views(const std::stop_token& stop, Store& store, Time start,
-                 const std::filesystem::path& file);
+                 const std::filesystem::path& file, const std::atomic<bool>& has_load_ended);
 
 // Scans `prefix` now and then, from `start` on.
 void keep_scanning(const std::stop_token& stop, Store& store, Time start, core::Member self,

@@ -73,8 +73,12 @@ void Worker::run(uint64_t opening_bytes) {
   }
   start_ = files_.marked(self_.rank, "start").value();
   if (plan_.costs && self_.incarnation.value == 0) measure_idling_and_race(opening_bytes);
-  self_ == core::Member{script_.observer} ? offer_load_and_observe() : offer_load();
-  fill_and_audit();
+  if (self_ == core::Member{script_.observer}) {
+    work_and_observe();
+  } else {
+    offer_load();
+    fill_and_audit();
+  }
   write_sample(Sample::kNoTick);
   files_.mark(self_.rank, "audited", wall_time());
   caller_.begin_stage("close");

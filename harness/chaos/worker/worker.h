@@ -45,7 +45,8 @@ class Worker {
 
   // In load.cpp.
   void offer_load();
-  void offer_load_and_observe();
+  void offer_load_and_scan();
+  void work_and_observe();
   void offer_small_calls();
   void offer_blocks();
   void offer_bursts();
