@@ -5,4 +5,3 @@ Apply a patch with `git am --3way`, and delete it when it lands. Each has its ow
 | Patch | Does | Known to be wrong or missing |
 |---|---|---|
 | `smaller-pieces` | Mends bug 4300: a simulated burst on full links takes 1.20 times their limit instead of 1.30. Remove the skip in `NodeLine.ABurstCodesEachBlockOnce` with it | All simulated tests pass. It has not run on real processes, where more pieces cost more packets |
-| `weak-machines` | `chaos` records who was slow, and on which machine. Its entry also has three changes that gained nothing | Its last commit was never built by itself, and it has not run on several machines |
