@@ -286,3 +286,8 @@ Before the first burst, small calls had a median of 33 ms and a slowest 1% of 22
 
 **Every stage is slower than in E, and I cannot say how much of that is the code.** Three machines were overloaded throughout, against one for a spell in E. Benches also [slow a burst on busy processors](benches.md), but E had them too.
 The job passed once, with 6% stolen, and has failed three times, with 12 to 15%. So a larger run should wait for the changes above. This run took 28 core-hours.
+
+## The fifth question
+
+The [profile-guided build](cold-turns.md) takes 10 to 15% off the ranks' time on one machine, and the harness now [records who was slow](weak-machines.md). Does the job pass with that build on 32 such machines, and if not, were only weak machines' ranks late?
+The run also rehearses the cut of the chassis for the whole job: its own machines now drop the packets, as a command can take half a minute to reach 500 machines.
