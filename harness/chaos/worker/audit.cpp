@@ -66,7 +66,11 @@ void Worker::audit(const std::vector<uint64_t>& filled, Time begin) {
 // Nothing once all have been drawn, or this rank has given up.
 std::optional<uint64_t> Worker::draw(std::string_view counter, uint64_t shares) {
   if (audit_failed_ || shares == 0) return std::nullopt;
-  const auto number = static_cast<uint64_t>(take_number(counter, wall_time() + kAuditPatience));
+  const Time due = wall_time() + kAuditPatience;
+  const bool is_storing = start_ == Time{};
+  const auto number = static_cast<uint64_t>(
+      is_storing ? take_number(counter, wall_time() + kLongestStoringCall, due)
+                 : take_number(counter, due));
   audit_failed_ |= number == 0;
   return number > 0 && number <= shares ? std::optional(number - 1) : std::nullopt;
 }

@@ -81,10 +81,11 @@ void Caller::work_down_to(size_t in_flight) {
   while (pending_.size() > in_flight) step(wall_time() + 1s);
 }
 
-Response Caller::run(core::Call call, Time retry_until) {
+Response Caller::run(core::Call call, Time retry_until, Time overdue_at) {
   std::optional<Response> answer;
   start({.call = std::move(call),
          .retry_until = retry_until,
+         .overdue_at = overdue_at,
          .done = [&](const core::Call&, const Response& response) { answer = response; }});
   while (!answer) step(wall_time() + 1s);
   return *answer;
@@ -143,6 +144,7 @@ void Caller::receive(const Result& result, Time now) {
   const Time give_up = pending.ticket ? std::max(pending.operation.retry_until,
                                                  pending.first_begin + kSettlePatience)
                                       : pending.operation.retry_until;
+  if (failed && now >= pending.operation.overdue_at) report_overdue(pending, response);
   if (failed && now < give_up) {
     waiting_.emplace(now + kRetryPause, result.tag());
     return;
@@ -221,6 +223,17 @@ void Caller::measure(const Pending& pending, const Response& response) {
     // A block's call is never dropped for being late, so the time before its first try counts.
     tick.stall = std::max(tick.stall, response.end - pending.operation.due);
   }
+}
+
+// The report comes only at the end, so whoever pays for the machines is told at once.
+void Caller::report_overdue(const Pending& pending, const Response& response) {
+  if (std::exchange(has_been_overdue_, true)) return;
+  const std::string& key = pending.operation.call.key;
+  const std::string what =
+      fmt::format("still failed after {}: {}", to_text(response.end - pending.first_begin),
+                  describe({{}, pending.request, response}));
+  fmt::print(stderr, "holdfast: the run has failed, but goes on. {} {}\n", key, what);
+  note({.violations = {{Flaw::kUnusable, key, what}}});
 }
 
 LongCall Caller::long_call(const Pending& pending, const Response& response, Time begin) const {

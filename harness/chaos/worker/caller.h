@@ -19,6 +19,7 @@ struct Operation {
   core::Call call;
   Time due{};          // If set, the call is part of the load, and is measured.
   Time retry_until{};  // An unknown write is settled first, so that it happens at most once.
+  Time overdue_at = core::kNever;  // A try that fails later breaks promise 5, yet is repeated.
   bool audit = false;
   bool moves_block = false;  // The answer does not tell, if it is an error.
   // Gets the last answer. It may start other operations.
@@ -35,7 +36,7 @@ class Caller {
   // Hands over answers until `deadline`, or until at most `in_flight` operations are left.
   void work_until(Time deadline);
   void work_down_to(size_t in_flight);
-  Response run(core::Call call, Time retry_until);
+  Response run(core::Call call, Time retry_until, Time overdue_at = core::kNever);
   // If `window` calls are pending, waits for half of them, so that the next ones share packets.
   void keep_within(size_t window) {
     if (pending_.size() >= window) work_down_to(window / 2);
@@ -69,6 +70,7 @@ class Caller {
   void receive(const Result& result, Time now);
   void verify(const Pending& pending, const Result& result, const Response& response);
   void measure(const Pending& pending, const Response& response);
+  void report_overdue(const Pending& pending, const Response& response);
   [[nodiscard]] LongCall long_call(const Pending& pending, const Response& response,
                                    Time begin) const;
 
@@ -86,6 +88,7 @@ class Caller {
   absl::flat_hash_map<uint64_t, Pending> pending_;
   std::multimap<Time, uint64_t> waiting_;  // Tags to send, and when.
   uint64_t last_tag_ = 0;
+  bool has_been_overdue_ = false;
   std::vector<Result> results_;
   std::mutex sample_mutex_;
   Sample sample_;

@@ -125,15 +125,16 @@ void Worker::store_share() {
 
 void Worker::store(core::Call put, size_t window) {
   caller_.start({.call = std::move(put),
-                 .retry_until = wall_time() + kStoringPatience,
+                 .retry_until = wall_time() + kLongestStoringCall,
+                 .overdue_at = wall_time() + kStoringPatience,
                  .done = require_success});
   caller_.keep_within(window);
 }
 
 // Adds 1 to a counter that all ranks share. Returns the sum, or 0 if the store did not answer.
-int64_t Worker::take_number(std::string_view counter, Time give_up) {
+int64_t Worker::take_number(std::string_view counter, Time give_up, Time overdue_at) {
   const std::string key = fmt::format("{}{}", kControlPrefix, counter);
-  return caller_.run({.op = Op::kAdd, .key = key, .argument = 1}, give_up).number;
+  return caller_.run({.op = Op::kAdd, .key = key, .argument = 1}, give_up, overdue_at).number;
 }
 
 // The last rank to have stored its data sets the time at which the load starts.

@@ -35,13 +35,15 @@ class Worker {
  private:
   static constexpr size_t kEntriesInFlight = 256;
   static constexpr Duration kStoringPatience = std::chrono::seconds(120);
+  // Before the load, a call that runs out of patience fails the run, and is tried on until this.
+  static constexpr Duration kLongestStoringCall = std::chrono::minutes(15);
   static constexpr Duration kCostsInterval = std::chrono::seconds(1);
 
   void store_blocks();
   void store_share();
   void store(core::Call put, size_t window);
   Time agree_on_start();
-  int64_t take_number(std::string_view counter, Time give_up);
+  int64_t take_number(std::string_view counter, Time give_up, Time overdue_at = core::kNever);
 
   // In load.cpp.
   void offer_load();
