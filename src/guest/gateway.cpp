@@ -111,6 +111,7 @@ void Gateway::on_packet(const ClientPtr& guest, Packet&& packet) {
     on_done(*guest, done->number);
   } else if (const auto* echo = std::get_if<Echo>(&packet)) {
     guest->presence.on_date(Time(echo->sent_at), now);
+    if (echo->is_in_doubt) machine_.test_reach();
     answer(guest, Echo{machine_.hears_nobody(), machine_.is_in_doubt()});
   } else if (const auto* clock = std::get_if<GatewayClock>(&packet)) {
     guest->presence.on_answer(Time(clock->now), now);

@@ -282,7 +282,8 @@ bool Guest::forward(CallId id, Pending& pending, uint64_t answer_bytes) {
 void Guest::send_echo(Window::Cost cost) {
   echoes_.push_back(cost.small + cost.bulk > 0 ? window_->take(cost, 0, reactor_.now())
                                                : Window::kNoTicket);
-  gateway_->send(Echo{.sent_at = gateway_time()});
+  // The guest's doubt has the gateway find out whether it has cause for its own.
+  gateway_->send(Echo{.is_in_doubt = is_ill_served(), .sent_at = gateway_time()});
 }
 
 void Guest::on_held(CallId id) {

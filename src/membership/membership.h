@@ -42,6 +42,7 @@ class Membership {
   void inform(Member peer, Epoch its_epoch);
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
   [[nodiscard]] bool is_in_doubt() const;    // Whether the job may serve without this rank.
+  void test_reach();                         // As in Suspicions.
   void admit(const GuestLife& life);         // Asks the council for a view that has it.
   void report(std::vector<ThinState> thin);  // Likewise.
   bool hears_nobody();                       // As in Isolation.

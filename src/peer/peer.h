@@ -41,6 +41,7 @@ class Peer {
   [[nodiscard]] bool job_ended() const;
   [[nodiscard]] std::vector<Rank> dead_to_declare() const;  // As in Closer.
   [[nodiscard]] bool is_in_doubt() const;                   // As in Membership.
+  void test_reach();                                        // As in Suspicions.
   void admit(const GuestLife& life);                        // As in Membership.
   void report(std::vector<ThinState> thin);                 // Likewise.
   bool hears_nobody();                                      // As in Isolation.

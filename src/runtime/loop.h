@@ -31,6 +31,7 @@ class Machine {
   [[nodiscard]] virtual Value value_of_failed_put(std::string_view /*key*/) const { return {}; }
   virtual bool hears_nobody() { return false; }                     // As in Peer.
   [[nodiscard]] virtual bool is_in_doubt() const { return false; }  // Likewise.
+  virtual void test_reach() {}                                      // Likewise.
   virtual void admit(const GuestLife& /*life*/) {}                  // Likewise.
   virtual Time flush() = 0;            // Returns when to call it again at the latest.
   virtual void on_thread_started() {}  // On the background thread, which also calls stop().

@@ -60,6 +60,16 @@ void Suspicions::open(Member suspect, Doubt doubt) {
   if (doubt == Doubt::kOverdue && !suspicion->node) suspicion->ask_at = context_.now;
 }
 
+bool Suspicions::test_reach() {
+  if (has_doubts() || context_.now < next_reach_test_) return false;
+  next_reach_test_ = context_.now + kProbeInterval;
+  const View& view = *context_.view;
+  std::vector<Rank> ranks = router_.neighbours();
+  std::erase_if(ranks, [&](Rank rank) { return same_node(view.member(rank), context_.self); });
+  if (!ranks.empty()) open(view.member(ranks[context_.random() % ranks.size()]), Doubt::kBlocks);
+  return has_doubts();
+}
+
 void Suspicions::close_if(absl::FunctionRef<bool(const Suspicion&)> ends) {
   std::erase_if(suspicions_, [&](const Suspicion& suspicion) {
     if (!ends(suspicion)) return false;

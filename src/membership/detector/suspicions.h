@@ -35,6 +35,9 @@ class Suspicions {
         council_client_(council_client) {}
 
   void open(Member suspect, Doubt doubt);
+  // Doubts a neighbour at random, and returns whether it did. On the small side of a cut a rank may
+  // watch only ranks of that side, and would otherwise never get stuck.
+  bool test_reach();
   void on_heard(Member from);
   void on_probe_answer(Member from, Time sent);
   void on_testimony(Member from, const Testimony& testimony);
@@ -114,6 +117,7 @@ class Suspicions {
   CouncilClient& council_client_;
   StallReports stalls_{context_, router_};
   std::vector<Suspicion> suspicions_;
+  Time next_reach_test_ = Time::min();
 };
 
 }  // namespace holdfast::core
