@@ -58,4 +58,4 @@ Each child was there once, and each task was won once, in that one run. It found
 - A repeat with other children got the same indices, where a late put of the first try could replace a payload: [bug 4481](bugs/4481-late-put-changes-a-childs-payload.md).
 - A finish that ended `Full` kept the payloads that it had stored, and so kept the store full until the ledger was retired. It now erases them.
 
-Left as it is: a repeat with another *result* of over 64 bytes uses the first try's key, as in a fixed ledger. A late put can then replace it.
+A repeat with another *result* of over 64 bytes used the first try's key, as in a fixed ledger: [bug 4610](bugs/4610-late-put-changes-a-repeats-bytes.md).

@@ -44,7 +44,8 @@ class ChunkedPut {
     }
     tidy([&] { uploads_.sweep(); });  // What a dead writer left may be the room that this needs.
     for (bool is_first_try = true;; is_first_try = false) {
-      UploadProgress fresh{key_, client_.random(), Chunks(head_.chunks())};
+      UploadProgress fresh{key_, client_.random(), Chunks(head_.chunks()),
+                           client_.forgotten_writes()};
       const auto begin = [&] { uploads_.begin(head_.upload, head_.chunks(), is_first_try); };
       if (const std::optional<Version> version = upload(std::move(fresh), begin)) return *version;
     }
@@ -54,16 +55,20 @@ class ChunkedPut {
   using Chunks = std::vector<UploadProgress::Chunk>;
   struct ClosedByAnother : std::exception {};
 
-  // Returns nothing if the put must begin again: the upload was closed, or room has been made.
+  // Returns nothing if the put must begin again: the upload was closed, room has been made, or an
+  // earlier call's put of a chunk may yet replace this one's.
   std::optional<Version> upload(UploadProgress progress, absl::FunctionRef<void()> open) {
     progress_ = std::move(progress);
     head_.upload = progress_.upload;
     std::optional<Version> version;
     WriteFate commit;
+    const bool is_resumed = has_sent_chunks();
     try {
       open();
       store_chunks();
-      version = uploads_.commit(head_, commit, expected_);
+      if (!is_resumed || client_.forgotten_writes() == progress_.forgotten_writes) {
+        version = uploads_.commit(head_, commit, expected_);
+      }
     } catch (const ClosedByAnother&) {  // NOLINT(bugprone-empty-catch)
     } catch (CallFailed& failed) {
       const bool may_be_committed = commit.may_have_happened();

@@ -24,10 +24,20 @@ bool says_more(const Outcome& failure, const Outcome& earlier) {
 // Which of a series of calls may have changed the store.
 class PossibleWrites {
  public:
-  void on_made(const Call& call) { may_write_.push_back(is_write(call.op)); }
+  void on_made(const Call& call) {
+    may_write_.push_back(is_write(call.op));
+    is_under_way_.push_back(is_write(call.op));
+  }
   void on_ended(const Client::Flight::Arrivals& arrived) {
     for (const auto& [index, outcome] : arrived) {
       may_write_[index] &= WriteFate{outcome.status}.may_have_happened();
+      is_under_way_[index] = false;
+    }
+  }
+  // For a caller that waits no longer. A write with no outcome has no ticket.
+  void abandon(size_t started, UnsettledWrites& unsettled) const {
+    if (std::ranges::count(std::span(is_under_way_).first(started), true) > 0) {
+      unsettled.note_forgotten();
     }
   }
   // An interruption must not deny the writes among the calls that were started.
@@ -40,6 +50,7 @@ class PossibleWrites {
 
  private:
   absl::InlinedVector<bool, 16> may_write_;
+  absl::InlinedVector<bool, 16> is_under_way_;
 };
 
 }  // namespace
@@ -124,12 +135,14 @@ std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
   // A settle waits for a lost range to be reset, where a get says at once that it is lost.
   if (Outcome got = run_bare({Op::kGet, key}); !is_answer(got.status)) return got;
   for (const uint64_t ticket : tickets) {
-    const Status status = run_bare({.op = Op::kSettle, .argument = ticket}).status;
+    const Outcome settled = run_bare({.op = Op::kSettle, .argument = ticket});
+    const Status status = settled.status;
     if (status == Status::kClosed) return Outcome{status};
     // The new call has not begun, so its own outcome is certain.
     if (status == Status::kUnknown || status == Status::kUnavailable) {
       return Outcome{Status::kUnavailable};
     }
+    if (status == Status::kInvalid && settled.number != kTakenByReset) unsettled_.note_forgotten();
     unsettled_.remove(key_hash, ticket);
   }
   return std::nullopt;
@@ -173,6 +186,10 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
     return arrived;
   };
   size_t started = 0;
+  const auto drain = [&] {
+    note_unknown(flight->drain());
+    writes.abandon(started, unsettled_);
+  };
   try {
     for (size_t ended = 0; ended < (failure ? started : count);) {
       std::vector<Call> calls;
@@ -194,11 +211,11 @@ void Client::run_all(size_t count, size_t window, Make make, Take take, WriteFat
       }
     }
   } catch (CallFailed& failed) {
-    note_unknown(flight->drain());
+    drain();
     writes.restate(failed, started);
     throw;
   } catch (...) {
-    note_unknown(flight->drain());
+    drain();
     throw;
   }
   if (failure) throw CallFailed(std::move(*failure));

@@ -60,6 +60,8 @@ inline bool ran_out_of_time(const Outcome& outcome) {
 //
 // A write that ends Unknown is settled before the next call on its key. So a recipe may be repeated
 // as it is: its first try cannot land after the second, or after a later write.
+// That needs the write's ticket. One without counts in `forgotten_writes`, and a repeat must then
+// not rely on a key to which its first try sent other bytes.
 class Client {
  public:
   using Make = absl::FunctionRef<Call(size_t index)>;
@@ -114,6 +116,7 @@ class Client {
   Outcome run(Call call, WriteFate* fate = nullptr);
   // Settles the write if need be.
   [[nodiscard]] bool has_happened(WriteFate& fate);
+  [[nodiscard]] uint64_t forgotten_writes() const { return unsettled_.forgotten(); }
   Outcome get(std::string key) { return run({.op = Op::kGet, .key = std::move(key)}); }
   // Makes `count` calls, `window` at a time. After a failure, those under way are awaited.
   // `while_idle` is called now and then while none ends.

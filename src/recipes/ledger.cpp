@@ -539,10 +539,11 @@ void Ledger::end_birth(int64_t parent, LedgerGrowth::Birth& birth, const Brood& 
 TaskSlot Ledger::store_result(TaskClaim claim, std::string_view result, LedgerGrowth::Birth& birth,
                               FinishTurns::Record& record, bool& has_tried) {
   const bool is_apart = result.size() > LedgerPages::kMostBytesInPage;
+  // A repeat with another result gets another key, where no write of the first try can replace it.
   const TaskSlot finished{
       .stage = is_apart ? TaskSlot::Stage::kFinishedApart : TaskSlot::Stage::kFinished,
       .claim = claim.id,
-      .lease_ms = is_apart ? client_.signature() : 0,
+      .lease_ms = is_apart ? client_.signature() ^ checksum_of(result) : 0,
       .result = std::string(is_apart ? "" : result)};
   const std::string apart = is_apart ? pages_.result_key(claim.task, finished.result_name()) : "";
   const auto is_open = [&](const TaskSlot& slot) {

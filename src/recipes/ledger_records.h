@@ -49,6 +49,7 @@ struct TaskSlot {
   [[nodiscard]] uint64_t line() const { return claim & kLineBits; }
   // A finished slot has no lease, and keeps two of Client::signature in its place, or 0. Clients
   // with copies of one claim so store results under different keys, and only one's repeat is true.
+  // The first is mixed with the result's checksum.
   [[nodiscard]] uint64_t result_name() const { return claim ^ lease_ms; }
   [[nodiscard]] bool is_signed() const { return renewals != 0; }
   [[nodiscard]] bool is_signed_by(uint32_t signature) const {

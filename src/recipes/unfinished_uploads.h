@@ -24,6 +24,7 @@ struct UploadProgress {
   std::string array;
   uint64_t upload = 0;
   std::vector<Chunk> chunks;
+  uint64_t forgotten_writes = 0;  // The client's, when the upload began.
 };
 
 // The uploads that this process has left open, so that a repeated put goes on with them. One that

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <set>
@@ -18,7 +19,7 @@ class UnsettledWrites {
     const std::scoped_lock lock(mutex_);
     by_key_.insert(by_age_.emplace_back(key_hash, ticket));
     if (by_age_.size() <= kMostKept) return;
-    by_key_.erase(by_age_.front());
+    forgotten_ += by_key_.erase(by_age_.front());
     by_age_.pop_front();
   }
 
@@ -38,10 +39,15 @@ class UnsettledWrites {
     return tickets;
   }
 
+  // Counts the writes that can no longer be settled, and so may still happen.
+  void note_forgotten() { ++forgotten_; }
+  [[nodiscard]] uint64_t forgotten() const { return forgotten_; }
+
  private:
   static constexpr size_t kMostKept = size_t{1} << 18;  // An older ticket can no longer be settled.
   using Entry = std::pair<size_t, uint64_t>;
 
+  std::atomic<uint64_t> forgotten_ = 0;
   std::mutex mutex_;
   std::set<Entry> by_key_;
   std::deque<Entry> by_age_;

@@ -160,8 +160,18 @@ void FakeProcess::at(std::function<bool(const Call&)> is_it, std::function<Fault
   };
 }
 
+void FakeProcess::deliver_late_writes() {
+  for (const auto& [ticket, call] : std::exchange(late_writes_, {})) {
+    settled_[ticket] = job_.apply(call);
+  }
+}
+
 Outcome FakeProcess::answer(const Call& call) {
-  if (call.op == Op::kSettle) return settled_.at(call.argument);
+  if (call.op == Op::kSettle) {
+    if (forgets_tickets) return {Status::kInvalid};
+    late_writes_.erase(call.argument);
+    return settled_.at(call.argument);
+  }
   const Fault fault = before_call ? before_call(call) : Fault::kNone;
   if (fault == Fault::kNone) return job_.apply(call);
   if (fault == Fault::kLost) return {.status = Status::kUnavailable, .is_lost = true};
@@ -170,6 +180,7 @@ Outcome FakeProcess::answer(const Call& call) {
   const uint64_t ticket = ++job_.last_number;
   settled_[ticket] =
       fault == Fault::kUnknownButDone ? job_.apply(call) : Outcome{Status::kCancelled};
+  if (fault == Fault::kUnknownAndNotDone) late_writes_[ticket] = call;
   return {.status = Status::kUnknown, .ticket = ticket};
 }
 

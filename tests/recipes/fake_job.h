@@ -64,6 +64,9 @@ class FakeProcess final : public Client {
   CrewPtr old_crew;
   bool only_reads = false;
   int collects_until_interrupted = -1;  // Never, if it is negative.
+  bool forgets_tickets = false;         // As a process does that has had too many.
+  // The writes that ended kUnknownAndNotDone happen after all, unless a settle has stopped them.
+  void deliver_late_writes();
   // Makes that happen once, at the first call for which `is_it` is true.
   void at(std::function<bool(const Call&)> is_it, std::function<Fault()> happen);
 
@@ -98,6 +101,7 @@ class FakeProcess final : public Client {
   std::optional<Member> member_;
   uint64_t name_;
   std::map<uint64_t, Outcome> settled_;
+  std::map<uint64_t, Call> late_writes_;  // By their tickets.
 };
 
 // The status with which a recipe ends.
