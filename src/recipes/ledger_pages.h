@@ -133,6 +133,8 @@ class LedgerPages {
     HOLDFAST_FIELDS(pages)
   };
 
+  static constexpr std::string_view kSeatFolder = "seat/";
+  static constexpr std::string_view kResultFolder = "result/";
   // So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
   static constexpr uint64_t kSealsWithCopy = 8;
 
@@ -166,6 +168,9 @@ class LedgerPages {
   static Header agree_on_shape(Client& client, const std::string& name, int64_t tasks, bool grows,
                                bool& has_made_header);
   static Header make_header(Client& client, const std::string& name, uint64_t tasks, bool grows);
+  // Like SharedRecord::update, for a change that may bring a lost header back from its copies.
+  static bool update_lost_header(SharedRecord<Header>& header,
+                                 absl::FunctionRef<bool(Header&)> change);
   static void check_never_retired(const Crew& crew, const std::string& name);
   static std::vector<uint64_t> sizes_of_pages_left(Client& client, const std::string& name,
                                                    uint64_t tasks);
