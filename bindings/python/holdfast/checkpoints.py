@@ -112,6 +112,11 @@ class Checkpoints:
         """How many parts a whole step has. Ask before reading one that has another number."""
         return self._saved.parts_of(whole_number(step, "step"))
 
+    def version_of(self, step: int, part: int) -> int | None:
+        """Differs for each save of a step that has fields. None unless it is whole and kept."""
+        listed = self._saved.field_names(*_place(step, part))
+        return None if listed is None else listed.version
+
     def latest(self) -> int | None:
         """The highest step that has all its parts, all from one run of the model."""
         return self._saved.latest()

@@ -222,8 +222,7 @@ class _Reader(_OfOneStep, StorageReader):
 
     def _latest_save(self) -> _Save:
         parts = self._kept(self._saved.parts_of(self._step))
-        listed = self._kept(self._saved._saved.field_names(self._step, parts - 1))
-        return _Save(self._step, parts, listed.version)
+        return _Save(self._step, parts, self._kept(self._saved.version_of(self._step, parts - 1)))
 
     def _kept(self, found: T | None) -> T:
         if found is None:
