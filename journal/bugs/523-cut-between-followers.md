@@ -8,6 +8,8 @@ A model testing the core cut two followers that are neighbours in a range's chai
 
 **Fix.** If a block stops between two followers, the primary begins later chains at the second, so that they do not cross that link.
 
+[Bug 4620](4620-chain-keeps-to-its-detour.md) adds the case that the link has a detour.
+
 **What is left.** With two followers, as with three copies, no order avoids the link. Nor does one if several are cut. Such blocks go round after the backstop, as before.
 
 **Cost.** None is known.

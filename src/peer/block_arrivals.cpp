@@ -119,16 +119,19 @@ void BlockArrivals::fetch_carried(Member from, Epoch epoch, const BlockHandle& h
                            .is_wanted = is_wanted,
                            .has_room = std::move(has_room),
                            .on_arrival = on_arrival,
-                           .on_slow = [=, this] { report_arriving(*carrier); }});
+                           .on_slow = [=, this] { report_arriving(from, *carrier); }});
 }
 
 // Without this word the primary would take the link that the value comes over for cut.
-void BlockArrivals::report_arriving(const Carrier& carrier) const {
+void BlockArrivals::report_arriving(Member from, const Carrier& carrier) const {
   const auto* stage = std::get_if<Stage>(&carrier);
   if (stage == nullptr || stage->term.range.value >= context_.layout().size()) return;
   const std::optional<Member> primary = context_.view->primary(stage->term.range);
   if (!primary || *primary == context_.self) return;
-  context_.send(*primary, Staged{stage->term, stage->id, StageResult::kArriving});
+  const bool goes_round = from != *primary && context_.detours.leads_to(from);
+  context_.send(*primary,
+                Staged{stage->term, stage->id,
+                       goes_round ? StageResult::kArrivingByDetour : StageResult::kArriving});
 }
 
 // A staged value has its room from the primary, and a learner has made room for its whole copy.

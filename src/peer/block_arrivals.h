@@ -32,7 +32,7 @@ class BlockArrivals {
   BlockRoom::Ticket ask_for_room(Offer& offer);  // As in BlockReceiver::Claim.
   [[nodiscard]] uint64_t room_to_keep();
   [[nodiscard]] bool is_write_here(const Carrier& carrier) const;
-  void report_arriving(const Carrier& carrier) const;
+  void report_arriving(Member from, const Carrier& carrier) const;
   bool may_carry(const BlockHandle& block);
   void on_carried(Member from, Epoch epoch, Carrier&& carrier, Arrival arrival);
 

@@ -58,7 +58,11 @@ bool Staging::on(Member from, const Staged& staged) {
   const auto found = pending_.find(staged.id);
   if (found == pending_.end()) return false;
   Pending& pending = found->second;
-  if (staged.result == StageResult::kArriving) {
+  if (staged.result == StageResult::kArriving || staged.result == StageResult::kArrivingByDetour) {
+    // As in turn_chain. The hop may be in the chain itself, and then carries each block twice.
+    if (staged.result == StageResult::kArrivingByDetour && pending.chain.size() > 2) {
+      chain_head_ = from;
+    }
     if (!contains(pending.arriving_at, from)) pending.arriving_at.push_back(from);
     return false;
   }

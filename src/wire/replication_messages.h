@@ -131,8 +131,15 @@ struct Stage {
   HOLDFAST_FIELDS(term, id, value, onward, time_left)
 };
 
-// After kArriving, which only a slow value causes, another result follows.
-enum class StageResult : uint8_t { kKept, kNoMemory, kTooLate, kArriving, kLast = kArriving };
+// After the last two, which only a slow value causes, another result follows.
+enum class StageResult : uint8_t {
+  kKept,
+  kNoMemory,
+  kTooLate,
+  kArriving,
+  kArrivingByDetour,  // From another follower.
+  kLast = kArrivingByDetour
+};
 
 struct Staged {
   Term term;
