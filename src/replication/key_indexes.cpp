@@ -18,8 +18,7 @@ Time KeyIndexes::tend(std::span<const std::unique_ptr<Range>> ranges) {
   uint64_t bytes = 0;
   for (const auto& range : ranges) {
     Table& table = range->table();
-    // By the view, as a primary is none during each election, and a deputy serves no scans.
-    if (services_.context.view->primary(range->id()) != services_.context.self) {
+    if (!range->serves_scans()) {
       table.drop_index();
     } else if (table.index() == nullptr && table.size() >= kLeastIndexedRows &&
                (table.index_size().bytes > 0 || has_room_for(table))) {

@@ -63,6 +63,8 @@ class Range {
   [[nodiscard]] Table take_table() { return std::move(replica_.table); }
   [[nodiscard]] Cuts& cuts() { return replica_.cuts; }
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
+  // By the view, as primary() is none during each election, and a deputy serves no scans.
+  [[nodiscard]] bool serves_scans() const { return serves_scans_; }
   [[nodiscard]] uint64_t freeing_bytes() const;  // How much of its memory is about to be freed.
   [[nodiscard]] bool is_useless() const {
     return services_.context.now >= discard_at_ && replica_.cuts.is_idle();
@@ -117,6 +119,7 @@ class Range {
   std::optional<Member> late_leader_;  // That election is to replace it.
   Outlook outlook_;
   std::optional<LeaderDoubt> doubt_;
+  bool serves_scans_ = false;
   bool must_step_up_ = false;       // Another rank was the primary when this one last led.
   uint32_t fruitless_ballots_ = 0;  // Since a leader was last heard.
   uint32_t relapses_ = 0;           // Takeovers in quick succession.
