@@ -137,6 +137,7 @@ class _Writer(_OfOneStep, StorageWriter):
                 f"{len(plans)} processes save, but these checkpoints are of {self._trainers.size}; "
                 "make them after init_process_group, and give both the same group"
             )
+        # By `finish` the parts are stored, and would block later saves of those steps.
         self._check_steps(plan.storage_data for plan in plans if plan.storage_data is not None)
         self._unfinished.add(self._step)
         return plans
