@@ -108,12 +108,21 @@ class Checks:
                     yield f"{key} at version {given}: {statuses['ok']} winners of {len(racers)}"
 
     def refusals(self) -> Breaches:
-        """A write that was refused, or settled as never, is never seen."""
+        """A write that was refused, or settled as never, is not seen before it is repeated."""
         for calls in self.keys.values():
             refused = {c.sent: c for c in calls if c.sent and c.status not in ("ok", *UNDECIDED)}
+            repeats = {c.sent: c.begin for c in calls if c.status in ("ok", *UNDECIDED)}
             for read in calls:
-                if read.seen in refused:
+                if read.seen in refused and read.end <= repeats.get(read.seen, NEVER):
                     yield f"{show(refused[read.seen])} happened: {show(read)}"
+
+    def fenced(self) -> Breaches:
+        """A member's process changes nothing once its successor has resumed."""
+        replaced = {process.name: process.replaced_at for process in self.record.processes}
+        for call in settled(self.calls):
+            is_late = call.begin > replaced.get(call.process, NEVER)
+            if is_late and call.op in (*WRITES, "save") and call.status == "ok":
+                yield f"{show(call)}, though it was replaced at {replaced[call.process]:.4f}"
 
     def intact(self) -> Breaches:
         for key, calls in self.keys.items():
@@ -193,6 +202,8 @@ class Checks:
                 allowed.add("closed")
             if call.op in ("put_part", "barrier"):
                 allowed.add("conflict" if call.op == "put_part" else "timeout")
+            if call.op == "save" and call.process in self._left_behind:
+                allowed.add("conflict")
             if self.record.may_lose:
                 allowed.add("lost")
             if self._key_of(call) in self.record.lost:
@@ -277,6 +288,7 @@ ALL: dict[str, Callable[[Checks], Breaches]] = {
         Checks.versions,
         Checks.one_winner,
         Checks.refusals,
+        Checks.fenced,
         Checks.intact,
         Checks.settles,
         Checks.scans,

@@ -62,6 +62,13 @@ def honest() -> Record:
         ("get_parts", "model", "ok", dict(given=1, keys=["7 1 0", "7 1 1"])),
         ("snapshot", "saved", "ok", {}),
         ("contents", "saved", "ok", dict(items=saved)),
+        ("save", "member", "ok", dict(given=1, sent="S")),
+        ("save", "member", "ok", dict(given=2, sent="T")),
+        ("resume", "member", "ok", dict(number=2, seen="T")),
+        ("put", "slow", "unavailable", dict(sent="u")),
+        ("get", "slow", "none", {}),
+        ("put", "slow", "ok", dict(sent="u", version=1)),
+        ("get", "slow", "ok", dict(seen="u", version=1, phase="audit")),
     ]
     calls = [
         Call(op, key, second, second + 0.5, status, "lives", second, **rest)
@@ -133,6 +140,8 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "no winner": ("one_winner", call(11, status="conflict")),
     "an unavailable write happens": ("refusals", call(18, seen="y", version=3)),
     "a cancelled write happens": ("refusals", call(18, seen="z", version=3)),
+    "an upload shows before its repeat": ("refusals", call(47, status="ok", seen="u", version=1)),
+    "a replaced member writes": ("fenced", process(replaced_at=47)),
     "a damaged value": ("intact", call(17, seen="c!")),
     "unknown for ever": ("settles", call(7, status="unknown")),
     "a rank's ticket is forgotten": ("explicit", call(7, status="invalidargument")),
@@ -167,6 +176,9 @@ FORGERIES: dict[str, tuple[str, Forgery]] = {
     "a ledger ends with a task open": ("ensembles", call(36, status="none", seen=None)),
     "a whole step is lost": ("ensembles", call(39, number=0)),
     "a step mixes two runs": ("ensembles", call(40, keys=["7 1 0", "8 1 1"])),
+    "a resume goes back": ("ensembles", call(45, number=1, seen="S")),
+    "a resume starts afresh": ("ensembles", call(45, number=0, seen=None)),
+    "a resume has another step's data": ("ensembles", call(45, seen="S")),
     "a snapshot has an old value": ("ensembles", lambda r: r.calls[42].items.update(hot=("a", 1))),
     "a snapshot is of two instants": ("ensembles", two_instants),
     "an abort": ("good_guest", process(exit_code=-6)),

@@ -11,7 +11,7 @@ from record import NEVER, Call, Record
 
 OPS = (
     *("put_array", "get_array", "barrier", "ledger", "claim", "finish", "result"),
-    *("latest", "put_part", "get_parts"),
+    *("latest", "put_part", "get_parts", "save", "resume"),
 )
 
 
@@ -84,6 +84,18 @@ def unmixed(record: Record) -> Iterator[str]:
                 yield f"{show(call)} found {call.keys}"
 
 
+def right_resume(record: Record) -> Iterator[str]:
+    """A model of one part resumes from its last acknowledged save, or from one that began later."""
+    for calls in _by_key(record, "save", "resume").values():
+        saves = [call for call in calls if call.op == "save"]
+        for resume in (call for call in calls if call.op == "resume" and call.status == "ok"):
+            done = (s for s in saves if s.status == "ok" and s.end < resume.begin)
+            last = max(done, key=lambda save: save.end, default=Call("save", end=0))
+            later = [s for s in saves if s.end > last.end and s.begin < resume.end]
+            if (resume.number, resume.seen) not in {(s.given, s.sent) for s in [last, *later]}:
+                yield f"{show(resume)}, after {show(last)}"
+
+
 def one_instant(record: Record) -> Iterator[str]:
     """A snapshot that has a write has every write that was acknowledged before that one began."""
     writes = [call for call in settled(record.calls) if call.sent and call.op in ("put", "put_if")]
@@ -108,4 +120,4 @@ def one_instant(record: Record) -> Iterator[str]:
                     yield f"{path} has {show(newest)} but not {show(write)}"
 
 
-ALL = (whole_arrays, one_list, finished_once, unmixed, one_instant)
+ALL = (whole_arrays, one_list, finished_once, unmixed, right_resume, one_instant)

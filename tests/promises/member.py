@@ -62,13 +62,13 @@ class Member:
                 key = self.dice.choice(keys)
                 self._insist("get_array", key, partial(self._get_array, key))
 
-    def barriers(self, count: int) -> None:
+    def barriers(self, count: int, prefix: str = "barrier") -> None:
         """A restarted rank begins at the first again, and so comes late to most."""
 
         def arrive(name: str) -> Fields:
             return {"ranks": self.store.barrier(name)}
 
-        for name in (f"barrier/{index}" for index in range(count)):
+        for name in (f"{prefix}/{index}" for index in range(count)):
             if self.store.rank in self._insist("barrier", name, partial(arrive, name))["ranks"]:
                 time.sleep(self.dice.uniform(0, 0.05))
 
@@ -103,6 +103,27 @@ class Member:
             self._insist("finish", key, partial(finish, value), sent=name_of(value))
         for index in range(count):
             self._insist("result", f"{name}/{index}", partial(result, index))
+
+    def lone_model(self, name: str, is_member: bool) -> None:
+        """Resumes a model of one part, and saves steps until it is stopped or replaced."""
+        saved: list[holdfast.Checkpoints] = []
+
+        def resume() -> Fields:
+            saved[:] = saved or [self.store.checkpoints(name, keep=2)]
+            step = saved[0].resume_member() if is_member else saved[0].resume_alone()
+            part = None if step is None else saved[0].get(step, 0)
+            return {"number": step or 0, "seen": None if part is None else name_of(part.tobytes())}
+
+        def save(step: int, value: bytes) -> Fields:
+            saved[0].put(step, 0, _as_array(value))
+            return {}
+
+        for step in itertools.count(self._insist("resume", name, resume).get("number", 0) + 1):
+            value = self.client.value(self.dice.choice([100, 200_000]))
+            ask = {"given": step, "sent": name_of(value)}
+            answer = self._insist("save", name, partial(save, step, value), **ask)
+            if answer["status"] != "ok" or self.stop.wait(self.dice.uniform(0, 0.2)):
+                return
 
     def model(self, run: int, part: int, parts: int) -> None:
         """One part of a model, until another run takes over. Each part says which run put it."""

@@ -14,6 +14,10 @@ COUNTERS = 4
 STOCK_BLOCKS = 160
 STOCK_BLOCK_BYTES = 300_000
 SIGNS = 60
+SLOW_KEYS = ["slow/0", "slow/1"]
+SLOW_BYTES = 12 * MIB
+SHELF_BLOCKS = 240
+SHELF_BYTES = 140_000
 WRITES = ("put", "put_if", "erase", "erase_if", "add")
 READS = ("get", "get_into", "get_range", "wait", "loaded")
 
@@ -65,6 +69,8 @@ class Process:
     pauses: list[tuple[float, float]] = field(default_factory=list)
     # While it was away, its rank was started again or the job closed.
     left_behind: bool = False
+    # For a member of `holdfast launch`, when its next start had resumed.
+    replaced_at: float = NEVER
     exit_code: int | None = None
     ordered_exit_code: int = 0
     stdout_bytes: int = 0

@@ -19,6 +19,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import checks
+import forged
 import scenarios
 from cables import NoNamespace
 from job import Stuck
@@ -38,10 +39,11 @@ class Report:
     line: str = ""
     breaches: dict[str, list[str]] = field(default_factory=dict)
     outcomes: Counter[str] = field(default_factory=Counter)
+    forgeries: Counter[tuple[str, bool]] = field(default_factory=Counter)
 
 
-def play(task: tuple[str, int, Path]) -> Report:
-    name, seed, root = task
+def play(task: tuple[str, int, Path, bool]) -> Report:
+    name, seed, root, forges = task
     began = time.monotonic()
     trial, report = Trial(root / f"{name}-{seed}", f"{name}-{seed}"), Report(f"{name}-{seed}")
     try:
@@ -62,6 +64,9 @@ def play(task: tuple[str, int, Path]) -> Report:
         timed = [call for call in timed if call.timeout <= checks.CALL_SECONDS]
         longest = max([longest, *(checker.running_time(call, call.end) for call in timed)])
         usable = max([usable, *checker.recovery_times()])
+        for forgery, is_caught in forged.verdicts(record, trial.dice) if forges else ():
+            report.forgeries[forgery, is_caught] += 1
+            trial.demand(is_caught, f"the checks accept this record with {forgery}")
     report.breaches = {check: found for check, found in report.breaches.items() if found}
 
     processes = [process for record in records for process in record.processes]
@@ -96,6 +101,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build", type=Path, default=HERE.parents[1] / "build")
     parser.add_argument("--seed", type=int, default=1, help="picks the victims and the moments")
     parser.add_argument("--repeat", type=int, default=1, help="with the following seeds")
+    parser.add_argument("--forge", action="store_true", help="also check forged copies of records")
     jobs = max(2, len(os.sched_getaffinity(0)) // 8)
     parser.add_argument("--jobs", type=int, default=jobs, help="scenarios at once")
     arguments = parser.parse_args()
@@ -110,6 +116,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    os.environ["HOLDFAST_BUILD"] = str(arguments.build.resolve())
     os.environ["PYTHONPATH"] = str(arguments.build.resolve() / "python")
     os.environ["PATH"] = f"{arguments.build.resolve() / 'bin'}:{os.environ['PATH']}"
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -120,14 +127,16 @@ def main() -> int:
     names = arguments.names or (["quick"] if arguments.quick else list(scenarios.ALL))
     root = Path(tempfile.mkdtemp(prefix="holdfast-promises-"))
     seeds = range(arguments.seed, arguments.seed + arguments.repeat)
-    tasks = [(name, seed, root) for seed in seeds for name in names]
+    tasks = [(name, seed, root, arguments.forge) for seed in seeds for name in names]
     outcomes: Counter[str] = Counter()
+    forgeries: Counter[tuple[str, bool]] = Counter()
     broken = 0
     print(HEADING, flush=True)
     # A process for each scenario, as one that has entered a network namespace stays there.
     with multiprocessing.Pool(arguments.jobs, maxtasksperchild=1) as pool:
         for report in pool.imap_unordered(play, tasks):
             outcomes += report.outcomes
+            forgeries += report.forgeries
             broken += bool(report.breaches)
             print(report.line)
             for check, found in report.breaches.items():
@@ -135,6 +144,9 @@ def main() -> int:
                 print(*(f"    {breach}" for breach in found[:3]), sep="\n")
             sys.stdout.flush()
     print("\n" + ", ".join(f"{what} {count}" for what, count in sorted(outcomes.items())))
+    for forgery in forged.ALL if arguments.forge else ():
+        caught, missed = forgeries[forgery, True], forgeries[forgery, False]
+        print(f"forged {forgery}: caught {caught} of {caught + missed}")
     print(f"\n{broken} of {len(tasks)} scenarios broke a promise.")
     if not broken:
         root.rmdir()

@@ -8,8 +8,19 @@ import threading
 import time
 from collections.abc import Callable
 
-from client import Client
-from record import COUNTERS, LEDGER_KEYS, MIB, SIGNS, STOCK_BLOCK_BYTES, STOCK_BLOCKS
+from client import Client, Fields
+from record import (
+    COUNTERS,
+    LEDGER_KEYS,
+    MIB,
+    SHELF_BLOCKS,
+    SHELF_BYTES,
+    SIGNS,
+    SLOW_BYTES,
+    SLOW_KEYS,
+    STOCK_BLOCK_BYTES,
+    STOCK_BLOCKS,
+)
 from values import LABEL_BYTES, name_of
 
 HOT_KEYS = 3
@@ -137,6 +148,55 @@ class Workload:
         if self.client.put(key, self._block_size(8))["status"] == "ok":
             self.client.call("get", key)
             self.client.call("erase", key)
+
+    def _read_slowly(self, key: str) -> Fields:
+        for _ in range(6):
+            if (read := self.client.call("get", key))["status"] != "unavailable":
+                break
+        return read
+
+    def slow_read(self) -> None:
+        self._read_slowly(self.dice.choice(SLOW_KEYS))
+
+    def slow_write(self) -> None:
+        """Too large for one call. It is repeated, perhaps late or with one byte changed, or not."""
+        is_new = self.dice.random() < 0.3
+        key = self._new_key("upload") if is_new else self.dice.choice(SLOW_KEYS)
+        value = bytearray(self.client.value(SLOW_BYTES))
+        read = self._read_slowly(key) if self.dice.random() < 0.4 else {"status": "unread"}
+        given = read.get("version", 0)
+        for _ in range(8):
+            if read["status"] in ("ok", "none"):
+                ask = {"sent": name_of(bytes(value)), "given": given, "expected": read.get("seen")}
+                answer = self.client.call("put_if", key, value, given, **ask)
+            else:
+                answer = self.client.call("put", key, value, sent=name_of(bytes(value)))
+            if answer["status"] != "unavailable" or (draw := self.dice.random()) < 0.08:
+                return
+            if draw < 0.2:
+                value[self.dice.randrange(LABEL_BYTES, len(value))] ^= 1
+            elif draw < 0.3:
+                time.sleep(self.dice.uniform(1, 3))
+
+    def overtake(self) -> None:
+        """Changes or looks at a key while an upload or a slow get of it is under way."""
+        key = self.dice.choice(SLOW_KEYS)
+        if (draw := self.dice.random()) < 0.1:
+            self.client.put(key, self.dice.choice([0, SHELF_BYTES]))
+        elif draw < 0.15:
+            self.client.call("erase", key)
+        else:
+            self.client.scan("slow/")
+
+    def shelf(self) -> None:
+        """Blocks of one size that seldom change, so that a snapshot can share most."""
+        key = f"stock/{SHELF_BYTES}/{self.dice.randrange(SHELF_BLOCKS)}"
+        if (draw := self.dice.random()) < 0.3:
+            self.client.call("erase", key)
+        if 0.15 < draw < 0.8:
+            self.client.put(key, self.dice.choice([SHELF_BYTES] * 5 + [100]))
+        elif draw >= 0.8:
+            self._read_and_change(key, SHELF_BYTES)
 
     def twins(self) -> None:
         """The same bytes under two new keys, so that one may be refused while the other moves."""
