@@ -178,6 +178,7 @@ class Run:
             facts.exit_code = 0
             if not (self.folder / f"{facts.name}.done").exists():
                 facts.killed_at, facts.exit_code = start.seen_at, -signal.SIGKILL
+                facts.left_behind = True
             if self.has_members:
                 name = f"{self.folder.name}{start.number}-{start.restarts + 1}"
                 facts.replaced_at = resumed.get(name, NEVER)

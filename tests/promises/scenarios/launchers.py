@@ -16,7 +16,8 @@ from record import Call
 from resumes import as_save, as_writes, found_by, written_keys
 from trial import Trial, scenario
 
-WORKERS, SPARES = 6, 2
+# One spare more than any scenario needs, so that a run goes on if one is wasted.
+WORKERS, SPARES = 6, 3
 HUNG_SECONDS = 10
 OPTIONS = f"--spares {SPARES} --lost-after 5"
 MEMBERS = f"--hung-after {HUNG_SECONDS} --members {WORKERS}"
@@ -29,16 +30,21 @@ class Campaign:
         self.trial, self.site, self.per_host = trial, site, per_host
         self.size = WORKERS * per_host
         self.runs: list[Run] = []
+        self.frozen: set[int] = set()
         self.restarts = [0] * self.size
 
     @property
     def run(self) -> Run:
         return self.runs[-1]
 
+    @property
+    def spares(self) -> str:
+        return f"--spares {len(self.site.daemons) - WORKERS}"
+
     def submit(self, options: str, limit: int = 0) -> None:
         keys = written_keys(call for run in self.runs for call in run.calls())
         self.runs.append(Run(self.site, options, keys, limit))
-        self.restarts = [0] * self.size
+        self.restarts, self.frozen = [0] * self.size, set()
         self.run.await_stage("opened", self.size)
         self.run.say("go")
         self.run.await_stage("working", self.size)
@@ -52,6 +58,7 @@ class Campaign:
         victims = [start] if fault in ("kill", "stop", "hang") else mates
         began = time.monotonic()
         if fault == "freeze":
+            self.frozen |= {victim.number for victim in victims}
             for seconds in (0.1, 0.4, 1.5):
                 stopped = run.pause(victims, whole_host=True)
                 trial.nap(seconds / 2, seconds)
@@ -71,7 +78,6 @@ class Campaign:
         stopped = run.pause(victims, whole_host=True) if fault == "sleep" else []
         run.demand_recovery(began)
         for victim in victims:
-            victim.facts.left_behind = True
             run.await_restart(victim)
             self.restarts[victim.number] += 1
         trial.reached[f"restarts after {fault}"] += len(victims)
@@ -88,7 +94,11 @@ class Campaign:
     def check_restarts(self) -> None:
         """Those that were hurt have restarted once each time, and no others."""
         run, found = self.run, [self.run.latest(number).restarts for number in range(self.size)]
-        self.trial.demand(found == self.restarts, f"restarts are {found}, not {self.restarts}")
+        for number in (n for n in range(self.size) if found[n] != self.restarts[n]):
+            self.trial.breaches.append(
+                f"{number} has restarted {found[number]} times, not {self.restarts[number]}"
+                + ", on a host that had only frozen" * (number in self.frozen)
+            )
         if run.has_members:
             newest = max(self.site.folder.glob("holdfast-*/members.json"), key=os.path.getmtime)
             told = [member["restarts"] for member in json.loads(newest.read_text())["members"]]
@@ -97,8 +107,6 @@ class Campaign:
     def doom(self) -> None:
         self.check_restarts()
         self.run.record.must_recover = False
-        for start in self.run.starts.values():
-            start.facts.left_behind = True
 
     def resume(self, options: str, since: float | None) -> None:
         """The next run has one instant after that time. With None, it has every write."""
@@ -159,7 +167,6 @@ def launched_ssh_members(trial: Trial) -> None:
             campaign.strike(fault)
         run, began = campaign.run, time.monotonic()
         first = run.latest(0)
-        first.facts.left_behind = True
         campaign.site.power_off(first.host)
         run.demand_recovery(began)
         run.await_restart(first)
@@ -180,7 +187,7 @@ def _killed_by_pbs(trial: Trial, more: str, faults: list[str], per_host: int = 1
             trial.nap(0, 1)
         campaign.site.cancel()
         campaign.run.finish()
-        campaign.resume(f"--spares {len(campaign.site.daemons) - WORKERS} {more}", since=None)
+        campaign.resume(f"{campaign.spares} {more}", since=None)
         campaign.end()
 
 
@@ -216,7 +223,7 @@ def launched_flux_members(trial: Trial) -> None:
         campaign.site.power_off("n0")
         campaign.run.finish()
         hosts = ",".join(campaign.site.daemons)
-        campaign.resume(f"--hosts {hosts} --requeue {MEMBERS}", since=began)
+        campaign.resume(f"--hosts {hosts} {campaign.spares} --requeue {MEMBERS}", since=began)
         campaign.end()
 
 
@@ -235,4 +242,20 @@ def launched_to_the_limit(trial: Trial) -> None:
         trial.demand((trial.folder / "resubmitted").exists(), "it was not submitted again")
         # It saves a quarter of the limit before the end, which it knows to the second.
         campaign.resume(options, since=campaign.run.began + 0.75 * limit - 3)
+        campaign.end()
+
+
+@scenario
+def launched_flapper(trial: Trial) -> None:
+    """A host freezes twice for 1 s. It is never silent for `--lost-after`, so it must stay."""
+    with _campaign(trial, "ssh") as campaign:
+        campaign.submit(f"{OPTIONS} {MEMBERS}")
+        run, start = campaign.run, campaign.run.latest(trial.dice.randrange(2, WORKERS))
+        for _ in range(2):
+            stopped = run.pause([start], whole_host=True)
+            trial.nap(1)
+            run.resume([start], stopped)
+            trial.nap(1)
+        campaign.frozen.add(start.number)
+        trial.nap(12)
         campaign.end()
