@@ -95,9 +95,10 @@ class Campaign:
         """Those that were hurt have restarted once each time, and no others."""
         run, found = self.run, [self.run.latest(number).restarts for number in range(self.size)]
         for number in (n for n in range(self.size) if found[n] != self.restarts[n]):
+            is_needless = number in self.frozen and found[number] > self.restarts[number]
             self.trial.breaches.append(
                 f"{number} has restarted {found[number]} times, not {self.restarts[number]}"
-                + ", on a host that had only frozen" * (number in self.frozen)
+                + ", on a host that had only frozen" * is_needless
             )
         if run.has_members:
             newest = max(self.site.folder.glob("holdfast-*/members.json"), key=os.path.getmtime)

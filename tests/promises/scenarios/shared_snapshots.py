@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import shutil
 import threading
 import time
@@ -51,11 +52,13 @@ def _count_packs(trial: Trial, snapshot: Path) -> None:
 
 
 def _damage(trial: Trial, snapshot: Path) -> None:
-    """The next snapshot must notice, and write those blocks anew."""
+    """As a bad disk would, with no new date. The next snapshot must not share those blocks."""
     for path in trial.dice.sample(sorted(snapshot.glob("*.blocks")), 3):
+        before = path.stat()
         with path.open("r+b") as pack:
-            pack.seek(trial.dice.randrange(100, path.stat().st_size - 100))
+            pack.seek(trial.dice.randrange(100, before.st_size - 100))
             pack.write(b"damage")
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
         trial.reached["packs damaged"] += 1
 
 
