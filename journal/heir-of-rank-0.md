@@ -23,7 +23,7 @@ Only the last was built.
 - The heir is the first rank to arrive that would restore and save what rank 0 would, from another node if there is one. Any other could start an empty store in place of a resumed one.
 - It takes over when rank 0's port refuses, or its kernel is silent for 2 s. A paused rank 0 is awaited, like any paused rank.
 - It publishes a meeting of its own. To the others that looks like a restart of rank 0, which they already followed.
-- It gives way to any later meeting, and rank 0 never gives way to it. If too few ranks are left, it waits for such a restart until the timeout, unless a launcher has reported an exit.
+- It gives way to any later meeting. Rank 0 at first never gave way to it, and [now begins again](#the-meeting-is-the-right-to-launch). If too few ranks are left, it waits for such a restart until the timeout, unless a launcher has reported an exit.
 
 Safety needs no new rule: only one launch is granted the record, and an absent rank joins as a restart.
 
@@ -56,3 +56,27 @@ The heir launched five of them, and each start had the last one's data. That was
 With 132 ranks on 12 hosts, the others opened within 7 s of losing rank 0 or its host, whether the heir was a collector or behind one (three runs).
 A rank 0 that is cut off but still reaches the directory keeps displacing its heir. The start then waits for the cut to end, as it did before: 15.7 s for a cut of 15.
 A rendezvous still has no heir: its hosts share no record, so nothing would decide between two launches.
+
+## The meeting is the right to launch
+
+"Rank 0 never gives way" was the root of what remained ([4162](bugs/4162-woken-rank-0-ousts-its-heirs-store.md), [4600](bugs/4600-woken-rank-0-launches-on-what-it-knew.md)).
+It put its meeting back, so a meeting in place did not show that nobody else had launched. Five cases showed that, one with an empty store among restarts.
+
+| Option | Verdict |
+|---|---|
+| Look at the meeting once more, later | It moves the gap. A node can hang between any look and the next write |
+| Name the heir before it gets the estate, and never write the meeting again | The heir changes when a rank of another node arrives. And the record could still be won late |
+| A file that the heir creates and rank 0 looks for | Nobody knows when to remove it, and it is lost with the directory's other files |
+| **Write the meeting under the record's claim, and never put one back** | Chosen. `FileClaim` already evicts a paused holder, and needs no locks or links |
+
+The rule has three parts.
+
+- Publishing a meeting, updating it and writing a launch's record all take the one claim. The last two look at the meeting while they hold it.
+- A rank that finds its meeting gone forgets its registrations. Rank 0 publishes a new one, with a new secret, and an heir becomes a member.
+- A claim in the series is ended only if it was listed before a look that found the meeting in place.
+
+So either the record comes before the next meeting, whose rank sees it before it chooses anything, or it is refused.
+
+It has a price. An heir now gives way up to its record, and no longer only while it gathers.
+And a rank 0 that begins again needs every rank to register again, so one that had arrived and then died must be restarted. Its heir needed that too, but for rank 0's node.
+A rank 0 that is cut off displaces its heir once, and the start still waits for the cut to end.

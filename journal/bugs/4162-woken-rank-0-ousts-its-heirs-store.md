@@ -1,6 +1,6 @@
 # A rank 0 that woke beside its heir's store took the series from it
 
-Rank: 2. Status: partly fixed. Tests: `cases.series.woken_rank_0_ousts_its_heirs_store`.
+Rank: 2. Status: fixed. Tests: `cases.series.woken_rank_0_ousts_its_heirs_store`, `cases.series.woken_rank_0_ousts_its_launching_heir`, `cases.series.woken_rank_0_takes_heirs_claim_on_full_disk`, `cases.series.woken_heir_ousts_later_store`.
 
 **Found by** a model testing [the heir](../heir-of-rank-0.md), which caused it. It was in no release.
 
@@ -11,5 +11,12 @@ from which no restart resumes by itself. Rank 0 then stayed in `open`.
 
 **Fix.** Rank 0 lists the claims, and ousts them only if its meeting is still in place afterwards. An heir replaces the meeting before it claims. A rank 0 that finds itself replaced begins again, and so joins as a restart.
 
-**Left,** by reading. A rank 0 that hung just before its last look at the meeting publishes that again. If it wakes between the heir's claim and the heir's record, it still ousts the claim. The job then says that it saves apart.
-If it hung within that look, and the heir's store has since died and lost its record, it may also count the others' first lives, as in [bug 4160](4160-absent-rank-0-makes-restarts-start-empty.md). Neither has a test.
+**Second fix.** Three ways remained, and each showed on real processes.
+
+| Who hung, and where | What it did on waking |
+|---|---|
+| Rank 0, before its last look at the meeting | It published that again, and ousted a claim that the heir had made but not yet recorded |
+| Rank 0, at its claim, on a full disk | It renamed the heir's claim, which came before the look at the meeting |
+| The heir, at its claim | It ousted the store that restarts had launched, as only rank 0 looked |
+
+Now a meeting that has gone is never put back ([bug 4600](4600-woken-rank-0-launches-on-what-it-knew.md)). And whoever gathers looks at the meeting after each listing of claims that it may end.

@@ -85,7 +85,7 @@ bool BootstrapRoot::inherit(const std::vector<Registration>& estate) {
 
 ViewPtr BootstrapRoot::run(absl::FunctionRef<bool()> called_off, IsOver is_over) {
   try {
-    return gather(called_off) ? launch(called_off, is_over) : nullptr;
+    return gather(called_off) ? launch(is_over) : nullptr;
   } catch (const Displaced&) {
     start_.net.identity.meeting.reset();
     return nullptr;
@@ -99,7 +99,7 @@ bool BootstrapRoot::gather(absl::FunctionRef<bool()> called_off) {
   has_run_ = true;
   start_.answer_callers = [this] { answer_callers(); };
   LauncherMarks(config_.dir).forget_exits();
-  start_.directory.write(meeting_);
+  start_.directory.publish(meeting_);
   for (bool complete = false; !complete;) {
     start_.obstacle = describe_missing();
     complete = start_.wait([&] { return arrived_ == config_.size || !meeting_.failure.empty(); },
@@ -268,23 +268,18 @@ std::string BootstrapRoot::exit_before_arrival() const {
 // Two processes that both take themselves for rank 0 can publish at once. The later one stays.
 void BootstrapRoot::check_meeting_is_ours() {
   const auto published = start_.directory.read_meeting();
-  // The heir may have launched a store, and then what the ranks have told this one is out of date.
-  if (!published && may_have_heir() && meeting_.heir != Rank{0}) throw Displaced();
-  if (!published || meeting_.batch_job.supersedes(published->batch_job) ||
-      (!is_heir() && published->root != Rank{0}) ||
-      (published->secret == meeting_.secret && published->heir != meeting_.heir)) {
-    start_.directory.write(meeting_);
-  } else if (published->secret != meeting_.secret && !published->addresses.empty()) {
+  if (published && published->secret == meeting_.secret) {
+    if (published->heir != meeting_.heir) start_.directory.update(meeting_);
+  } else if (!published || meeting_.batch_job.supersedes(published->batch_job) ||
+             published->root != Rank{0}) {
+    if (meets_by_file()) throw Displaced();
+    start_.directory.publish(meeting_);
+  } else if (!published->addresses.empty()) {
     if (is_heir()) throw Displaced();
     start_.reject_duplicate(published->addresses.front());
-  } else if (published->addresses.empty() && meeting_.failure.empty()) {
+  } else if (meeting_.failure.empty()) {
     meeting_.failure = published->failure;  // The launcher has called the start off.
   }
-}
-
-bool BootstrapRoot::meeting_is_ours() const {
-  const auto published = start_.directory.read_meeting();
-  return published && published->secret == meeting_.secret;
 }
 
 std::vector<Network> BootstrapRoot::networks() const {
@@ -380,10 +375,10 @@ Outset BootstrapRoot::choose_outset() {
   }
   ranks_[config_.rank].extents = config_.look_at_series();
   question.furthest = furthest_extents(ranks_);
-  if (may_have_heir()) question.meeting = launch_of(meeting_.secret).value;
+  if (meets_by_file()) question.meeting = launch_of(meeting_.secret).value;
   const OutsetAnswer own = answer_outset_question(start_, question);
   if (own.failure.empty()) return own.outset;
-  if (may_have_heir() && !meeting_is_ours()) throw Displaced();
+  if (meets_by_file() && !meeting_is_ours()) throw Displaced();
   for (std::vector asked{meeting_.root};
        own.could_not_read && asked.size() <= kMostDeputies && !start_.expired();) {
     const std::optional<Rank> deputy = next_deputy(ranks_, asked);
@@ -489,7 +484,7 @@ void BootstrapRoot::refuse_if_too_few(const std::vector<Rank>& absent) {
   fail(meeting_.failure.empty() ? start_.obstacle : meeting_.failure);
 }
 
-void BootstrapRoot::prepare(const Outset& outset, absl::FunctionRef<bool()> called_off) {
+void BootstrapRoot::prepare(const Outset& outset) {
   std::vector<Rank> absent(inherited_.begin(), inherited_.end());
   std::set<std::string> faults;  // Of the tries since the ranks last changed.
   // Each try has its own ID. A rank that was only cut off may hold an earlier try's roster, and
@@ -499,7 +494,6 @@ void BootstrapRoot::prepare(const Outset& outset, absl::FunctionRef<bool()> call
     if (!fault) break;
     if (!tree_ || start_.expired()) fail(*fault);
     const std::vector<Rank> before = std::exchange(absent, find_absent());
-    if (may_have_heir() && !meeting_is_ours() && called_off()) throw Displaced();
     check_meeting_is_ours();
     if (!meeting_.failure.empty()) fail(meeting_.failure);
     refuse_if_too_few(absent);
@@ -541,7 +535,7 @@ void BootstrapRoot::refuse_unrecorded_job() {
       config_.dir, process, meeting_.host));
 }
 
-ViewPtr BootstrapRoot::launch(absl::FunctionRef<bool()> called_off, IsOver is_over) {
+ViewPtr BootstrapRoot::launch(IsOver is_over) {
   refuse_unrecorded_job();
   start_.obstacle =
       "every rank arrived, but rank 0 had yet to learn whether another store still saves in "
@@ -549,7 +543,7 @@ ViewPtr BootstrapRoot::launch(absl::FunctionRef<bool()> called_off, IsOver is_ov
   const Outset outset = choose_outset();
   start_.obstacle =
       "every rank arrived, but some had yet to take the list of ranks; raise HOLDFAST_TIMEOUT";
-  prepare(outset, called_off);
+  prepare(outset);
   if (config_.on_proposed) config_.on_proposed(*tree_->view());
   // Recorded before any rank runs, so that a restart can never take a live job for none. Of the
   // processes that have come this far in one directory, only one is granted the record.
@@ -559,12 +553,16 @@ ViewPtr BootstrapRoot::launch(absl::FunctionRef<bool()> called_off, IsOver is_ov
     write_first_note(config_.dir, record.secret);
   }
   std::optional<JobRecord> replaced;
-  const bool granted = start_.directory.revise_job([&](const std::optional<JobRecord>& old) {
-    replaced = old;
-    return !old || is_over(*old) ? std::optional(record) : std::nullopt;
-  });
+  const bool granted = start_.directory.revise_job(
+      [&](const std::optional<JobRecord>& old) {
+        replaced = old;
+        return !old || is_over(*old) ? std::optional(record) : std::nullopt;
+      },
+      meets_by_file() ? std::optional(meeting_.secret) : std::nullopt);
   if (!granted) {
     remove_notes(config_.dir, record.secret);
+    if (meets_by_file()) check_meeting_is_ours();
+    if (!meeting_.failure.empty()) fail(meeting_.failure);
     fail(fmt::format(
         "rank 0 is already running, and has just launched a job in {:?}; give each process its "
         "own HOLDFAST_RANK, and each job its own HOLDFAST_DIR",
@@ -580,7 +578,7 @@ ViewPtr BootstrapRoot::launch(absl::FunctionRef<bool()> called_off, IsOver is_ov
 void BootstrapRoot::fail(std::string reason) {
   meeting_.failure = std::move(reason);
   if (tree_) tree_->conclude({Progress::Stage::kFailed, meeting_.failure});
-  if (meeting_is_ours()) start_.directory.write(meeting_);
+  start_.directory.update(meeting_);
   start_.sleep(2 * start_.poll_interval());
   throw StartError(meeting_.failure);
 }

@@ -10,7 +10,11 @@ namespace holdfast::core {
 // Rank 0's side of a new job: it takes every rank's registration, and then launches.
 //
 // Rank 0 names an heir, which does the same if rank 0 dies. The job then starts without the dead
-// ranks of that node. An heir gives way to any later meeting, such as that of a restarted rank 0.
+// ranks of that node.
+//
+// Registrations and the outset count only while their meeting has stayed in place, as whoever has
+// replaced it may have launched a store. So a meeting that has gone is never put back: rank 0
+// begins again with a new one, and an heir becomes a member.
 class BootstrapRoot {
  public:
   explicit BootstrapRoot(StartContext& start);
@@ -37,10 +41,9 @@ class BootstrapRoot {
   struct Displaced : std::exception {};
 
   [[nodiscard]] bool is_heir() const { return meeting_.root != Rank{0}; }
-  // An heir finds the others through the directory, so a rendezvous and an all-gather have none.
-  [[nodiscard]] bool may_have_heir() const {
-    return !is_heir() && !start_.rendezvous && !config_.all_gather;
-  }
+  // The ranks of a rendezvous or an all-gather need no meeting's file, and so have no heir.
+  [[nodiscard]] bool meets_by_file() const { return !start_.rendezvous && !config_.all_gather; }
+  [[nodiscard]] bool may_have_heir() const { return !is_heir() && meets_by_file(); }
   bool gather(absl::FunctionRef<bool()> called_off);
   std::vector<Registration> estate_for(const Registration& rank);
   void refuse_if_too_few(const std::vector<Rank>& absent);
@@ -51,7 +54,9 @@ class BootstrapRoot {
   // The launcher's word on a rank that will never arrive, or nothing.
   [[nodiscard]] std::string exit_before_arrival() const;
   void check_meeting_is_ours();
-  [[nodiscard]] bool meeting_is_ours() const;
+  [[nodiscard]] bool meeting_is_ours() const {
+    return start_.directory.has_meeting(meeting_.secret);
+  }
   [[nodiscard]] std::vector<Network> networks() const;
   [[nodiscard]] Network network_of(const Interface& leader, size_t index) const;
   [[nodiscard]] std::optional<DeadJob> dead_job() const;
@@ -60,9 +65,9 @@ class BootstrapRoot {
   std::optional<std::string> prepare_on_a_network(const Outset& outset, uint64_t launch_id,
                                                   const std::vector<Rank>& absent);
   std::vector<Rank> find_absent();
-  void prepare(const Outset& outset, absl::FunctionRef<bool()> called_off);
+  void prepare(const Outset& outset);
   void refuse_unrecorded_job();
-  ViewPtr launch(absl::FunctionRef<bool()> called_off, IsOver is_over);
+  ViewPtr launch(IsOver is_over);
   [[noreturn]] void fail(std::string reason);
 
   StartContext& start_;

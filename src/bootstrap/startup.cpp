@@ -427,7 +427,7 @@ Meeting Startup::open_meeting() {
   if (search_) dead_ = search_->job();
   search_.reset();
   // The others look for it, to learn whether they share this directory.
-  start_.directory.write(root_.emplace(start_).meeting());
+  start_.directory.publish(root_.emplace(start_).meeting());
   return root_->meeting();
 }
 

@@ -219,8 +219,31 @@ void Directory::create() const {
 void Directory::write(const Meeting& meeting) const { write_file(kMeetingFile, seal(meeting)); }
 void Directory::write(const JobRecord& job) const { write_file(kJobFile, seal(job)); }
 
-bool Directory::revise_job(Revision revise) const {
+void Directory::publish(const Meeting& meeting) const {
+  replace_meeting_if(meeting, [] { return true; });
+}
+
+void Directory::update(const Meeting& meeting) const {
+  replace_meeting_if(meeting, [&] { return has_meeting(meeting.secret); });
+}
+
+bool Directory::has_meeting(const Secret& meeting) const {
+  const std::optional<Meeting> published = read_meeting();
+  return published && published->secret == meeting;
+}
+
+void Directory::replace_meeting_if(const Meeting& meeting, absl::FunctionRef<bool()> holds) const {
   for (int count = 0; count < kMaxRevisions; ++count) {
+    if (path_.empty() || !holds() || replace_if(kMeetingFile, seal(meeting), holds)) return;
+  }
+  errno = EBUSY;
+  fail("write", kMeetingFile);
+}
+
+bool Directory::revise_job(Revision revise, const std::optional<Secret>& meeting) const {
+  const auto has_right = [&] { return !meeting || has_meeting(*meeting); };
+  for (int count = 0; count < kMaxRevisions; ++count) {
+    if (!has_right()) return false;
     const std::optional<JobRecord> old = read_job();
     std::optional<JobRecord> job = revise(old);
     if (!job) return false;
@@ -231,23 +254,28 @@ bool Directory::revise_job(Revision revise) const {
       job->unsaved_before = before;
       std::erase_if(job->unsaved_before, [&](const Secret& each) { return old->has_saved(each); });
     }
-    if (path_.empty() || job == old || swap_job(old, *job)) return true;
+    if (path_.empty() || job == old) return true;
+    if (replace_if(kJobFile, seal(*job), [&] { return read_job() == old && has_right(); })) {
+      return true;
+    }
   }
   errno = EBUSY;
   fail("write", kJobFile);
 }
 
-bool Directory::swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const {
+// False unless `holds()` under the claim, and that has lasted.
+bool Directory::replace_if(const char* name, const std::string& bytes,
+                           absl::FunctionRef<bool()> holds) const {
   try {
     FileClaim claim(job_path());
-    create_file(claim.draft(), kJobFile, seal(job));
+    create_file(claim.draft(), name, bytes);
     claim.acquire();
-    if (read_job() != old) return false;
+    if (!holds()) return false;
     // NFS may report a rename as failed when it has only repeated it.
-    return claim.commit() || read_job() == job;
+    return claim.commit_as(path_ + "/" + name) || read_file(name, Names::kRefresh) == bytes;
   } catch (const std::filesystem::filesystem_error& error) {
     errno = error.code().value();
-    fail("write", kJobFile);
+    fail("write", name);
   }
 }
 

@@ -105,9 +105,14 @@ class Directory {
   // One of another release reads as a start that has failed for that reason.
   [[nodiscard]] std::optional<Meeting> read_meeting(Names names = Names::kRefresh) const;
   [[nodiscard]] std::optional<JobRecord> read_job() const;
-  void create() const;  // A failure shows at the next write.
-  void write(const Meeting& meeting) const;
+  void create() const;                       // A failure shows at the next write.
+  void write(const Meeting& meeting) const;  // For one that calls a start off.
   void write(const JobRecord& job) const;
+  // The meeting is the right to launch. It shares the record's claim, so once another has been
+  // published, no update or launch of an earlier one succeeds, wherever that was paused.
+  void publish(const Meeting& meeting) const;
+  void update(const Meeting& meeting) const;  // Only if it is still in place.
+  [[nodiscard]] bool has_meeting(const Secret& meeting) const;
   void remove_meeting() const;
   // Where a rank collects the registrations of others. It has no address if it is on rank 0's host.
   [[nodiscard]] std::optional<Meeting> read_collector(Rank rank,
@@ -118,8 +123,10 @@ class Directory {
   // Given the record on file, returns the one to put in its place, or nothing to leave it.
   using Revision = absl::FunctionRef<std::optional<JobRecord>(const std::optional<JobRecord>&)>;
   // Reads and replaces the record as one step, however long this process is paused in between.
-  // `revise` may be called several times. Returns whether it was granted.
-  bool revise_job(Revision revise) const;  // NOLINT(modernize-use-nodiscard)
+  // `revise` may be called several times. Returns whether it was granted. With `meeting`, it is so
+  // only while that is in place.
+  // NOLINTNEXTLINE(modernize-use-nodiscard)
+  bool revise_job(Revision revise, const std::optional<Secret>& meeting = {}) const;
 
   [[nodiscard]] const std::string& path() const { return path_; }
   [[nodiscard]] std::string job_path() const;
@@ -128,7 +135,9 @@ class Directory {
   [[nodiscard]] std::string read_file(const char* name, Names names) const;
   void write_file(const char* name, const std::string& bytes) const;
   void create_file(const std::string& draft, const char* name, const std::string& bytes) const;
-  [[nodiscard]] bool swap_job(const std::optional<JobRecord>& old, const JobRecord& job) const;
+  [[nodiscard]] bool replace_if(const char* name, const std::string& bytes,
+                                absl::FunctionRef<bool()> holds) const;
+  void replace_meeting_if(const Meeting& meeting, absl::FunctionRef<bool()> holds) const;
   [[noreturn]] void discard(const std::string& draft, const char* name) const;
   [[noreturn]] void fail(const char* action, const char* name) const;
 

@@ -77,6 +77,6 @@ void FileClaim::acquire() {
                              std::make_error_code(std::errc::device_or_resource_busy));
 }
 
-bool FileClaim::commit() { return move_file(bid_, file_); }
+bool FileClaim::commit_as(const fs::path& file) { return move_file(bid_, file); }
 
 }  // namespace holdfast::core

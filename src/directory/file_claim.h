@@ -24,7 +24,9 @@ class FileClaim {
   // Waits for other holders. If commit() then succeeds, no other claim did in between.
   void acquire();
   // Puts the draft in the file's place. False if this claim was evicted.
-  [[nodiscard]] bool commit();
+  [[nodiscard]] bool commit() { return commit_as(file_); }
+  // Or in that of a neighbour, which the same claim guards.
+  [[nodiscard]] bool commit_as(const std::filesystem::path& file);
 
  private:
   [[nodiscard]] std::vector<std::filesystem::path> rival_bids() const;

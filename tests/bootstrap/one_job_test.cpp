@@ -95,6 +95,28 @@ TEST(OneJob, AStalledClaimIsEvictedAndCannotCommit) {
   EXPECT_TRUE(stores(*attach(job.dir()), "key", "value"));
 }
 
+TEST(OneJob, AMeetingThatWasReplacedNeitherReturnsNorLaunches) {
+  const TestJob job(1);
+  const Directory directory(job.dir());
+  const Meeting first{.secret = random_secret()};
+  directory.publish(first);
+  const auto replace_meanwhile = [&](const std::optional<JobRecord>&) {
+    FileClaim stalled(directory.job_path());
+    std::ofstream(stalled.draft()) << "stale";
+    stalled.acquire();
+    directory.publish({.secret = random_secret()});
+    EXPECT_FALSE(stalled.commit());
+    return JobRecord{};
+  };
+  EXPECT_FALSE(directory.revise_job(replace_meanwhile, first.secret));
+  EXPECT_FALSE(directory.read_job());
+  directory.update(first);
+  EXPECT_FALSE(directory.has_meeting(first.secret));
+  directory.remove_meeting();
+  directory.update(first);
+  EXPECT_FALSE(directory.read_meeting());
+}
+
 TEST(OneJob, OpensWhereNewFilesGetAnotherOwnerButTrustsNoThirdOne) {
   if (geteuid() != 0) GTEST_SKIP() << "it needs root";
   const tools::ScratchDirectory scratch;
