@@ -80,3 +80,6 @@ So either the record comes before the next meeting, whose rank sees it before it
 It has a price. An heir now gives way up to its record, and no longer only while it gathers.
 And a rank 0 that begins again needs every rank to register again, so one that had arrived and then died must be restarted. Its heir needed that too, but for rank 0's node.
 A rank 0 that is cut off displaces its heir once, and the start still waits for the cut to end.
+
+Rank 0 of six was then hung at each of the 48 file operations from the last arrival to its record. It woke either between its heir's claim and record, or after the heir's store had died and lost its record. None of the 96 runs showed a fault.
+By reading, the look at the record had seemed needless, as ranks that are ready wait for rank 0. That was wrong: the heir took over at those points too, in all but two runs.
