@@ -37,8 +37,9 @@ function(holdfast_units target)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
 endfunction()
 
-# With paths relative to the checkout, all of a user's checkouts share one cache.
+# With paths relative to the checkout, all of a user's checkouts share one cache. A profile names
+# the paths, and the cache would shorten them for only one of its two builds.
 find_program(HOLDFAST_CCACHE ccache)
-if(HOLDFAST_CCACHE AND NOT CMAKE_CXX_COMPILER_LAUNCHER)
+if(HOLDFAST_CCACHE AND NOT CMAKE_CXX_COMPILER_LAUNCHER AND NOT HOLDFAST_PROFILE)
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} ${HOLDFAST_CCACHE})
 endif()
