@@ -1,6 +1,6 @@
 # Benches: a range goes on without a late holder
 
-Benches cut the stall from a silent or frozen node to about a third, and cost a calm job nothing. **They are worse than before in [bursts on busy processors](#bursts-on-busy-processors), beside a node at a third of the speed, after a kill, and at the storm's worst.**
+Benches cut the stall from a silent or frozen node to about a third, and cost a calm job nothing. They slow a [burst on busy processors](#bursts-on-busy-processors) by about a twentieth. **They are worse than before beside a node at a third of the speed, after a kill, and at the storm's worst.**
 [What is left](#what-is-left) has those, and what has not been measured.
 
 ## The problem
@@ -157,7 +157,8 @@ The last but one has a price: a range with two copies in each of two domains ben
 
 ## Bursts on busy processors
 
-**This regression is open, and its cause is not known.** These are real scenes on two cores, on seeds 1 to 3, at 9d7cdaa5 and 031742e1.
+Benches seemed to cost a fifth here. [Run at the same moment](#builds-at-the-same-moment), they cost about a twentieth, and calls pass 2 s without them too.
+The first figures were of real scenes on two cores, on seeds 1 to 3, at 9d7cdaa5 and 031742e1.
 
 | Scene | Measure | Without benches | With |
 |---|---|---|---|
@@ -181,6 +182,54 @@ None of these explains a call that ends after its deadline.
 
 The first and the third were then tried by switches, in six runs of `burst-mixed` each, while a search for seeds crowded the machine. The bursts took 34 to 39 s as they are, 32 to 46 s with no bench in an overload, and 36 to 47 s with no hedge.
 Each variant had calls of over 2 s. So neither is the cure. In the one round whose counters were read, a burst had only 14 benches, which cannot explain the time. The cost of each turn is the next suspect.
+
+### Builds at the same moment
+
+**Runs in turns cannot show a fifth on this virtual machine.** In one such pair the burst took 20.9 s without benches and 25.0 s with them. But `perf` gave the same parity and hashing 1.5 to 1.75 times as many samples in the second run.
+So the cores' own speed had changed, with no stolen time reported. A slower core also leaves less beside the small calls and heartbeats, which take half of it before the burst begins.
+
+So three builds ran at once, each with half the scene on one core: 20 nodes of 6 ranks, with `links=192`. They changed cores in each round.
+"Without" is a4cc3621 with today's size of pieces. That commit has the [larger pieces](cheaper-blocks.md#what-failed), which made my first comparison unfair.
+
+| `burst-busy`, halved | Burst, s | Mean | Core-seconds | Thousands of packets | Small calls that fail | Longest call, s |
+|---|---|---|---|---|---|---|
+| Without benches | 18.4, 18.6, 19.2, 16.3, 14.4, 12.4 | 16.6 | 16.3 | 299 | 2 to 25 | 1.40 |
+| With them | 18.1, 17.6, 19.6, 16.8, 15.5, 14.9 | 17.1 | 17.2 | 294 | 4 to 17 | 1.26 |
+| Those, and pieces of half a window while timers usually run over 4 ms late | 17.5, 18.5, 18.2, 17.6, 15.2, 16.1 | 17.2 | 17.1 | 272 | 0 to 28 | 1.18 |
+
+| `burst-mixed`, halved | Burst, s | Mean | Core-seconds | Thousands of packets | Small calls that fail | Longest call, s |
+|---|---|---|---|---|---|---|
+| Without benches | 20.4, 24.1, 32.2, 29.5, 21.8 | 25.6 | 25.2 | 512 | 1 to 70 | 1.35 |
+| With them | 21.3, 24.6, 30.0, 34.1, 25.5 | 27.1 | 26.9 | 505 | 5 to 56 | 1.44 |
+| Those, and idle ranges that ask the view nothing | 22.7, 24.4, 33.2, 29.2, 23.7 | 26.6 | 26.2 | 497 | 4 to 56 | 1.50 |
+
+So benches take 3 to 6% more time, and 5 to 7% more processor time. Single rounds range from 7% less time to 20% more. The simulator's `sim-burst-busy` took 2% longer with them, on one seed, against a4cc3621 itself.
+
+One round counted every turn, timer and message:
+
+| In the burst | Without benches | With |
+|---|---|---|
+| Turns | 107,900 | 115,500 |
+| Those that a timer of the origin was due for; one of a range | 580; 2,180 | 1,270; 3,350 |
+| Benches; their messages to and from notaries | 0 | 57; 1,170 |
+| Chains that were given up; answers of followers for each request | 119; 1.70 | 203; 1.88 |
+| Hedges; reports of a stall | 0 | Under 3 each |
+| Pieces | 13,600 | 13,800 |
+
+No one of these has 2% of the turns. In the profile the benches' own functions had about 0.5% of the cores, and `View::serves` 0.6%, as every turn asked it for every range.
+Now a range remembers that answer, and a leader that waits for nobody skips its bench. That changes no decision. Its gain is within the noise.
+
+**The calls over 2 s are not the benches'.** On crowded cores a4cc3621 had at least 30 in one run, of up to 4.6 s, and the build with benches 13, of up to 3.3 s. All that were read were a queue's, and began 2.5 to 8 s into the burst.
+Every rank then has a thread that fills and copies its block, and the queues' threads waited up to 1.1 s for a processor themselves. So they probably slept behind a starved holder of the rank's lock, which is [bug 115](bugs/115-calls-late-on-a-crowded-core.md). That was not traced.
+
+| Not built | Why |
+|---|---|
+| Larger pieces | They save 8% of the packets and no time, and have harmed floods before |
+| No bench and no watch for late calls while `meets_queues` | It could save about 3% of the turns, by the counts. The fault tests of weak machines are tuned close to the present rule |
+| No comparison of a repeated put's bytes | `memcmp` has 3.7% of a burst, probably for its 2,600 repeats. But without it a put could commit an earlier call's bytes |
+| No speed tests in a burst | Their probes and reports are about 5% of its messages, with or without benches. They are also how a weak machine is found |
+
+The rest of the profile is flat: the kernel has 52%, and no function of ours has 1%.
 
 ## The second reading
 

@@ -286,8 +286,15 @@ Time Bench::report_stall() {
   return due;
 }
 
+// Most turns of a rank do not concern the range that it leads.
+bool Bench::is_idle() const {
+  return is_calm_ && waiting_since_ == kNever &&
+         std::ranges::none_of(pipeline_.links(), [&](auto& link) { return pipeline_.owes(link); });
+}
+
 Time Bench::tick() {
-  if (seats_.empty() || !services_.context.view->has_ballots(term_.range)) return kNever;
+  if (seats_.empty() || is_idle() || !services_.context.view->has_ballots(term_.range))
+    return kNever;
   Time due = review_round();
   due = std::min(due, report_stall());
   if (is_calm_) return due;

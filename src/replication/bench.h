@@ -54,6 +54,7 @@ class Bench {
 
   [[nodiscard]] Members playing_with(absl::FunctionRef<bool(const Seat&)> qualifies) const;
   [[nodiscard]] bool owes(const Seat& seat) const;
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool may_bench() const;
   void bench(Seat& seat);

@@ -99,9 +99,7 @@ class Range {
   void discard_recent_keys();
   void consider_discarding();
   [[nodiscard]] bool is_spare() const { return discard_at_ != kNever; }  // No view counts on it.
-  [[nodiscard]] bool is_unused() const {
-    return is_spare() || !services_.context.view->serves(id_);
-  }
+  [[nodiscard]] bool is_unused() const { return is_spare() || !is_served_; }
   [[nodiscard]] Learner* learner() const { return follower_ ? follower_->learner() : nullptr; }
 
   const Services& services_;
@@ -124,6 +122,7 @@ class Range {
   uint32_t fruitless_ballots_ = 0;  // Since a leader was last heard.
   uint32_t relapses_ = 0;           // Takeovers in quick succession.
   Time handed_back_at_ = Time::min();
+  bool is_served_ = false;  // As the view says. Every turn asks.
   Time discard_at_ = kNever;
   Time unused_since_ = kNever;  // A copy that fails does not end that.
 };

@@ -77,8 +77,10 @@ void Range::on_round(const Append& append) {
 void Range::on_leader_heard() {
   const Context& context = services_.context;
   doubt_.reset();
+  outlook_.stand_at = kNever;
+  if (!is_primary()) return;
   const Duration silence = is_player(context.self) ? kSilenceOfDeputy : kSilenceOnBench;
-  outlook_.stand_at = is_primary() ? context.now + silence + context.slack() : kNever;
+  outlook_.stand_at = context.now + silence + context.slack();
 }
 
 bool Range::is_too_early(const Request& request) const {
