@@ -205,6 +205,9 @@ So three builds ran at once, each with half the scene on one core: 20 nodes of 6
 
 So benches take 3 to 6% more time, and 5 to 7% more processor time. Single rounds range from 7% less time to 20% more. The simulator's `sim-burst-busy` took 2% longer with them, on one seed, against a4cc3621 itself.
 
+The whole `burst-busy`, in turns, took 16.7, 17.9 and 19.3 s without benches, and **21.6, 19.9** and 13.7 s with them and the change below. So it scatters too much to rule out a larger cost at that size.
+Its one call over 2 s was a block's put of 2.08 s, without benches.
+
 One round counted every turn, timer and message:
 
 | In the burst | Without benches | With |
