@@ -40,6 +40,11 @@ This is the first pass, with seed 986224. It took 614 s.
 
 The calls include the reads that stand for a snapshot's keys. Under `launch`, kills include the processes that ended with their job.
 
+A second pass, with seed 994447, had 984,210 calls. 35 of its 36 runs kept every promise, and `launched_pbs_thin` failed by a mistake of the checker's.
+That had named a process by `HOLDFAST_RESTARTS`, which is 1 both after a rank's failure and after its later move to a spare. The manual promises ranks only a number above 0.
+So two processes wrote one record, and the same values. With that record split in two, it was linearizable, and `versions` objected only to 8 keys to which both had written one value.
+Processes now take names of their own, and that seed passes with the same faults.
+
 While the scenarios were written, 23 of 25 runs kept every promise. The other two were `launched_pbs_members` with seeds 2 and 3, and showed bug 4680.
 Their faults and checks are unchanged, so any scenario that freezes a host under `launch` can still show it. They were given a third spare, so that such a run reaches its audit.
 
@@ -60,4 +65,4 @@ One older check had to change. `refusals` assumed that no value is put twice, an
 ## Not checked
 
 Real PBS, Flux or ssh, members of several processes, members that are given up, snapshots of one prefix, more than one machine, and overload.
-A replaced member seldom gets to make a call before it is killed: up to 13 in a run, and none in the pass above.
+A replaced member seldom gets to make a call before it is killed: up to 13 in a run, and none in the first pass.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 import json
 import os
 import sys
@@ -22,8 +24,12 @@ def main(folder: Path) -> None:
     threading.excepthook = crash
     is_member = "HOLDFAST_MEMBER" in os.environ
     number = int(os.environ["HOLDFAST_MEMBER" if is_member else "HOLDFAST_RANK"])
-    restarts = int(os.environ.get("HOLDFAST_RESTARTS", 0))
-    label = f"{folder.name}{number}-{restarts}"
+    # Not HOLDFAST_RESTARTS, which a rank may have twice: after a failure, and then on a spare.
+    for restarts in itertools.count():
+        label = f"{folder.name}{number}-{restarts}"
+        with contextlib.suppress(FileExistsError):
+            (folder / f"{label}.calls").touch(exist_ok=False)
+            break
     facts = {"number": number, "restarts": restarts, "host": os.uname().nodename}
     facts |= {"space": os.readlink("/proc/self/ns/pid"), "pid": os.getpid()}
     (folder / f"{label}.new").write_text(json.dumps(facts))
