@@ -33,7 +33,6 @@ Numbers are not consecutive. All testers were models.
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
-| [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
 | [4301](4301-writes-wait-for-room-that-is-never-freed.md) | 2 | In a nearly full store, writes wait for good instead of ending `Full` |
 | [4302](4302-benches-slow-a-burst-on-busy-processors.md) | 2 | With benches a burst on busy processors is slower, and more of its calls pass 2 s |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
@@ -80,6 +79,8 @@ Numbers are not consecutive. All testers were models.
 | [4482](4482-array-does-not-fit-a-limit-that-has-room.md) | 3 | An array is refused by a prefix that has room for it |
 | [4523](4523-waiting-thin-ranks-starve-their-storers.md) | 3 | With hundreds of ranks a core, thin ranks that wait keep an overload going |
 | [4542](4542-delay-keeps-blocks-unsafe.md) | 3 | A delay that repair has not caused keeps blocks unsafe for many minutes |
+| [4680](4680-kept-out-node-counts-as-silent.md) | 3 | `launch` replaces a node that runs and answers, as the store keeps it out |
+| [4700](4700-woken-rank-0-discards-later-save.md) | 3 | A rank 0 that woke in its start discards the save that a later store is writing |
 
 ## Fixed
 
@@ -1093,6 +1094,7 @@ Numbers are not consecutive. All testers were models.
 | [4101](4101-operator-is-told-to-open-the-directory.md) | 3 | `status` under another account gave advice that could not help |
 | [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
 | [4161](4161-requeue-misses-series-of-heirs-store.md) | 1 | A requeued job started empty if rank 0 had died in `open` |
+| [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
 | [4170](4170-gate-stops-rank-in-a-call.md) | 1 | The gate for SIGTERM stops a rank whose program is in a call |
 | [4171](4171-earlier-hold-passes-for-this-signals.md) | 1 | After a warning, Slurm's SIGTERM passes the gate before the rank is guarded |
 | [4172](4172-warning-blocks-failed-calls.md) | 2 | Where `ptrace` is forbidden, a call that fails after a mere warning blocks through the hold |
@@ -1116,3 +1118,7 @@ Numbers are not consecutive. All testers were models.
 | [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
 | [4540](4540-busy-processors-keep-blocks-unsafe.md) | 2 | On busy processors, unsafe blocks waited for minutes again |
 | [4541](4541-keys-below-floor-wait-for-budget.md) | 2 | After a restart, keys that refused writes waited for the background budget |
+| [4600](4600-woken-rank-0-launches-on-what-it-knew.md) | 1 | A rank 0 that woke in its start launched an empty store on what it knew before |
+| [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
+| [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
+| [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
