@@ -1,6 +1,6 @@
 # A guest stays for good with a cut-off gateway that misses no heartbeat
 
-Rank: 2. Status: fixed. Tests: `cases.guests.guest_stays_with_gateway_that_misses_nobody`, `cases.guests.guest_stays_with_two_cut_off_nodes`.
+Rank: 2. Status: fixed. Tests: `cases.guests.guest_stays_with_gateway_that_misses_nobody`, `cases.guests.guest_stays_with_two_cut_off_nodes`, `cases.guests.guest_believes_gateway_that_misses_nobody`.
 
 **Found by** CI, in the second of those cases.
 
@@ -11,6 +11,7 @@ The guest had left its gateway in time. But it picks the next at random, and one
 It got one only by luck, when the guest wrote to a range that it leads. Benches and thin ranks were the first guesses, as they had landed last. The gap is in neither.
 
 **Fix.** A guest whose call has failed or is overdue says so in its echo. Its gateway then doubts a neighbour on another node, once a second, unless it has doubts already. An answer to one probe ends that doubt.
+A guest that only asks about the job always says so, as it had the same gap ([bug 2926](2926-guest-believes-cut-off-gateway.md)).
 
 | Not chosen | Why |
 |---|---|
@@ -18,6 +19,7 @@ It got one only by luck, when the guest wrote to a range that it leads. Benches 
 | Heartbeats pass a rank's doubt on along the ring | One stuck rank would put much of a healthy job in doubt |
 | The gateway probes the council | Every gateway of an overloaded job would dial the same nine ranks |
 
-**Test.** The first case puts the guest on such a gateway from the start. It failed in 8 of 8 runs before the fix.
+**Test.** The first case puts the guest on such a gateway from the start. It failed in 8 of 8 runs before the fix, and the third case in 4 of 4.
+With the fix each of the three passed 96 runs or more. The longest took 15 s.
 
 **Cost.** A probe a second from each gateway that has such a guest. A long wait counts as overdue.

@@ -283,7 +283,9 @@ void Guest::send_echo(Window::Cost cost) {
   echoes_.push_back(cost.small + cost.bulk > 0 ? window_->take(cost, 0, reactor_.now())
                                                : Window::kNoTicket);
   // The guest's doubt has the gateway find out whether it has cause for its own.
-  gateway_->send(Echo{.is_in_doubt = is_ill_served(), .sent_at = gateway_time()});
+  // Questions about the job are answered on either side of a cut, so they prove nothing.
+  const bool doubts = is_ill_served() || (follows_job_ && only_watches());
+  gateway_->send(Echo{.is_in_doubt = doubts, .sent_at = gateway_time()});
 }
 
 void Guest::on_held(CallId id) {

@@ -9,26 +9,14 @@ With --control the gateway's node is cut off alone.
 
 import time
 
-from job import opened
-from lab import CONTROL, put, run, say
-
-NODES = 12
+from cut_pair import cut_off, start
+from lab import put, run, say
 
 
 def scenario(lab):
-    lab.wire(NODES + 1)
-    lab.launch(NODES, memory="100MiB")
-    (guest,) = opened([lab.spawn(None, NODES)])
-    peer = lab.sh(NODES, "ss", "-Htn", "state", "established").split()[3]
-    gateway = int(peer.split(":")[0].split(".")[-1]) - 1
-    island = [gateway] if CONTROL else [gateway, (gateway - 1) % NODES]
+    guest, island = start(lab)
     key = lab.key_where("key", lambda holders: not set(holders) & set(island))
-    others = ", ".join(f"10.9.0.{node + 1}" for node in range(NODES) if node not in island)
-    for node in island:
-        lab.hosts[node].nft(f"""table ip cut {{
-            chain i {{ type filter hook input priority 0; ip saddr {{ {others} }} drop; }}
-            chain o {{ type filter hook output priority 0; ip daddr {{ {others} }} drop; }}
-        }}""")
+    cut_off(lab, island)
     ends, end = [], time.monotonic() + 32
     while time.monotonic() < end and "ok" not in ends:
         ends.append(guest(put, key, 8)[0])
