@@ -5,14 +5,17 @@ namespace holdfast::core {
 // In a small job a caller can keep a link to every rank. In a large one each fragment may cost it a
 // dial, which takes processor time but few bytes. So it dials more readily while links are full.
 // Busy processors delay pieces as a full link does, but there the dials are the greater cost.
+// Writers would collect at a primary that its host starves, so that one leaves all to its callers.
 bool Coding::suits(Member caller, size_t fragment_bytes) const {
   constexpr size_t kBytesWorthADial = size_t{256} << 10;
+  constexpr double kMostStolenShare = 0.25;  // See journal/stolen-time.md.
   const Context& context = parts_.context;
   const bool are_links_full = !context.lateness.is_short_of_processors(context.now) &&
                               parts_.receiver.usual_wait(caller) >
                                   kLeastQueueDelay + 2 * context.lateness.when_busy(context.now);
   return context.can_link_all_ranks() ||
-         fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial);
+         fragment_bytes >= (are_links_full ? kLargeValueBytes : kBytesWorthADial) ||
+         context.host.stolen_share() > kMostStolenShare;
 }
 
 bool Coding::take(Member from, const TransferMessage& message) {

@@ -32,6 +32,8 @@ class Host {
   virtual Activity activity(const Address& /*address*/) { return {}; }
   // Of this rank's machine, or empty if it cannot be told. It takes up to a millisecond or so.
   virtual ProcessorUse processor_use() { return {}; }
+  // How much of their time a virtual machine's host has lately kept. This costs far less.
+  virtual double stolen_share() { return 0; }
   // This rank's, which outlives the protocol, and that of a rank of its node. Either may be null.
   virtual Board* own_board() { return nullptr; }
   [[nodiscard]] virtual const Board* board_of(Member /*mate*/) const { return nullptr; }

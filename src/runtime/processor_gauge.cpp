@@ -1,6 +1,7 @@
 #include "runtime/processor_gauge.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <array>
 #include <numeric>
@@ -16,6 +17,8 @@ namespace {
 
 // A reading opens a file for each process, and many nodes may be asking.
 constexpr Duration kProcessorUseStaysFresh = std::chrono::milliseconds(250);
+// A machine that has never lost any time is probably not virtual.
+constexpr Duration kNoLossStaysFresh = std::chrono::seconds(10);
 
 std::optional<uint64_t> user_ticks_of(pid_t process) {
   constexpr int kFieldsBeforeUserTime = 11;  // After the name, which may contain spaces.
@@ -27,8 +30,11 @@ std::optional<uint64_t> user_ticks_of(pid_t process) {
   return fields >> ticks ? std::optional(ticks) : std::nullopt;
 }
 
-void add_ticks_of(const Cores& processors, ProcessorUse& use) {
-  std::istringstream lines = proc_file("/proc/stat");
+}  // namespace
+
+ProcessorGauge::Ticks ProcessorGauge::ticks_of(const Cores& processors) const {
+  Ticks sum;
+  std::istringstream lines = proc_file(stat_file_);
   std::string line;
   std::getline(lines, line);  // The sum for all processors.
   while (std::getline(lines, line) && line.starts_with("cpu")) {
@@ -38,12 +44,12 @@ void add_ticks_of(const Cores& processors, ProcessorUse& use) {
     fields >> processor;
     for (uint64_t& each : ticks) fields >> each;
     if (!fields || processor >= Cores::kMost || !processors.has(processor)) continue;
-    use.all += std::reduce(ticks.begin(), ticks.end());
-    use.programs += ticks[0] + ticks[1];
+    sum.kept += std::reduce(ticks.begin(), ticks.end());
+    sum.programs += ticks[0] + ticks[1];
+    if (uint64_t stolen = 0; fields >> stolen) sum.stolen += stolen;
   }
+  return sum;
 }
-
-}  // namespace
 
 ProcessorUse ProcessorGauge::read(absl::FunctionRef<std::vector<pid_t>()> job) {
   if (read_clock() < read_at_ + kProcessorUseStaysFresh) return last_;
@@ -61,9 +67,26 @@ ProcessorUse ProcessorGauge::read(absl::FunctionRef<std::vector<pid_t>()> job) {
     last_.scope += static_cast<uint64_t>(process) * CPU_SETSIZE;
   }
   last_.scope += processors.count();
-  add_ticks_of(processors, last_);
+  const Ticks ticks = ticks_of(processors);
+  last_.all = ticks.kept;
+  last_.programs = ticks.programs;
   read_at_ = read_clock();
   return last_;
+}
+
+double ProcessorGauge::stolen_share() {
+  if (read_clock() < look_at_) return stolen_share_;
+  Cores processors = Cores::of_process(getpid());
+  processors.add(Thread::cores());
+  const Ticks now = ticks_of(processors);
+  const Ticks before = std::exchange(last_look_, now);
+  stolen_share_ = 0;
+  if (before.kept > 0 && now.kept >= before.kept && now.stolen > before.stolen) {
+    const auto stolen = static_cast<double>(now.stolen - before.stolen);
+    stolen_share_ = stolen / (stolen + static_cast<double>(now.kept - before.kept));
+  }
+  look_at_ = read_clock() + (now.stolen > 0 ? kProcessorUseStaysFresh : kNoLossStaysFresh);
+  return stolen_share_;
 }
 
 }  // namespace holdfast::core

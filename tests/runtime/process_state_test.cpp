@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "runtime/processor_gauge.h"
 #include "tests/support/checks.h"
+#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {
@@ -63,6 +65,23 @@ TEST(ProcessorGauge, CountsEachOfTheJobsProcessesOnceAndNoOther) {
     });
   });
   EXPECT_EQ(use_by({}).all, 0U);
+}
+
+TEST(ProcessorGauge, TellsHowMuchOfTheTimeWasLatelyStolen) {
+  const tools::ScratchDirectory scratch;
+  const std::string path = scratch.path() / "stat";
+  const auto write = [&](std::string_view ticks) {
+    std::ofstream file(path);
+    file << "cpu  1 1 1 1 1 1 1 999999 0 0\n";
+    for (int core = 0; core < Cores::kMost; ++core) file << "cpu" << core << ' ' << ticks << '\n';
+  };
+  ProcessorGauge gauge(path.c_str());
+  write("100 0 0 100 0 0 0 9000");
+  EXPECT_EQ(gauge.stolen_share(), 0);
+  write("110 0 5 110 0 0 0 9075");
+  EXPECT_TRUE(eventually([&] { return gauge.stolen_share() == 0.75; }));
+  write("200 0 5 120 0 0 0 9075");
+  EXPECT_TRUE(eventually([&] { return gauge.stolen_share() == 0; }));
 }
 
 }  // namespace

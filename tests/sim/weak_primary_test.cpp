@@ -1,8 +1,22 @@
-// A few ranks read one block at once, and its primary is too weak to serve them.
+// A block's primary is too weak to do its callers' work.
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {
 namespace {
+
+TEST(WeakPrimary, LeavesCodingToCallersWhileItsHostTakesItsTime) {
+  CodedScript job(CodedScript::job(/*has_few_links=*/true));
+  uint32_t seed = 0;
+  for (const double stolen : {0.3, 0.2}) {
+    job.cluster.process(job.primary()).count_as_stolen(stolen);
+    const std::string block = CodedScript::block(++seed);
+    ASSERT_EQ(job.put(block).status, Status::kOk);
+    EXPECT_TRUE(job.reads(job.client(), block));
+    EXPECT_EQ(job.count("scatter_by_origin"), 1);
+    EXPECT_EQ(job.count("gather_by_reader"), 1);
+  }
+  EXPECT_EQ(job.count("scatter_by_primary"), 1);
+}
 
 TEST(WeakPrimary, ReadersThatItHasFailedGatherForThemselves) {
   constexpr uint32_t kRanksPerNode = 8;
