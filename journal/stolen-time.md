@@ -1,6 +1,31 @@
 # A machine that its host starves
 
-Adds to [starved-machines.md](starved-machines.md), and is change 1 of [where-the-time-goes.md](where-the-time-goes.md#five-changes-the-likeliest-to-help-first). All figures are simulated.
+**A primary that loses over a quarter of its time to its host leaves all coding and gathering to its callers.** That is on main.
+Suspending such a machine was built too. It gained much in the simulator, did harm on real machines, and is kept as [a patch](stolen-time.patch) with its change of the verdict. It applies to 0e7216d8.
+
+## On real machines
+
+All runs were on the same 32 machines of 4 cores, one after another, once each. Hosts took about 17% of the time, and 50 to 64% of two or three machines', but not always of the same ones.
+So a difference of a tenth means nothing. Only G and K went through the script; [their tables](where-the-time-goes.md#the-fifth-table) are with the others.
+
+| Run | Build | Seconds until the last machine had stored its part of 204 GB | The longest put in storing |
+|---|---|---|---|
+| G | 1909273c, profile-guided | 186 (half: 172) | 114 s |
+| H | 40235624, which once passed; only machine 0 was read | 144 | |
+| I | With suspension; only machine 0 was read | 157 | |
+| J | With suspension, and callers always code | 135 (half: 129) | |
+| K | With suspension, and callers code if the primary loses over a quarter | 158 (half: 134) | 36 s |
+
+- G's longest puts all had a sound caller, and one primary whose machine lost 59%. A primary codes the small blocks, which are over half of all.
+- **Suspension only moved the trouble.** In K, 392 ranks were suspended in 1,091 views, against 24 in 539. A range was down to one copy of four, and 182 were short after the load. The longest stalls were as before, and the slowest call took 3.6 s against 2.1.
+  Thirteen of the 32 machines were weak at some time. The simulated scene had two, which stayed weak, and the others had time to spare.
+- J was as good as K or better. But with 16,000 ranks every fragment would then cost a dial, and the simulator's median put took 40% longer that way. The rule for stolen time changes nothing on other machines.
+- The rule did not run without suspension at this size.
+- H against G hints that storing has become slower since 40235624. One pair on such machines cannot show it.
+
+A model reading the patch found that it could keep a machine at 50 to 66% of its peers' speed out for ever, and that its verdict also excuses a machine that is merely overloaded. Neither is mended.
+
+The rest of this page is about the patch. Its figures are simulated.
 
 ## The problem
 

@@ -291,3 +291,39 @@ The job passed once, with 6% stolen, and has failed three times, with 12 to 15%.
 
 The [profile-guided build](cold-turns.md) takes 10 to 15% off the ranks' time on one machine, and the harness now [records who was slow](weak-machines.md). Does the job pass with that build on 32 such machines, and if not, were only weak machines' ranks late?
 The run also rehearses the cut of the chassis for the whole job: its own machines now drop the packets, as a command can take half a minute to reach 500 machines.
+
+## The fifth table
+
+**Both runs failed,** on the worst machines so far. Plain TCP sent 287 MB/s from the median one and 87 from the weakest. Hosts took 17 to 18% of the time when calm.
+G is the profile-guided build of 1909273c. K is an ordinary build with [two changes for stolen time](stolen-time.md), of which one was kept. Three shorter runs between them are on that page.
+
+| Stage, G / K | Limit | Half | 90% | Last | User | Kernel | Stolen | Idle | Callers' time in failed tries | Stolen from the last tenth |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Store | 34 (113) | 172 / 134 | 179 / 137 | 185 / 157 | 13 / 18% | 37 / 42% | 18 / 17% | 32 / 23% | 58 / 39% | 25 / 36% |
+| First burst | 4.6 (15) | 47 / 40 | 57 / 59 | 117 / 91 | 21 / 24% | 41 / 41% | 16 / 16% | 22 / 19% | 66 / 64% | 39 / 31% |
+| Burst beside repair | 4.4 (15) | 42 / 36 | 60 / 45 | Unfinished | 22 / 25% | 42 / 43% | 16 / 14% | 20 / 17% | 67 / 62% | 49 / 27% |
+| Audit | 29 (96) | 160 / 165 | 164 / 179 | 202 / 195 | 17 / 20% | 39 / 39% | 15 / 18% | 30 / 23% | 16 / 9% | 41 / 29% |
+
+| | G | K |
+|---|---|---|
+| Small calls when calm: median; slowest 1% | 36; 277 ms | 63; 336 ms |
+| Longest stall of a small call; of a block | **5.8 s; 42 s** | **5.6 s; 35 s** |
+| Slowest call | **2.13 s** | **3.62 s** |
+| Ranks suspended that no fault struck | **24** | **392** |
+| Small calls unserved, of 15 million | **26,113** | **23,279** |
+
+No answer was wrong or lost, and every key was audited. The five latest calls of each run were all made on one machine, which was losing 50 to 58% of its time.
+I first checked G before three machines' records had come, and the checker reported thousands of wrong answers, with its warning that files were missing. With all of them it reports none.
+
+The five runs took 74 core-hours.
+
+## The question for the whole job
+
+1,024 ranks have now failed five times of six, each time at the machines that lose half of their time. More runs of that size would say the same, and the plan was to stop here.
+But nobody has seen this round's code at full size, and speed work is to be chosen from a table of the whole job. Three things show only there:
+
+1. Do uploads and lines end the collapse in storing 3.2 TB, where thousands of writers can wait for one crew?
+2. Does the job hold and audit 4 TB, and serve 750,000 calls a second, with no wrong answer?
+3. Where does the time go with two hops, 25 fragments and 500 unequal machines?
+
+Nothing under 2,000 cores has the memory. I expect promises 4 and 5 to break. The load is not lowered.
