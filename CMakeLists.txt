@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.24)
-project(Holdfast VERSION 0.6.0 LANGUAGES C CXX
+project(Holdfast VERSION 0.7.0 LANGUAGES C CXX
   DESCRIPTION "A key/value store that lives in a parallel job and outlives its failing nodes")
 
 option(HOLDFAST_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})

@@ -78,6 +78,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
 | [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | [starved-machines](starved-machines.md): processors |
 | [starved-machines](starved-machines.md) | Telling a machine that other programs starve from one that the job fills | |
+| [stolen-time](stolen-time.md) | A virtual machine that its host starves: callers code, and suspending it failed | |
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets, and the last figures for bursts, slow nodes and overload | |
 | [short-freezes](short-freezes.md) | A short freeze starts no repair | |
@@ -224,6 +225,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [many-machines](many-machines.md) | The stall on 2,048 to 16,000 real ranks | |
 | [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
 | [where-the-time-goes](where-the-time-goes.md) | Each stage of the main job beside its limit, and its tail | |
+| [weak-machines](weak-machines.md) | Records of who was slow, and three changes that gained nothing | [stolen-time](stolen-time.md) |
 | [two-hours](two-hours.md) | Two hours of faults and snapshots on one machine | |
 | [at-size](at-size.md) | The coded job at full size, and a whole weather machine: simulated and computed | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
@@ -239,6 +241,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [promises-checked](promises-checked.md) | Coded blocks, walks and fills, checked from outside | |
 | [ensemble-calls-under-fire](ensemble-calls-under-fire.md) | Arrays, failed tasks and named lives, checked from outside | |
 | [lab-calls-checked](lab-calls-checked.md) | Slices, `erase`, checkpoints' fields, Zarr, the log and confined handles, checked from outside | |
+| [mechanisms-checked](mechanisms-checked.md) | Uploads, benches, thin ranks, launchers and shared snapshots, checked from outside | |
 | [guests-under-load](guests-under-load.md) | A checked run of guests through leaves, drains, restarts and rejecting cuts | |
 | [review](review.md) | Outside readings of the code, and of changed tests; two seats; what a reset forgets | |
 | [first-use](first-use.md) | A newcomer's first use | |
