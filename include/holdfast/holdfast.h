@@ -12,7 +12,8 @@
  *          pthread_cancel takes effect only in waits for a key, task, queue, barrier or claim.
  *          A thread's floating-point traps and modes do not apply, and its flags do not change.
  * The library never aborts or writes to stdout. It installs a signal handler only under `holdfast
- * launch`, for a SIGTERM that has none, so that the job can be saved first (docs/slurm.md). */
+ * launch`: one for SIGTERM, in front of the program's own, which delays the rank's exit until the
+ * job is saved (docs/sigterm.md). */
 #ifndef HOLDFAST_HOLDFAST_H
 #define HOLDFAST_HOLDFAST_H
 

@@ -23,13 +23,6 @@ void CallMeter::on_end(const Call& call, const Outcome& outcome, Duration took) 
   count_key(call.key, bytes);
 }
 
-void CallMeter::count_get(std::string_view key, size_t value_bytes, Duration took) {
-  ++stats_.reads;
-  stats_.read_bytes += value_bytes;
-  count_time(took);
-  count_key(key, value_bytes);
-}
-
 void CallMeter::count_time(Duration took) {
   const auto microseconds = static_cast<uint64_t>(std::max(took, Duration{}).count());
   ++stats_.latency[std::min<size_t>(std::bit_width(microseconds), stats_.latency.size() - 1)];

@@ -20,8 +20,6 @@ class CallMeter {
 
   // For a call that is already among the stats' reads or writes.
   void on_end(const Call& call, const Outcome& outcome, Duration took);
-  // All the counting for a get that was answered without an Origin.
-  void count_get(std::string_view key, size_t value_bytes, Duration took);
 
   // Of the last 2 s, by the user's names. A key may come several times.
   [[nodiscard]] std::vector<KeyLoad> recent_keys() const;

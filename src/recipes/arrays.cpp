@@ -51,18 +51,6 @@ Version overwrite_one(Client& client, const Call& write) {
   return version;
 }
 
-size_t erase_with_chunks(Client& client, std::span<const std::string> keys, bool gives_up_writers) {
-  size_t erased = 0;
-  overwrite(
-      client, keys,
-      [&](size_t index) {
-        return Call{Op::kErase, keys[index]};
-      },
-      [&](size_t, Outcome&& outcome) { erased += outcome.status == Status::kOk ? 1 : 0; },
-      gives_up_writers);
-  return erased;
-}
-
 }  // namespace
 
 Version put_array(Client& client, const std::string& key, const ArrayShape& shape,
@@ -76,12 +64,16 @@ Version erase_array(Client& client, const std::string& key) {
   return overwrite_one(client, {Op::kErase, key});
 }
 
-size_t erase_arrays(Client& client, std::span<const std::string> keys) {
-  return erase_with_chunks(client, keys, /*gives_up_writers=*/false);
-}
-
 size_t erase_arrays_for_good(Client& client, std::span<const std::string> keys) {
-  return erase_with_chunks(client, keys, /*gives_up_writers=*/true);
+  size_t erased = 0;
+  overwrite(
+      client, keys,
+      [&](size_t index) {
+        return Call{Op::kErase, keys[index]};
+      },
+      [&](size_t, Outcome&& outcome) { erased += outcome.status == Status::kOk ? 1 : 0; },
+      /*gives_up_writers=*/true);
+  return erased;
 }
 
 }  // namespace holdfast::core

@@ -13,9 +13,8 @@ Version put_array(Client& client, const std::string& key, const ArrayShape& shap
 // Erases any value, and with an array its chunks. Returns the erase's version, or 0 if the key was
 // absent.
 Version erase_array(Client& client, const std::string& key);
-// Returns how many of the keys there were.
-size_t erase_arrays(Client& client, std::span<const std::string> keys);
 // For keys that nobody will read again. It also gives up the puts of them that are under way.
+// Returns how many of the keys there were.
 size_t erase_arrays_for_good(Client& client, std::span<const std::string> keys);
 
 struct ArrayRead {

@@ -13,7 +13,7 @@ class MeteredRank {
 
   void get(std::string_view key, int64_t pause_us = 0) {
     now += Duration(pause_us);
-    meter_.count_get(key, 10, {});
+    meter_.on_end({Op::kGet, std::string(key)}, {.value = Value::copy_of("0123456789")}, {});
   }
   [[nodiscard]] std::vector<KeyLoad> keys() const {
     std::vector<KeyLoad> keys = meter_.recent_keys();

@@ -22,7 +22,7 @@ class LargeArray : public testing::Test {
     return status_of([&] { put_array(client, "a", {"u1", false, {kBytes}}, elements.data()); });
   }
   static Status erase(Client& client) {
-    return status_of([&] { erase_arrays(client, std::vector<std::string>{"a"}); });
+    return status_of([&] { erase_array(client, "a"); });
   }
   char get() {
     char last = '-';

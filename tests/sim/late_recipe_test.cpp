@@ -81,7 +81,7 @@ class DelayingClient final : public Client {
 class LateRecipe : public testing::Test {
  protected:
   void put(char element) { put_array(client_, "a", {"u1", false, {1}}, &element); }
-  void erase() { erase_arrays(client_, std::vector<std::string>{"a"}); }
+  void erase() { erase_array(client_, "a"); }
   char get() {
     char element = '-';
     get_array(client_, "a", {{}, {}, [&](const ArrayShape&) { return &element; }});
